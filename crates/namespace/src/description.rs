@@ -59,7 +59,8 @@ impl Description {
         let fold = |(place, entries): (usize, Vec<&TailEntry>)| {
             let entries = entries.into_iter().map(TailEntry::position_and_bytes);
             // The segments of the earlier folds are older too.
-            Work::fold(schema.clone(), entries, keep_tombstones || place > 0)
+            let work = Work::fold(schema.clone(), entries, keep_tombstones || place > 0);
+            Work { claims: tenure.claims.clone(), ..work }
         };
         Ok(Self {
             size: snapshot.size(),

@@ -66,7 +66,13 @@ impl FloorKeeper {
     /// `head` has been saved.
     pub fn note_head(&self, head: &Head) {
         let (revision, exists) = (head.revision, head.contents.is_some());
-        let floor = Floor { revision, exists, applied: head.stored_end(), origin: head.origin };
+        let floor = Floor {
+            revision,
+            exists,
+            applied: head.stored_end(),
+            origin: head.origin,
+            claim: head.claims.stamp(),
+        };
         self.wanted
             .send_modify(|it| it.floor = Some(it.floor.map_or(floor, |it| it.merged(floor))));
     }

@@ -24,6 +24,7 @@ use freshet_cluster::{Incarnation, NoProof};
 use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
+use freshet_storage::claims::Claims;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::failed_opens::FailedOpens;
 use freshet_storage::head::{Head, SavedHead};
@@ -80,6 +81,10 @@ pub struct Tenure {
     pub epoch: Epoch,
     /// The earlier epochs that the claim had to replay and seal.
     pub replayed_epochs: u32,
+    /// Those of the head that began the tenure.
+    pub(crate) claims: Claims,
+    /// The end of the log that the claim found. `None` if the namespace is damaged.
+    inherited_end: Option<Position>,
     pub(crate) clock: AgeClock,
     pub(crate) replica: Arc<Replica>,
     /// Held across a swap and the update of the replica that follows it.
@@ -116,8 +121,11 @@ impl Tenure {
         }
         let mut backlog = Backlog::new(&context.settings, &context.memory, &state.tail, now);
         backlog.set_excess(state.excess_tail_bytes());
+        let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         Self {
             floor,
+            claims: saved.head.claims.clone(),
+            inherited_end: state.documents.existing().is_ok().then_some(end),
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
@@ -276,7 +284,10 @@ impl Tenure {
         let is_aside =
             |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside(_)));
         let is_opened = self.replica.read(is_aside) == Ok(false);
+        let mut claims = saved.head.claims.clone();
+        claims.note_inherited_end(self.inherited_end);
         Head {
+            claims,
             failed_opens: if is_opened {
                 FailedOpens::default()
             } else {

@@ -5,8 +5,8 @@
 //! for longest lists all namespaces, and leaves a reminder wherever it finds an object that may be a
 //! *stray*. A [sweep](crate::sweep) then has the owner judge it.
 //!
-//! The census itself deletes nothing. It leaves a namespace alone if its head is missing or unreadable, or
-//! may be older than its objects, since an owner would take all that such a head lacks for garbage.
+//! The census itself deletes nothing. If a head is missing, or older than its objects, its reminder
+//! only leads a sweep to report that. It leaves a namespace alone if nothing shows its head to be the latest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -120,7 +120,9 @@ impl Census {
             return Ok(Some(hasher.finish()));
         }
         let bucket = &self.context.bucket.replaying();
-        let Some(saved) = read_current_head(bucket, &name).await? else { return Ok(None) };
+        let Some(saved) = read_current_head(bucket, &name).await? else {
+            return self.remind(&name).await.map(|()| None);
+        };
         let head = &saved.head;
         let strays = Vec::from_iter(objects.parts.iter().filter(|part| may_be_stray(head, **part)));
         let Some(newest) = strays.iter().map(|part| epoch_of(**part)).max() else {
@@ -132,7 +134,9 @@ impl Census {
         // The objects were listed before the head was read, so none is of a later epoch. Within an
         // epoch that has not ended, only a floor shows that the head is the latest.
         let is_open = newest == head.epoch && head.owner.is_some();
-        if objects.parts.iter().any(|part| epoch_of(*part) > head.epoch)
+        let is_old = objects.parts.iter().any(|part| epoch_of(*part) > head.epoch);
+        // An owner can tell that from the objects' ids, unless an earlier build wrote the head.
+        if is_old && head.claims.is_empty()
             || is_open && Floor::read(bucket, &name).await?.is_none()
         {
             return Ok(None);

@@ -24,11 +24,13 @@ use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Context, Failure, Owner, Replica, no_longer_owner};
 use freshet_search::Purpose;
+use freshet_storage::current_head::note_used;
 use freshet_storage::errors::{not_found, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::Replay;
 use freshet_storage::marker::put_marker;
 use freshet_storage::paths;
+use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
 /// How long a claimant waits to see itself in the roster. No request waits for longer.
@@ -216,7 +218,7 @@ async fn set_aside(
     time: Duration,
 ) -> Result<(Tag, State), Error> {
     let claim = swap(context, name, expected, head);
-    let (tag, ()) = futures::try_join!(claim, mark_unreleased(context, name, found))?;
+    let (tag, ()) = futures::try_join!(claim, leave_traces(context, name, found))?;
     let has_entries = Replay::seal_unread(&context.host, &context.bucket, name, head).await?;
     if head.contents.is_none() && !has_entries {
         return Ok((tag, State::replay(context, name, head, None, Vec::new()).await?));
@@ -245,12 +247,15 @@ async fn swap(
     }
 }
 
-/// An owner that did not release the namespace may have PUTs under way, and no marker for them.
-async fn mark_unreleased(context: &Context, name: &Name, found: &Head) -> Result<(), Error> {
-    if found.owner.is_some() {
-        put_marker(&context.host, &context.bucket, name, found.epoch).await?;
-    }
-    Ok(())
+/// Saves what leads others to the namespace: its name, unless its floor shows that this was done, and a
+/// marker, since an owner that did not release it may have PUTs under way.
+async fn leave_traces(context: &Context, name: &Name, found: &Head) -> Result<(), Error> {
+    let Context { host, bucket, .. } = context;
+    let used = OptionFuture::from(found.stored.is_none().then(|| note_used(bucket, name)));
+    let marker =
+        OptionFuture::from(found.owner.map(|_| put_marker(host, bucket, name, found.epoch)));
+    let (used, marker) = futures::join!(used, marker);
+    used.transpose().and(marker.transpose()).map(drop)
 }
 
 /// The state of a namespace that we have claimed with `head`, from the bucket alone.
@@ -298,7 +303,7 @@ async fn swap_and_load(
         }
         Ok(indexed)
     };
-    let marker = mark_unreleased(context, name, found);
+    let marker = leave_traces(context, name, found);
     let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
     let state = match held {
         Some(held) => match held.resume(context, name, head, log).await {

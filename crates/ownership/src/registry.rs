@@ -14,10 +14,13 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Context, Ending, Failure, Follower, Owner, Replica, no_longer_owner};
-use freshet_storage::current_head::{look_for_head, read_current_head};
+use freshet_storage::current_head::{look_for_head, read_current_head, was_used};
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::list::list_all;
+use freshet_storage::newer_objects::check_none_is_newer;
+use freshet_storage::paths;
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::Shared;
@@ -315,17 +318,20 @@ impl Registry {
         if let Some(owned) = self.promote_prepared(name, None) {
             return Ok(owned);
         }
-        let mut found = tokio::select! {
+        let read =
+            async { futures::try_join!(self.read_head(name), was_used(&context.bucket, name)) };
+        let (mut found, was_used) = tokio::select! {
             biased;
             () = self.prepared.accepted(name) => {
                 return self.promote_prepared(name, None).ok_or_else(|| no_longer_owner().into());
             }
-            found = self.read_head(name) => found?,
+            found = read => found?,
         };
         if let Some(owned) = self.promote_prepared(name, found.as_ref()) {
             return Ok(owned);
         }
-        let may_lack_floor = intent.lock().has_traces || context.cluster.view().roster.was_upgraded;
+        let may_lack_floor =
+            was_used || intent.lock().has_traces || context.cluster.view().roster.was_upgraded;
         if found.is_none() && may_lack_floor {
             found = self.look_for_head(name).await?;
         }
@@ -337,6 +343,9 @@ impl Registry {
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;
+        if head.name.is_some() && head.stored.is_none() {
+            Box::pin(self.check_without_floor(name, head)).await?;
+        }
         // This only frees memory. A prepared head that has yet to be saved loses to our claim, or
         // our claim to it. One that was saved and has been replaced names an evicted incarnation.
         self.prepared.cancel(name);
@@ -375,6 +384,14 @@ impl Registry {
             SavedFloor::default().raise(bucket, name, Floor::LOWEST).await?;
         }
         found
+    }
+
+    /// Holds a head whose floor is lost against the namespace's objects instead.
+    async fn check_without_floor(&self, name: &Name, head: &Head) -> Result<(), Error> {
+        let Context { host, bucket, .. } = &*self.context;
+        let listed = list_all(bucket, &paths::prefix(name)).await?;
+        let checked = check_none_is_newer(host, bucket, name, head, &listed).await;
+        checked.inspect_err(|error| report_damage(name, error))
     }
 
     /// Completes a handover, if the last owner or the head that was `found` confirms its swap.

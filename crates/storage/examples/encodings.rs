@@ -195,6 +195,7 @@ fn entries(title: &str, changes: Changes) {
         receipts,
         null_bytes: None,
         namespace: None,
+        claim: None,
     };
     let record = Record::Entry(entry);
     let mut roster: Roster =

@@ -3,7 +3,9 @@
 //! A missing head looks like a name that was never used, and an old one like the latest. Whoever
 //! claimed either would answer wrongly, and would then collect the newer objects as orphans. So the
 //! head is held against its [floor](crate::floor). Where there is neither, only a listing can tell.
+//! That is slow, so the first claim also leaves an empty object, which says that one is worth making.
 
+use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_model::{Error, Name};
 
@@ -27,12 +29,22 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
     if !is_current(&saved) {
         return Err(damaged(&paths::head(name), "it is not the latest head that was saved"));
     }
-    if floor.and_then(|it| it.origin).is_some_and(|origin| saved.head.origin != Some(origin)) {
+    if floor.is_some_and(|floor| has_other_history(&saved.head, floor)) {
         let reason = format!("either it or {} is from another cluster", paths::floor(name));
         return Err(damaged(&paths::head(name), reason));
     }
     saved.head.stored = floor.map(|floor| floor.applied);
     Ok(Some(saved))
+}
+
+/// Notes that the name is in use. Call it before its first floor can be written.
+pub async fn note_used(bucket: &Bucket, name: &Name) -> Result<(), Error> {
+    bucket.put(&paths::used_name(name), Bytes::new()).await.map_err(unreachable)
+}
+
+/// Whether that was done, and so whether a missing head is suspect.
+pub async fn was_used(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+    Ok(bucket.get(&paths::used_name(name)).await.map_err(unreachable)?.is_some())
 }
 
 /// For a name that was found to have neither a head nor a floor: `None` if a listing shows that it has
@@ -50,6 +62,14 @@ fn reaches(head: &Head, floor: Floor) -> bool {
     (head.name.is_some() || floor == Floor::LOWEST)
         && head.revision >= floor.revision
         && floor.applied <= head.epoch.next().start()
+}
+
+/// A restored copy of the cluster has the same origin, but claims of its own.
+fn has_other_history(head: &Head, floor: Floor) -> bool {
+    let claims = floor.claim.zip(head.claims.stamp_at(floor.revision));
+    floor.origin.is_some_and(|origin| head.origin != Some(origin))
+        || claims.is_some_and(|(floors, heads)| floors != heads)
+        || head.claims.rule_out(floor.applied)
 }
 
 /// A floor holds no data, so a damaged one fails nothing. The next owner replaces it.

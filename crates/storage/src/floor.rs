@@ -10,6 +10,7 @@ use freshet_format::{Damaged, DecodeError};
 use freshet_model::{Error, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::claims::Stamp;
 use crate::errors::{unavailable, unreachable, unreadable};
 use crate::paths;
 use crate::position::{Epoch, Position, Slot};
@@ -29,6 +30,9 @@ pub struct Floor {
     /// That head's [origin](crate::head::Head::origin).
     #[serde(default)]
     pub origin: Option<u64>,
+    /// The stamp of that head's latest [claim](crate::claims).
+    #[serde(default)]
+    pub claim: Option<Stamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +60,11 @@ impl Floor {
         exists: true,
         applied: Position { epoch: Epoch(1), slot: Slot(0) },
         origin: None,
+        claim: None,
     };
+
+    /// Refuses every head, until an operator puts the right head and floor back.
+    pub const HIGHEST: Self = Self { revision: u64::MAX, ..Self::LOWEST };
 
     /// All that the two say.
     pub fn merged(self, other: Self) -> Self {

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::checkpoint::CheckpointInfo;
+use crate::claims::Claims;
 use crate::copies::Copies;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
 use crate::failed_opens::FailedOpens;
@@ -85,6 +86,9 @@ pub struct Head {
     /// first claim that set `name`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<u64>,
+    /// The latest claims, by which this head's own entries, floors and objects are known.
+    #[serde(default, skip_serializing_if = "Claims::is_empty")]
+    pub claims: Claims,
     /// The unfinished copies of the namespace, and what is kept for them.
     #[serde(default, skip_serializing_if = "Copies::is_empty")]
     pub copies: Copies,
@@ -190,6 +194,7 @@ impl Head {
             failed_opens: FailedOpens::default(),
             name: None,
             origin: None,
+            claims: Claims::default(),
             copies: Copies::default(),
             unknown: Unknown::NONE,
         }
@@ -228,8 +233,9 @@ impl Head {
         self.generation = Generation(self.generation.0.wrapping_add(1));
     }
 
-    /// Names `owner`, with the next epoch.
-    pub fn claimed_by(self, owner: Incarnation) -> Self {
+    /// Names `owner`, with the next epoch. Call it on a new [revision](Self::revised).
+    pub fn claimed_by(mut self, owner: Incarnation) -> Self {
+        self.claims.add(self.epoch.next(), self.revision, self.token);
         Self { owner: Some(owner), epoch: self.epoch.next(), ..self }
     }
 

@@ -196,13 +196,16 @@ impl Indexer {
     ) -> Result<(Option<Built>, OwnedSemaphorePermit), Error> {
         let kind = work.kind();
         // A copied segment's contents have an id that is not its name. So do these, so that code
-        // which confuses the two fails at once, and not only after a copy.
-        let contents = ObjectId(!output.0);
-        let Work { schema, inputs, keep_tombstones, needless_tombstones, family, .. } = work;
+        // which confuses the two fails at once, and not only after a copy. It is all random, since
+        // it must differ from those of every other namespace.
+        let contents = ObjectId(self.host.token());
+        let Work { schema, inputs, claims, keep_tombstones, needless_tombstones, family, .. } =
+            work;
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {
                 let entries = read_entries(&self.host, &self.bucket, source, positions).await?;
+                entries.iter().try_for_each(|entry| entry.check_claim(source, &claims))?;
                 let changes: Vec<Changes> =
                     entries.into_iter().map(|entry| entry.changes).collect();
                 let Turn { lane, memory, .. } = turn;

@@ -9,6 +9,7 @@ use freshet_model::{Error, Name, Schema};
 use freshet_search::{Hidden, SegmentInfo, Share};
 use serde::{Deserialize, Serialize};
 
+use crate::claims::Claims;
 use crate::errors::unavailable;
 use crate::position::Position;
 
@@ -56,6 +57,9 @@ pub struct Work {
     pub schema: Arc<Schema>,
     /// The objects to read.
     pub inputs: Inputs,
+    /// The claims that must have written the entries of a fold.
+    #[serde(default, skip_serializing_if = "Claims::is_empty")]
+    pub claims: Claims,
     /// Whether an older segment may hold a row that the inputs delete.
     pub keep_tombstones: bool,
     /// For each input of a merge, the tombstones to leave out even so.
@@ -158,6 +162,7 @@ impl Work {
             family: None,
             keep_tombstones,
             needless_tombstones: Vec::new(),
+            claims: Claims::default(),
             is_urgent: false,
             timeout_factor: 1,
         }
@@ -172,6 +177,7 @@ impl Work {
             inputs,
             keep_tombstones,
             needless_tombstones: Vec::new(),
+            claims: Claims::default(),
             memory_bytes,
             family: None,
             is_urgent: false,

@@ -6,6 +6,7 @@
 
 pub mod age;
 pub mod checkpoint;
+pub mod claims;
 pub mod copies;
 pub mod current_head;
 pub mod encrypted_answers;
@@ -20,6 +21,7 @@ mod job_queue;
 pub mod list;
 pub mod log;
 pub mod marker;
+pub mod newer_objects;
 pub mod paths;
 pub mod position;
 pub mod purging;

@@ -2,7 +2,7 @@
 //! swap the head before they are acknowledged, so the bucket's listing alone is the answer.
 //!
 //! A damaged head may have any size, or be missing. So a name is left out only if its floor's size
-//! agrees, or else once the head has been read.
+//! agrees, or else once the head has been read. One that has lost both is still among the used names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
-use crate::current_head::read_current_head;
+use crate::current_head::{look_for_head, read_current_head};
 use crate::errors::{unavailable, unreachable};
 use crate::floor::Floor;
 use crate::head::Head;
@@ -64,10 +64,11 @@ async fn read_page(
     limit: usize,
 ) -> Result<(Vec<Name>, Option<String>), Error> {
     let list = |folder| list_sizes(bucket, folder, prefix, after);
-    let (heads, floors) = futures::try_join!(list(paths::HEADS), list(paths::FLOORS))?;
-    let full_pages = [&heads, &floors].into_iter().filter(|page| page.len() == PAGE_KEYS);
+    let (heads, floors, used) =
+        futures::try_join!(list(paths::HEADS), list(paths::FLOORS), list(paths::NAMES))?;
+    let full_pages = [&heads, &floors, &used].into_iter().filter(|page| page.len() == PAGE_KEYS);
     let last = full_pages.filter_map(|page| page.keys().next_back()).min().cloned();
-    let listed = BTreeSet::from_iter(heads.keys().chain(floors.keys()));
+    let listed = BTreeSet::from_iter(heads.keys().chain(floors.keys()).chain(used.keys()));
     let listed = listed.into_iter().filter(|name| last.as_ref().is_none_or(|last| *name <= last));
     let says =
         |sizes: &Sizes, name: &Name| sizes.get(name.as_str()).map(|it| Head::exists_by_size(*it));
@@ -106,7 +107,11 @@ async fn list_sizes(
 /// that whoever goes through all gets its error.
 async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     let bucket = &bucket.replaying();
-    let exists = match read_current_head(bucket, name).await {
+    let saved = match read_current_head(bucket, name).await {
+        Ok(None) => look_for_head(bucket, name).await,
+        found => found,
+    };
+    let exists = match saved {
         Err(Error::Damaged(_)) => {
             Floor::read(bucket, name).await.map(|it| it.is_none_or(|it| it.exists))
         }

@@ -10,6 +10,8 @@ use crate::position::{Epoch, Position, Slot};
 pub const HEADS: &str = freshet_cluster::HEADS_PREFIX;
 /// Holds every floor.
 pub const FLOORS: &str = "floors/";
+/// Holds an empty object for every name that has been claimed.
+pub const NAMES: &str = "names/";
 /// Holds every [`Part`] of every namespace.
 pub const NAMESPACES: &str = "namespaces/";
 /// Holds every marker.
@@ -25,6 +27,11 @@ pub fn head(name: &Name) -> String {
 /// The namespace's floor.
 pub fn floor(name: &Name) -> String {
     format!("{FLOORS}{name}")
+}
+
+/// Says that the name has been claimed.
+pub fn used_name(name: &Name) -> String {
+    format!("{NAMES}{name}")
 }
 
 /// One of the namespace's markers.

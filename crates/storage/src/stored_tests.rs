@@ -40,6 +40,8 @@ fn head() -> Head {
         has_resends: true,
         holds_no_ids: false,
     }];
+    // Earlier builds recorded no claims.
+    let head = Head { claims: Head::unwritten().claims, ..head };
     Head { position: POSITION, contents: Some(contents), receipts, age: AGE, ..head }
 }
 
@@ -49,6 +51,7 @@ fn entry() -> Entry {
     Entry {
         null_bytes: None,
         namespace: None,
+        claim: None,
         position: POSITION,
         committed: Slot(4),
         written_at: 9,

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 
 use crate::failure::no_longer_owner;
-use crate::state::TailEntry;
+use crate::state::{State, TailEntry};
 use crate::tenure::{Ending, Tenure};
 
 /// Garbage that falls due within this share of the grace period is deleted in one request.
@@ -166,7 +166,9 @@ impl Collector {
 
     /// Names an object that is about to be written.
     pub(crate) fn new_output(self: &Arc<Self>, kind: fn(ObjectId) -> Part) -> Output {
-        let id = self.tenure.epoch.object_id(self.tenure.context.host.token());
+        let Tenure { context, claims, epoch, replica, .. } = &*self.tenure;
+        let applied = replica.read(State::end).unwrap_or(epoch.start());
+        let id = claims.object_id(applied, context.host.token());
         self.ledger.lock().open_outputs.insert(id);
         Output { collector: self.clone(), id, part: Some(kind(id)), markers: Vec::new() }
     }

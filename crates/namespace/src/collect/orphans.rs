@@ -10,15 +10,17 @@ use freshet_bucket::{Listed, parse_upload_note};
 use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::errors::{report_damage, unavailable, unreachable};
+use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
+use freshet_storage::newer_objects::check_none_is_newer;
 use freshet_storage::paths::{self, Part};
 use freshet_storage::position::{Epoch, Position};
 
 use super::collector::Collector;
 use crate::failure::no_longer_owner;
-use crate::tenure::Tenure;
+use crate::tenure::{Ending, Tenure};
 
 /// Ample for one request that deletes garbage.
 const DELETION_TIME: Duration = Duration::from_secs(2);
@@ -34,6 +36,7 @@ impl Collector {
         let tail: BTreeSet<Position> =
             replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
         self.ensure_marker().await?;
+        self.check_head(&saved, &listed).await?;
         let orphan = |key: &str| {
             Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
         };
@@ -65,6 +68,23 @@ impl Collector {
         drop(saved);
         context.bucket.delete(&uploads).await.map_err(unreachable)?;
         Ok(orphans)
+    }
+
+    /// Fails if what was `listed` shows that we began from an old head. Our answers lack acknowledged
+    /// writes then, so the tenure ends, and the floor is made to refuse this head from now on.
+    async fn check_head(&self, saved: &SavedHead, listed: &[Listed]) -> Result<(), Error> {
+        let Tenure { context, name, .. } = &*self.tenure;
+        let head = self.tenure.revise(saved);
+        let checked =
+            check_none_is_newer(&context.host, &context.bucket, name, &head, listed).await;
+        if let Err(error @ Error::Damaged(_)) = &checked {
+            // An owner that has been replaced cannot judge what its successors have made.
+            self.check_seals().await?;
+            report_damage(name, error);
+            SavedFloor::default().raise(&context.bucket, name, Floor::HIGHEST).await?;
+            self.tenure.end(Ending::Untidy);
+        }
+        checked
     }
 
     /// Fails unless this owner's seals are the real ends of their epochs.

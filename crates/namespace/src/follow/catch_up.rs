@@ -153,6 +153,9 @@ async fn fetch_entries(
         read_entries(&context.host, &context.bucket, name, lacking),
     )?;
     read.extend(current);
+    for entry in &read {
+        knowledge.check_claim(entry).await?;
+    }
     if !read.is_empty() {
         metrics::counter!("freshet_follower_entries_read_total").increment(read.len() as u64);
         entries.extend(prepare(knowledge, read, &entries, schema).await?);

@@ -15,6 +15,7 @@ use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::current_head::read_current_head;
 use freshet_storage::head::Head;
+use freshet_storage::log::Entry;
 use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
@@ -146,6 +147,16 @@ impl Knowledge {
         let head = Arc::new(saved.map_or_else(Head::unwritten, |saved| saved.head));
         self.hear_head(head.clone());
         Ok(head)
+    }
+
+    /// Fails if an entry that was read from the bucket belongs to another history than the head.
+    pub async fn check_claim(&self, entry: &Entry) -> Result<(), Error> {
+        let known = self.heard.borrow().head.clone();
+        let head = match known.filter(|head| head.epoch >= entry.position.epoch) {
+            Some(head) => head,
+            None => Box::pin(self.read_head()).await?,
+        };
+        entry.check_claim(self.replica.name(), &head.claims)
     }
 
     /// Keeps an entry until it is confirmed, or the replica has passed its slot.

@@ -273,6 +273,7 @@ async fn load(
     let Some(Record::Entry(logged)) = record else {
         return Err(unavailable("an entry in doubt cannot be read"));
     };
+    knowledge.check_claim(&logged).await.map_err(unavailable)?;
     let before = schema_before.await?;
     let prepare = move || {
         let (entry, written_at) = (TailEntry::of(&logged, now), logged.written_at);

@@ -263,7 +263,7 @@ impl Publisher {
                 let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
                 let inputs = entries.map(TailEntry::position_and_bytes);
                 let work = Work::fold(snapshot.schema().clone(), inputs, keep_tombstones);
-                let work = Work { timeout_factor, ..work };
+                let work = Work { timeout_factor, claims: tenure.claims.clone(), ..work };
                 let (replaces, time_limit) =
                     (Replaces::Entries { first, count }, work.time_limit());
                 let fold =

@@ -145,9 +145,10 @@ async fn append(
         (draft.position, draft.schema.clone(), draft.reserved_bytes);
     let (started, written_at) = (host.now(), draft.written_at);
     let (view, namespace) = (tenure.context.cluster.view(), Some(NameHash::of(&tenure.name)));
+    let claim = tenure.claims.stamp();
     let (entry, body, changes) = host
         .compute(Lane::Write, move || {
-            let entry = Entry { namespace, ..draft.into_entry() };
+            let entry = Entry { namespace, claim, ..draft.into_entry() };
             let tail_entry = TailEntry::of(&entry, started);
             let record = Record::Entry(entry);
             let body = record.encode_for(&view.roster);

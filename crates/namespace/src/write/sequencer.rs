@@ -252,6 +252,7 @@ impl Draft {
             receipts,
             null_bytes: self.null_bytes.try_into().ok(),
             namespace: None,
+            claim: None,
         }
     }
 }

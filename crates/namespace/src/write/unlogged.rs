@@ -207,6 +207,10 @@ async fn swap(
             }
             if matches!(documents, Documents::Absent) {
                 let state = tenure.replica.read(State::clone)?;
+                if state.documents.existing().is_err() {
+                    // This is the repair, so whatever does not fit the earlier claims may go too.
+                    head.claims.forget_earlier();
+                }
                 // Nothing can be copied from a damaged namespace.
                 let describe = || Description::of(tenure, state, &saved.head.purging).ok();
                 head.copies.keep_spare(|| describe().map(Description::into_spare));

@@ -13,6 +13,7 @@ use freshet_model::{Changes, Error, Name, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use crate::claims::{Claims, Stamp};
 use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
 use crate::features;
 use crate::paths::Part;
@@ -64,6 +65,20 @@ pub struct Entry {
     /// Whose entry it is. Earlier builds did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<NameHash>,
+    /// The claim under which it was written. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<Stamp>,
+}
+
+impl Entry {
+    /// Fails if one of `claims` began the entry's epoch, and another claim wrote it.
+    pub fn check_claim(&self, name: &Name, claims: &Claims) -> Result<(), Error> {
+        if claims.stamp_of(self.position.epoch).is_some_and(|ours| self.claim != Some(ours)) {
+            let reason = "it is from another cluster, or the head is not the latest";
+            return Err(damaged(&Part::Log(self.position).key(name), reason));
+        }
+        Ok(())
+    }
 }
 
 /// Stands for a namespace's name, for which a seal has no room.
@@ -134,6 +149,15 @@ impl Form {
 }
 
 impl Record {
+    /// See [`Entry::check_claim`]. A seal needs no such check: in an empty slot or in place of a seal it
+    /// means the same whoever wrote it, and in place of an entry it is that entry's loss.
+    pub(crate) fn if_under(self, name: &Name, claims: &Claims) -> Result<Self, Error> {
+        if let Self::Entry(entry) = &self {
+            entry.check_claim(name, claims)?;
+        }
+        Ok(self)
+    }
+
     /// The slots of its epoch before this one were filled by the time that it was sent.
     pub fn confirms(&self) -> Position {
         match *self {

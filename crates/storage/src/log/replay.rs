@@ -17,6 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::entry::{encode_seal, read_record_once, read_seal};
 use super::{Entry, Record};
+use crate::claims::Claims;
 use crate::errors::{damaged, missing, unreachable};
 use crate::head::Head;
 use crate::paths::Part;
@@ -56,6 +57,7 @@ struct EpochLog {
     skips_entries: bool,
     /// Only the last epoch is likely to lack a seal, and so to need a look beyond its end.
     is_last: bool,
+    claims: Claims,
 }
 
 impl Replay {
@@ -102,6 +104,7 @@ impl Replay {
                 sealed: false,
                 skips_entries,
                 is_last,
+                claims: head.claims.clone(),
             };
             log.read_on(host, bucket, name).await.map(|()| log)
         };
@@ -145,11 +148,14 @@ impl EpochLog {
 
     async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
         let bucket = &bucket.replaying();
-        let skips_entries = self.skips_entries;
+        let (skips_entries, claims) = (self.skips_entries, &self.claims.clone());
         let read = |position| async move {
             match skips_entries {
                 true => read_seal(bucket, name, position).await,
-                false => read_record_once(host, bucket, name, position).await,
+                false => {
+                    let record = read_record_once(host, bucket, name, position).await?;
+                    record.map(|record| record.if_under(name, claims)).transpose()
+                }
             }
         };
         for round in 0.. {

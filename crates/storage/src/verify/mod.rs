@@ -21,6 +21,7 @@ use crate::floor::Floor;
 use crate::head::Head;
 use crate::list::list_all;
 use crate::log::SEAL_BYTES;
+use crate::newer_objects::check_none_is_newer;
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
 use crate::receipts::read_receipts;
 
@@ -119,6 +120,10 @@ impl Verifier<'_> {
             // What looked like the log's end may have been an entry that was collected.
             let outrun = open_end.is_some_and(|end| end < after_log.position);
             if !outrun && round.faults.keys().all(|part| latest.needs(*part)) {
+                // A lost entry may be all that is wrong, and that has been found already.
+                if round.faults.is_empty() {
+                    check_none_is_newer(self.host, self.bucket, name, &latest, &listed).await?;
+                }
                 return Ok(round.conclude(listed));
             }
             known_sound.append(&mut round.sound);

@@ -97,7 +97,7 @@ async fn write_with_key(rig: &Rig, name: &str, ids: std::ops::Range<u64>) -> u16
     rig.try_write(name, &Vec::from_iter(ids), &deletes, Some(&key)).await
 }
 
-/// `heads`, `floors`, `chores`, `log`, `segments`, `receipts` or `checkpoints`.
+/// `heads`, `floors`, `names`, `chores`, `log`, `segments`, `receipts` or `checkpoints`.
 fn kind(key: &str) -> &str {
     key.split('/').nth(if key.starts_with("namespaces/") { 2 } else { 0 }).unwrap()
 }
@@ -201,7 +201,10 @@ fn try_all(shape: Shape, kinds: &[&str]) {
 
 #[test]
 fn no_damage_to_an_indexed_namespace_gives_a_wrong_answer_or_destroys_anything() {
-    try_all(Shape::Folded, &["heads", "floors", "chores", "segments", "receipts", "checkpoints"]);
+    try_all(
+        Shape::Folded,
+        &["heads", "floors", "names", "chores", "segments", "receipts", "checkpoints"],
+    );
 }
 
 #[test]

@@ -4,6 +4,9 @@ use super::*;
 
 const HEAD: &str = "heads/tenant";
 const FLOOR: &str = "floors/tenant";
+const USED: &str = "names/tenant";
+/// Ample for a census, and for the sweep that follows it.
+const CENSUS_TIME: Duration = ms(3_600_000);
 
 /// Two folds, and all the objects as they were after the first.
 async fn fold_twice(rig: &Rig) -> Objects {
@@ -54,23 +57,25 @@ async fn lose_head_and_floor(rig: &Rig) -> Option<Bytes> {
     exact
 }
 
-/// Only a listing could tell, and no request makes one.
 #[test]
-#[should_panic(expected = "known bug missing_head")]
 fn a_request_notices_a_missing_head_whose_floor_is_missing_too() {
     tell_afresh(async |rig| {
-        assert!(lose_head_and_floor(rig).await.is_some());
-        assert!(rig.rows(NAME).await != Err(404), "known bug missing_head");
+        let exact = lose_head_and_floor(rig).await;
+        let before = rig.keys("namespaces/");
+        assert_eq!(rig.rows(NAME).await, Err(500));
+        assert_eq!(rig.try_write(NAME, &[6], &[], None).await, 500);
+        sleep(SWEEPING_TIME).await;
+        assert_eq!(rig.keys("namespaces/"), before);
+        rig.replace(HEAD, exact);
+        assert_eq!(rig.rows(NAME).await.unwrap().as_array().unwrap().len(), 3);
     });
 }
 
-/// The list call goes by heads and floors alone.
 #[test]
-#[should_panic(expected = "known bug missing_head")]
 fn a_namespace_that_has_lost_its_head_and_its_floor_is_listed_before_anything_names_it() {
     tell_afresh(async |rig| {
         lose_head_and_floor(rig).await;
-        assert!(rig.is_listed(NAME).await, "known bug missing_head");
+        assert!(rig.is_listed(NAME).await);
     });
 }
 
@@ -163,7 +168,7 @@ fn a_namespace_whose_head_is_lost_is_listed_from_the_moment_that_its_creation_is
     });
 }
 
-/// The bucket is then exactly what it would be had the second write's fold never been published.
+/// Only a listing could tell, and no request waits for one.
 #[test]
 #[should_panic(expected = "known bug wrong_head")]
 fn an_older_head_is_noticed_even_beside_its_own_floor() {
@@ -178,4 +183,143 @@ fn an_older_head_is_noticed_even_beside_its_own_floor() {
         let rows = rig.rows(NAME).await;
         assert!(rows == expected || rows == Err(500), "known bug wrong_head: {rows:?}");
     });
+}
+
+/// Only a listing could tell, and no request to a name that has no trace at all makes one.
+#[test]
+#[should_panic(expected = "known bug missing_head")]
+fn a_request_notices_a_namespace_that_has_lost_everything_outside_its_own_folder() {
+    tell_afresh(async |rig| {
+        lose_head_and_floor(rig).await;
+        assert!(rig.replace(USED, None).is_some());
+        assert!(rig.rows(NAME).await != Err(404), "known bug missing_head");
+    });
+}
+
+/// Waits for `NAME` to be found damaged. It must have lost no segment, and be whole with `exact` put back.
+async fn notice_and_repair(rig: &Rig, exact: &Objects, expected: Rows, wait: Duration) {
+    sleep(wait).await;
+    assert_eq!(rig.rows(NAME).await, Err(500));
+    assert!(!rig.damage().await.is_empty());
+    let objects = rig.objects();
+    assert!(exact.keys().all(|key| !key.contains("/segments/") || objects.contains_key(key)));
+    rig.kill_all_and_let_requests_land().await;
+    for key in [HEAD, FLOOR] {
+        rig.replace(key, Some(exact[key].clone()));
+    }
+    rig.restart_node().await;
+    assert_eq!(rig.rows(NAME).await, expected);
+}
+
+#[test]
+fn a_namespace_that_has_lost_everything_outside_its_own_folder_loses_nothing_more() {
+    for is_written in [false, true] {
+        tell_afresh(async |rig| {
+            fold_twice(rig).await;
+            let expected = rig.rows(NAME).await;
+            rig.fleet.stop(NODE).await;
+            rig.kill_all_and_let_requests_land().await;
+            let exact = rig.objects();
+            let outside = |key: &&String| key.contains(NAME) && !key.starts_with("namespaces/");
+            exact.keys().filter(outside).for_each(|key| drop(rig.replace(key, None)));
+            rig.restart_node().await;
+            if is_written {
+                rig.fleet.start(NODE + 1);
+                rig.append(NAME, 10..20).await;
+            }
+            notice_and_repair(rig, &exact, expected, CENSUS_TIME).await;
+        });
+    }
+}
+
+/// Puts back all that the namespace had after its first fold, and gives what it had after its second.
+async fn go_back(rig: &Rig, has_new_owner: bool) -> (Objects, Rows) {
+    rig.write(NAME, &[1, 2, 3], &[]).await;
+    rig.index(NAME).await;
+    let older = rig.objects();
+    if has_new_owner {
+        rig.restart_node().await;
+    }
+    rig.write(NAME, &[4], &[1]).await;
+    rig.index(NAME).await;
+    let expected = rig.rows(NAME).await;
+    rig.kill_all_and_let_requests_land().await;
+    let exact = rig.objects();
+    for (key, body) in older.into_iter().filter(|(key, _)| key.contains(NAME)) {
+        rig.replace(&key, Some(body));
+    }
+    (exact, expected)
+}
+
+#[test]
+fn an_older_head_whose_floor_is_lost_is_damage() {
+    for has_new_owner in [false, true] {
+        tell_afresh(async |rig| {
+            let (exact, expected) = go_back(rig, has_new_owner).await;
+            rig.replace(FLOOR, None);
+            rig.restart_node().await;
+            notice_and_repair(rig, &exact, expected, Duration::ZERO).await;
+        });
+    }
+}
+
+#[test]
+fn verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected() {
+    for has_new_owner in [false, true] {
+        tell_afresh(async |rig| {
+            let (exact, expected) = go_back(rig, has_new_owner).await;
+            assert!(!rig.damage().await.is_empty());
+            rig.restart_node().await;
+            rig.rows(NAME).await.ok();
+            notice_and_repair(rig, &exact, expected, CENSUS_TIME).await;
+        });
+    }
+}
+
+/// The head of a restored copy, which has been claimed so often and names no object that we lack.
+fn try_head_of_restored_copy(claims: usize, is_folded: bool) {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        let backup = rig.objects();
+        let copy = move || {
+            tell_from(7, &backup, async |copy| {
+                for _ in 0..claims {
+                    copy.restart_node().await;
+                    copy.rows(NAME).await.unwrap();
+                }
+                for read_only in [true, false, true, false] {
+                    assert_eq!(copy.set_read_only(NAME, read_only).await, 200);
+                }
+                assert_eq!(copy.delete(NAME).await, 200);
+                copy.world.storage.read(HEAD)
+            })
+        };
+        let head = std::thread::spawn(copy).join().unwrap().unwrap();
+        if !is_folded {
+            rig.kill_indexer();
+        }
+        rig.write(NAME, &[5], &[]).await;
+        sleep(ms(10_000)).await;
+        rig.kill_all_and_let_requests_land().await;
+        let exact = rig.replace(HEAD, head);
+        rig.restart_node().await;
+        assert!(rig.rows(NAME).await == Err(500), "known bug head_of_another_cluster");
+        assert!(!rig.damage().await.is_empty());
+        sleep(SWEEPING_TIME).await;
+        rig.replace(HEAD, exact);
+        assert_eq!(rig.rows(NAME).await.unwrap().as_array().unwrap().len(), 4);
+    });
+}
+
+#[test]
+fn a_later_head_from_a_restored_copy_is_damage() {
+    try_head_of_restored_copy(1, true);
+    try_head_of_restored_copy(3, false);
+}
+
+/// Its record of claims no longer reaches back to our floor, which could as well be an old one of its own.
+#[test]
+#[should_panic(expected = "known bug head_of_another_cluster")]
+fn so_is_one_that_has_been_claimed_very_often_there() {
+    try_head_of_restored_copy(freshet_storage::claims::MAX_CLAIMS + 1, true);
 }

@@ -103,23 +103,60 @@ fn another_namespaces_entry_or_seal_is_damage() {
     }
 }
 
-/// An entry says whose it is only by name.
-#[test]
-#[should_panic(expected = "known bug head_of_another_cluster")]
-fn an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage() {
-    let key = slot(NAME, 1, 1);
-    let other = tell_from(7, &Objects::new(), async |rig| {
+/// What another cluster has in this slot of a namespace of the same name.
+fn entry_of_another_cluster(key: &str) -> Option<Bytes> {
+    let told = tell_from(7, &Objects::new(), async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 10..12).await;
-        rig.world.storage.read(&key).unwrap()
+        rig.world.storage.read(key).unwrap()
     });
-    let other = other.unwrap();
+    Some(told.unwrap())
+}
+
+#[test]
+fn an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage() {
+    let key = slot(NAME, 1, 1);
+    let other = entry_of_another_cluster(&key);
     tell_afresh(async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 0..3).await;
-        rig.replace(&key, Some(other));
+        rig.survive(&[(&key, other)]).await;
+    });
+}
+
+#[test]
+fn nor_is_such_an_entry_folded_while_its_owner_lives() {
+    let key = slot(NAME, 1, 1);
+    let other = entry_of_another_cluster(&key);
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..3).await;
+        let (expected, exact) = (rig.rows(NAME).await, rig.replace(&key, other));
+        rig.fleet.start(NODE + 1);
+        sleep(SWEEPING_TIME).await;
+        assert!(rig.keys("namespaces/tenant/segments/").is_empty());
+        rig.replace(&key, exact);
         rig.restart_node().await;
-        assert!(rig.rows(NAME).await == Err(500), "known bug head_of_another_cluster");
+        assert_eq!(rig.rows(NAME).await, expected);
+    });
+}
+
+/// A seal does not say which cluster wrote it, and need not.
+#[test]
+fn another_clusters_seal_in_place_of_the_last_entry_is_damage() {
+    let key = slot(NAME, 1, 2);
+    let other = tell_from(7, &Objects::new(), async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 10..12).await;
+        rig.restart_node().await;
+        rig.rows(NAME).await.unwrap();
+        rig.world.storage.read(&key).unwrap()
+    });
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..3).await;
+        sleep(ms(3_000)).await;
+        rig.survive(&[(&key, Some(other.unwrap()))]).await;
     });
 }
 
