@@ -63,6 +63,11 @@ impl FloorKeeper {
         self.wanted.borrow().floor.is_some()
     }
 
+    /// That of the last floor which it has saved.
+    pub fn saved_revision(&self) -> Option<u64> {
+        self.progress.borrow().saved.map(|floor| floor.revision)
+    }
+
     /// `head` has been saved.
     pub fn note_head(&self, head: &Head) {
         let (revision, exists) = (head.revision, head.contents.is_some());

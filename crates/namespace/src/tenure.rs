@@ -288,6 +288,7 @@ impl Tenure {
         claims.note_inherited_end(self.inherited_end);
         Head {
             claims,
+            floor_revision: self.floor.saved_revision().or(saved.head.floor_revision),
             failed_opens: if is_opened {
                 FailedOpens::default()
             } else {

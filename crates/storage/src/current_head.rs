@@ -29,7 +29,12 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
     if !is_current(&saved) {
         return Err(damaged(&paths::head(name), "it is not the latest head that was saved"));
     }
-    if floor.is_some_and(|floor| has_other_history(&saved.head, floor)) {
+    // The floor may have been read before it was raised. By now it must have been.
+    let is_out_of_reach =
+        |floor: Option<Floor>| floor.is_some_and(|it| has_outrun(&saved.head, it));
+    if floor.is_some_and(|floor| has_other_history(&saved.head, floor))
+        || is_out_of_reach(floor) && is_out_of_reach(read_floor(bucket, name).await?)
+    {
         let reason = format!("either it or {} is from another cluster", paths::floor(name));
         return Err(damaged(&paths::head(name), reason));
     }
@@ -70,6 +75,14 @@ fn has_other_history(head: &Head, floor: Floor) -> bool {
     floor.origin.is_some_and(|origin| head.origin != Some(origin))
         || claims.is_some_and(|(floors, heads)| floors != heads)
         || head.claims.rule_out(floor.applied)
+}
+
+/// Whether the floor is from before all the claims that the head remembers, although the head says that
+/// it was raised since. Nothing then shows that the two belong together.
+fn has_outrun(head: &Head, floor: Floor) -> bool {
+    floor.claim.is_some()
+        && head.claims.stamp_at(floor.revision).is_none()
+        && head.floor_revision > Some(floor.revision)
 }
 
 /// A floor holds no data, so a damaged one fails nothing. The next owner replaces it.

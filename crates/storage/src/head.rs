@@ -89,6 +89,9 @@ pub struct Head {
     /// The latest claims, by which this head's own entries, floors and objects are known.
     #[serde(default, skip_serializing_if = "Claims::is_empty")]
     pub claims: Claims,
+    /// A revision that the floor is known to have reached.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor_revision: Option<u64>,
     /// The unfinished copies of the namespace, and what is kept for them.
     #[serde(default, skip_serializing_if = "Copies::is_empty")]
     pub copies: Copies,
@@ -194,6 +197,7 @@ impl Head {
             failed_opens: FailedOpens::default(),
             name: None,
             origin: None,
+            floor_revision: None,
             claims: Claims::default(),
             copies: Copies::default(),
             unknown: Unknown::NONE,

@@ -303,7 +303,7 @@ fn try_head_of_restored_copy(claims: usize, is_folded: bool) {
         rig.kill_all_and_let_requests_land().await;
         let exact = rig.replace(HEAD, head);
         rig.restart_node().await;
-        assert!(rig.rows(NAME).await == Err(500), "known bug head_of_another_cluster");
+        assert_eq!(rig.rows(NAME).await, Err(500));
         assert!(!rig.damage().await.is_empty());
         sleep(SWEEPING_TIME).await;
         rig.replace(HEAD, exact);
@@ -317,9 +317,8 @@ fn a_later_head_from_a_restored_copy_is_damage() {
     try_head_of_restored_copy(3, false);
 }
 
-/// Its record of claims no longer reaches back to our floor, which could as well be an old one of its own.
+/// Its record of claims no longer reaches back to our floor.
 #[test]
-#[should_panic(expected = "known bug head_of_another_cluster")]
 fn so_is_one_that_has_been_claimed_very_often_there() {
     try_head_of_restored_copy(freshet_storage::claims::MAX_CLAIMS + 1, true);
 }
