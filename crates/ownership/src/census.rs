@@ -66,7 +66,7 @@ pub(crate) async fn run(context: Arc<Context>) {
     }
 }
 
-fn is_oldest_node(view: &View) -> bool {
+pub(crate) fn is_oldest_node(view: &View) -> bool {
     let nodes = view.roster.members.iter().filter(|member| member.role == Role::Node);
     view.me.is_some() && nodes.map(|node| node.incarnation).min() == view.me
 }

@@ -17,6 +17,7 @@ mod census;
 mod claim;
 mod controller;
 mod copy;
+mod dead_pulses;
 mod follower_rpc;
 mod handover;
 mod incoming_copy;

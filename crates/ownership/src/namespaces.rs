@@ -30,7 +30,7 @@ use crate::peer::{Message, Reply};
 use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::sweep::Sweeper;
-use crate::{census, controller, copy, handover};
+use crate::{census, controller, copy, dead_pulses, handover};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -84,6 +84,7 @@ impl Namespaces {
         host.detach(freshet_namespace::audit_cache(registry.context.clone()));
         host.detach(sweeper.clone().run());
         host.detach(census::run(registry.context.clone()));
+        host.detach(dead_pulses::run(registry.context.clone()));
         Self { registry, sweeper, local_indexer }
     }
 

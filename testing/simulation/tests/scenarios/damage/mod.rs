@@ -3,6 +3,7 @@
 mod acknowledgments;
 mod every_object;
 mod heads;
+mod leftovers;
 mod log;
 
 use std::collections::{BTreeMap, BTreeSet};

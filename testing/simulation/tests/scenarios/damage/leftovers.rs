@@ -1,0 +1,73 @@
+//! What stays in the bucket after a crash or while a namespace is damaged, and what makes it go.
+
+use freshet_cluster::{PULSES_PREFIX, ROSTER_KEY, Roster};
+use freshet_format::envelope;
+
+use super::*;
+
+const HOUR: Duration = ms(3_600_000);
+const SECRET: &str = "a value that was deleted";
+
+#[test]
+fn the_pulse_of_a_process_that_crashed_is_deleted_and_no_other() {
+    tell_afresh(async |rig| {
+        let before = rig.keys(PULSES_PREFIX);
+        rig.restart_node().await;
+        assert_eq!(rig.keys(PULSES_PREFIX).len(), 3);
+        sleep(2 * HOUR + ms(10_000)).await;
+        let after = rig.keys(PULSES_PREFIX);
+        assert_eq!((after.len(), after.intersection(&before).count()), (2, 1));
+    });
+}
+
+/// Nothing is deleted before the repair, since it may be needed for that.
+#[test]
+fn a_damaged_namespace_never_says_that_it_is_purged_and_is_purged_after_either_repair() {
+    for is_put_back in [true, false] {
+        tell_afresh(async |rig| {
+            let has_secret = || {
+                let holds =
+                    |body: &[u8]| body.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
+                rig.world.storage.plain_contents().values().any(|body| holds(body))
+            };
+            let rows = json!({"upsert_rows": [{"id": 1, "tenant": SECRET}, {"id": 2}]});
+            assert_eq!(rig.call("POST", "/v2/namespaces/tenant", rows, None).await.0, 200);
+            rig.index(NAME).await;
+            rig.kill_indexer();
+            rig.write(NAME, &[], &[1]).await;
+            let key = slot(NAME, 1, 1);
+            let exact = rig.replace(&key, Some("damaged".into()));
+            rig.restart_node().await;
+            rig.fleet.start(NODE + 1);
+            let purge = async |method, body| {
+                rig.call(method, "/v1/namespaces/tenant/purge", body, None).await.0
+            };
+            assert_eq!([purge("POST", json!({})).await, purge("GET", Value::Null).await], [500; 2]);
+            assert!(has_secret());
+            if is_put_back {
+                rig.replace(&key, exact);
+                rig.restart_node().await;
+            } else {
+                assert_eq!(rig.delete(NAME).await, 200);
+            }
+            sleep(freshet_simulation::purge_deadline(&rig.fleet.plan.settings)).await;
+            assert!(!has_secret());
+        });
+    }
+}
+
+/// A namespace of an earlier build may have nothing but a head outside its own folder.
+#[test]
+#[should_panic(expected = "known bug small_promises_given_up")]
+fn a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded() {
+    let mut objects = tell_afresh(async |rig| rig.objects());
+    let roster: Roster = envelope::decode(&objects[ROSTER_KEY]).unwrap();
+    objects.insert(ROSTER_KEY.into(), envelope::encode(&Roster { was_upgraded: true, ..roster }));
+    let told = tell_from(1, &objects, async |rig| {
+        rig.world.storage.take_requests();
+        assert_eq!(rig.rows("unused").await, Err(404));
+        let sent = rig.world.storage.take_requests();
+        sent.iter().any(|it| it.verb == Verb::List && it.key.contains("unused"))
+    });
+    assert!(!told.unwrap(), "known bug small_promises_given_up");
+}
