@@ -54,7 +54,7 @@ pub(crate) enum Signer {
 }
 
 impl Signer {
-    async fn sign_again(&self, request: &mut HttpRequest) -> Result<(), Failure> {
+    pub(crate) async fn sign_again(&self, request: &mut HttpRequest) -> Result<(), Failure> {
         let Some(old) = text(request.headers(), AUTHORIZATION.as_str()).map(str::to_owned) else {
             return Ok(());
         };

@@ -22,6 +22,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::digest::{Expected, Signer};
+use crate::uncommitted;
 
 /// How much of a foreign reply is quoted in the error.
 const MAX_QUOTED_BYTES: usize = 300;
@@ -40,6 +41,8 @@ pub(crate) struct Dialect {
     pub listing: &'static str,
     /// The status of a PUT that was saved.
     pub saved: u16,
+    /// Whether its listings must be asked to show [unfinished uploads](uncommitted).
+    pub has_uncommitted_blobs: bool,
 }
 
 pub(crate) const S3: Dialect = Dialect {
@@ -47,6 +50,7 @@ pub(crate) const S3: Dialect = Dialect {
     refusals: &["PreconditionFailed", "ConditionalRequestConflict", "OperationAborted"],
     listing: "ListBucketResult",
     saved: 200,
+    has_uncommitted_blobs: false,
 };
 
 pub(crate) const GOOGLE: Dialect = Dialect { refusals: &["PreconditionFailed"], ..S3 };
@@ -56,6 +60,7 @@ pub(crate) const AZURE: Dialect = Dialect {
     refusals: &["ConditionNotMet", "BlobAlreadyExists"],
     listing: "EnumerationResults",
     saved: 201,
+    has_uncommitted_blobs: true,
 };
 
 /// Marks a request whose reply is to be checked. The client's requests for credentials share its
@@ -118,6 +123,11 @@ impl HttpService for CheckedClient {
         if call == Some(Call::Put) || is_part {
             expected = Some(Expected::add_to(&mut request, &self.signer).await.map_err(failure)?);
         }
+        let lists_uncommitted = call == Some(Call::List) && self.dialect.has_uncommitted_blobs;
+        if lists_uncommitted {
+            uncommitted::ask_for(&mut request).map_err(failure)?;
+            self.signer.sign_again(&mut request).await.map_err(failure)?;
+        }
         let response = self.client.execute(request).await?;
         expected.inspect(|expected| expected.note(response.headers()));
         let Some(call) = call else { return Ok(response) };
@@ -127,7 +137,10 @@ impl HttpService for CheckedClient {
         }
         let has_tag = has_strong_tag(&response);
         let (head, body) = response.into_parts();
-        let body = body.bytes().await?;
+        let mut body = body.bytes().await?;
+        if lists_uncommitted && let Ok(listing) = std::str::from_utf8(&body) {
+            body = uncommitted::complete(listing).into();
+        }
         if self.dialect.accepts(call, status.as_u16(), has_tag, &body) {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
