@@ -19,6 +19,8 @@ use tempfile::TempDir;
 /// SeaweedFS takes a second to settle a race of four.
 const RACERS: usize = 2;
 const RACES: usize = 30;
+/// Of an upload that has just begun.
+const PARTS_IN_FLIGHT: usize = 4;
 
 pub fn connect(bucket: &ExternalBucket, prefix: &str) -> Arc<dyn Store> {
     CloudStore::with_settings(&format!("{}{prefix}", bucket.location), bucket.variables()).unwrap()
@@ -101,22 +103,29 @@ async fn on_azure_an_unfinished_upload_is_listed_and_its_abort_harms_no_object()
     let server = Azurite::start(data.path()).await.unwrap();
     let (store, progress) = (&*connect(&server.bucket(), ""), Progress::default());
     let upload = stall_an_upload(store, &progress).await;
-    let notes = keys(store).await;
-    assert_eq!(notes.len(), 1, "the upload left no note");
-    store.delete(&notes).await.unwrap();
-    // Unlike Azure, Azurite keeps the parts when a blob is put in their place, so that cannot be shown.
+    let listed = keys(store).await;
+    assert_eq!(listed, ["large", "large.upload-"], "the parts, and their note");
+    let notes = &listed[1..];
     drop(upload);
-    assert_eq!(keys(store).await, [""; 0]);
+    store.delete(notes).await.unwrap();
+    // A part that was on its way may land after any deletion, and is then listed again.
+    let mut is_empty = false;
+    for _ in 0..=PARTS_IN_FLIGHT {
+        let left = keys(store).await;
+        is_empty |= left.is_empty();
+        assert!(left.iter().all(|key| key == "large"), "{left:?}");
+        store.delete(&left).await.unwrap();
+    }
+    assert!(is_empty, "the parts cannot be deleted");
 
     // A note that outlives its upload costs the object nothing.
     store.put("large", "whole".into(), Precondition::None).await.unwrap();
-    store.delete(&notes).await.unwrap();
+    store.delete(notes).await.unwrap();
     assert_eq!(store.get("large", None).await.unwrap().unwrap().body, "whole");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Azurite; `scripts/test rust` installs it and runs this"]
-#[should_panic(expected = "known bug azure_parts_stay")]
 async fn on_azure_parts_that_are_sent_after_an_abort_are_listed_though_their_sender_dies() {
     let data = TempDir::new().unwrap();
     let server = Azurite::start(data.path()).await.unwrap();
@@ -128,7 +137,8 @@ async fn on_azure_parts_that_are_sent_after_an_abort_are_listed_though_their_sen
         send_a_part(&mut upload, &progress).await;
     }
     std::mem::forget(upload);
-    assert!(!keys(store).await.is_empty(), "known bug azure_parts_stay");
+    assert_eq!(keys(store).await, ["large"]);
+    assert!(store.get("large", None).await.unwrap().is_none());
 }
 
 /// This runs our code for Google, but shows nothing about their service.
