@@ -3,6 +3,9 @@
 //! A long queue is not yet an overload. It may be a burst, such as the queries held during a
 //! takeover, or come from a few clients that each wait for an answer and so slow down by themselves.
 //! Only one that *stays* long is. From then on, length adds nothing but latency.
+//!
+//! Without a lease all queries come in bursts, since one read of the roster releases many. Each burst
+//! would then pass for the last overload going on. So there a queue that has been short lately refuses nothing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,10 +21,24 @@ pub(super) const OVERLOADED_AFTER: Duration = Duration::from_secs(1);
 /// An overloaded queue takes only what it can serve in this time.
 pub(super) const OVERLOADED_WAIT: Duration = Duration::from_millis(20);
 
+/// Longer than the time between two proofs, so that a thread which has room catches up within it.
+pub(super) const LONGEST_BURST: Duration = Duration::from_millis(200);
+
+/// What a queue cannot see for itself.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Outlook {
+    /// The threads are known to be overloaded, so a long queue has no hope of draining.
+    pub is_hurried: bool,
+    /// A queue may hold too much for this long, only because of how its items come.
+    pub longest_burst: Duration,
+}
+
 pub(super) struct Fifo<T> {
     waiting: VecDeque<Waiting<T>>,
     /// How long the last item served had waited, for each place in front of it and its own.
     pace: Duration,
+    /// When it last held no more than an overloaded queue may.
+    last_short: Instant,
     long_since: Option<Instant>,
     overloaded_until: Instant,
 }
@@ -34,13 +51,16 @@ struct Waiting<T> {
 
 impl<T> Default for Fifo<T> {
     fn default() -> Self {
-        let (pace, overloaded_until) = Default::default();
-        Self { waiting: VecDeque::new(), pace, long_since: None, overloaded_until }
+        let (pace, last_short, overloaded_until) = Default::default();
+        Self { waiting: VecDeque::new(), pace, last_short, long_since: None, overloaded_until }
     }
 }
 
 impl<T> Fifo<T> {
     pub(super) fn join(&mut self, item: T, now: Instant) {
+        if self.is_empty() {
+            self.last_short = now;
+        }
         let place = self.waiting.len() as u32 + 1;
         self.waiting.push_back(Waiting { item, since: now, place });
     }
@@ -50,6 +70,9 @@ impl<T> Fifo<T> {
         self.pace = (now - since) / place;
         if !self.is_long(now) {
             self.long_since = None;
+        }
+        if self.is_short(now) {
+            self.last_short = now;
         }
         Some(item)
     }
@@ -75,15 +98,16 @@ impl<T> Fifo<T> {
         now < self.overloaded_until
     }
 
-    /// Whether a newcomer should be refused. `hurried` means that the threads are known to be
-    /// overloaded, so that a long queue has no hope of draining.
-    pub(super) fn is_full(&mut self, hurried: bool, now: Instant) -> bool {
-        let is_full = if self.is_overloaded(now) {
-            self.is_long(now) || self.pace * self.waiting.len() as u32 > OVERLOADED_WAIT
+    /// Whether a newcomer should be refused.
+    pub(super) fn is_full(&mut self, outlook: Outlook, now: Instant) -> bool {
+        let holds_too_much = if self.is_overloaded(now) {
+            !self.is_short(now)
         } else {
             self.is_long(now)
-                && (hurried || now - *self.long_since.get_or_insert(now) >= OVERLOADED_AFTER)
+                && (outlook.is_hurried
+                    || now - *self.long_since.get_or_insert(now) >= OVERLOADED_AFTER)
         };
+        let is_full = holds_too_much && now - self.last_short >= outlook.longest_burst;
         if is_full {
             self.overloaded_until = now + OVERLOADED_AFTER;
         }
@@ -97,6 +121,10 @@ impl<T> Fifo<T> {
             return Vec::new();
         }
         self.waiting.drain(1..).map(|waiting| waiting.item).collect()
+    }
+
+    fn is_short(&self, now: Instant) -> bool {
+        !self.is_long(now) && self.pace * self.waiting.len() as u32 <= OVERLOADED_WAIT
     }
 
     fn is_long(&self, now: Instant) -> bool {

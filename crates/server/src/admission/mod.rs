@@ -28,7 +28,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use delay::SearchDelay;
-use fifo::Fifo;
+use fifo::{Fifo, LONGEST_BURST, Outlook};
 use queue::{Places, Queue, Round};
 pub(crate) use refusals::Refusals;
 
@@ -69,6 +69,7 @@ struct FairLane {
     machine: Arc<dyn Machine>,
     lane: Lane,
     places: [Places; 2],
+    outlook: Outlook,
     lines: Mutex<Lines<Queued>>,
     queued: AtomicUsize,
     /// `None` for the write lane.
@@ -90,12 +91,14 @@ impl Admission {
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
         });
+        let longest_burst = if has_lease { Duration::ZERO } else { LONGEST_BURST };
         let lane = |lane, places| {
             Arc::new(FairLane {
                 host: host.clone(),
                 machine: host.machine(),
                 lane,
                 places,
+                outlook: Outlook { is_hurried: false, longest_burst },
                 lines: Mutex::default(),
                 queued: AtomicUsize::new(0),
                 searching: (lane != Lane::Write).then(|| searching.clone()),
@@ -137,7 +140,7 @@ impl FairLane {
             return Ok(());
         }
         let mut lines = self.lines.lock();
-        if !lines.refuses(&path(share), &self.places, false, now) {
+        if !lines.refuses(&path(share), &self.places, self.outlook, now) {
             return Ok(());
         }
         let shed = lines.shed(&path(share), now);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use freshet_host::Instant;
 
-use super::fifo::{Fifo, LONG_QUEUE, OVERLOADED_AFTER};
+use super::fifo::{Fifo, LONG_QUEUE, OVERLOADED_AFTER, Outlook};
 
 /// What a turn is worth. Cheaper searches count as this much.
 const TURN: Duration = Duration::from_micros(100);
@@ -54,7 +54,7 @@ pub(super) trait Queue: Default {
         &mut self,
         path: &Self::Path,
         places: &[Places],
-        hurried: bool,
+        outlook: Outlook,
         now: Instant,
     ) -> bool;
     /// After a refusal: the items on `path` that are not worth waiting for any more.
@@ -87,8 +87,8 @@ impl<T> Queue for Fifo<T> {
 
     fn charge(&mut self, (): &(), _: Duration, _: Instant) {}
 
-    fn refuses(&mut self, (): &(), _: &[Places], hurried: bool, now: Instant) -> bool {
-        self.is_full(hurried, now)
+    fn refuses(&mut self, (): &(), _: &[Places], outlook: Outlook, now: Instant) -> bool {
+        self.is_full(outlook, now)
     }
 
     fn adds_to_a_crowd(&self) -> bool {
@@ -239,21 +239,23 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
         &mut self,
         (key, path): &Self::Path,
         places: &[Places],
-        hurried: bool,
+        outlook: Outlook,
         now: Instant,
     ) -> bool {
-        let hurried = hurried || now < self.hurried_until;
+        let is_hurried = outlook.is_hurried || now < self.hurried_until;
+        let outlook = Outlook { is_hurried, ..outlook };
+        let patience = if is_hurried { outlook.longest_burst } else { OVERLOADED_AFTER };
         let is_crowded = self.queued > LONG_QUEUE
             && self.turns.len() > LINES_IN_A_CROWD
-            && (hurried || now - *self.crowded_since.get_or_insert(now) >= OVERLOADED_AFTER);
+            && now - *self.crowded_since.get_or_insert(now) >= patience;
         let by_member = |member: &mut Member<Q>| {
-            member.queue.refuses(path, &places[1..], hurried, now)
+            member.queue.refuses(path, &places[1..], outlook, now)
                 || is_crowded && member.queue.adds_to_a_crowd()
         };
         // While places are spare, members wait only for their own, which says nothing of a newcomer's wait.
         let has_spare_places = places[0] != Places::UNLIMITED && self.running < places[0].most;
         // Both are asked, since asking is how a queue learns that it is overloaded.
-        let refuses = (!has_spare_places && self.turns.is_full(hurried, now))
+        let refuses = (!has_spare_places && self.turns.is_full(outlook, now))
             | self.members.get_mut(key).is_some_and(by_member);
         if refuses {
             self.hurried_until = now + OVERLOADED_AFTER;

@@ -31,6 +31,8 @@ fn stream(tenant: u64, names: std::ops::Range<u32>, cost_microseconds: u64, load
     Stream { tenant, names, cost: Duration::from_micros(cost_microseconds), load }
 }
 
+const WITHOUT_LEASE: Outlook = Outlook { is_hurried: false, longest_burst: LONGEST_BURST };
+
 fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
     let mut queue = Lines::<(usize, Instant)>::default();
     let (mut tallies, mut sent) = ([Tally::default(); N], [0; N]);
@@ -42,7 +44,7 @@ fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
                 let name = names.start + sent[index] % names.len() as u32;
                 let share = (Tenant(*tenant), (name.into(), ()));
                 sent[index] += 1;
-                if queue.refuses(&share, &[Places::UNLIMITED; 2], false, now) {
+                if queue.refuses(&share, &[Places::UNLIMITED; 2], Outlook::default(), now) {
                     tallies[index].refused += 1 + queue.shed(&share, now).len() as u32;
                 } else {
                     queue.push(&share, (index, now), now);
@@ -111,7 +113,7 @@ fn a_burst_is_refused_only_if_it_does_not_drain() {
         let step = |millisecond| {
             let now = at(Duration::from_millis(millisecond));
             (0..10).for_each(|_| _ = queue.serve(now));
-            queue.is_full(false, now)
+            queue.is_full(Outlook::default(), now)
         };
         (0..3 * (OVERLOADED_AFTER + LONG_WAIT).as_millis() as u64)
             .map(step)
@@ -124,12 +126,12 @@ fn a_burst_is_refused_only_if_it_does_not_drain() {
 
 /// The refusals in the last 10 s of a minute, in which searches take 70% of a thread that once stalls
 /// for 2 s. A query is admitted as it comes, and joins the queue when the next proof does.
-fn refusals_long_after_a_stall(proof_period_ms: u64) -> usize {
+fn refusals_long_after_a_stall(proof_period_ms: u64, outlook: Outlook) -> usize {
     let (mut queue, mut awaiting_proof, mut refusals) = (Fifo::default(), 0, 0);
     for millisecond in 0..60_000 {
         let now = Instant::after_boot(Duration::from_millis(millisecond));
         if millisecond % 10 < 7 {
-            let is_refused = queue.is_full(false, now);
+            let is_refused = queue.is_full(outlook, now);
             if is_refused {
                 queue.shed(now);
             }
@@ -147,10 +149,72 @@ fn refusals_long_after_a_stall(proof_period_ms: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known bug bursts_stay_overloaded")]
 fn refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts() {
-    assert_eq!(refusals_long_after_a_stall(1), 0, "as with a lease");
-    assert_eq!(refusals_long_after_a_stall(50), 0, "known bug bursts_stay_overloaded");
+    assert_eq!(refusals_long_after_a_stall(1, Outlook::default()), 0, "as with a lease");
+    assert_eq!(refusals_long_after_a_stall(50, WITHOUT_LEASE), 0);
+}
+
+/// The last 10 s of 30, for a thread that stalls for the first two. Each query waits for a read of the
+/// roster, which takes 100-200 ms. One is sent every 10 ms, and serves all the queries before it.
+fn run_without_lease(Stream { tenant, names, cost, load }: Stream) -> Tally {
+    let (host, places) = (Host::virtual_time(1), [Places::UNLIMITED; 2]);
+    let (mut queue, mut tally, mut sent) = (Lines::default(), Tally::default(), 0);
+    let (mut awaiting_proof, mut reads) = (std::collections::VecDeque::new(), Vec::new());
+    let mut running: Option<(Path, Instant)> = None;
+    for step in 0..3 * STEPS {
+        let now = Instant::after_boot(STEP * step);
+        if step == 2 * STEPS {
+            tally = Tally::default();
+        }
+        if (STEP * step).mul_f64(load) >= cost * sent {
+            let share = (Tenant(tenant), ((names.start + sent % names.len() as u32).into(), ()));
+            sent += 1;
+            if queue.refuses(&share, &places, WITHOUT_LEASE, now) {
+                tally.refused += 1 + queue.shed(&share, now).len() as u32;
+            } else {
+                awaiting_proof.push_back((share, now));
+            }
+        }
+        if step % 1000 == 0 {
+            reads.push((now, now + Duration::from_millis(100 + host.random() % 100)));
+        }
+        for (asked, _) in reads.extract_if(.., |(_, answered)| *answered <= now) {
+            while let Some((share, _)) = awaiting_proof.pop_front_if(|(_, came)| *came < asked) {
+                queue.push(&share, now, now);
+            }
+        }
+        if let Some((share, _)) = running.take_if(|(_, ends)| now >= *ends) {
+            queue.charge(&share, cost, now);
+        }
+        if running.is_none()
+            && step > STEPS / 5
+            && let Some((share, queued)) = queue.pop(&places, now)
+        {
+            tally.served += cost.div_duration_f64(STEP * STEPS);
+            tally.longest_wait = tally.longest_wait.max(now - queued);
+            running = Some((share, now + cost));
+        }
+    }
+    tally
+}
+
+/// Costly and cheap searches of one namespace, and those of a crowd.
+fn mixes(load: f64) -> [Stream; 5] {
+    [(1, 5_000), (1, 1_000), (1, 50), (250, 50), (250, 1_000)]
+        .map(|(names, cost_microseconds)| stream(1, 0..names, cost_microseconds, load))
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_lease_a_thread_that_has_room_ends_its_refusals() {
+    let tallies = mixes(0.9).map(run_without_lease);
+    assert!(tallies.iter().all(|tally| tally.refused == 0), "{tallies:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_lease_an_overload_is_still_refused() {
+    let tallies = mixes(2.0).map(run_without_lease);
+    let is_sound = |it: &Tally| it.served > 0.7 && it.longest_wait < OVERLOADED_AFTER / 2;
+    assert!(tallies.iter().all(is_sound), "{tallies:#?}");
 }
 
 #[test]
