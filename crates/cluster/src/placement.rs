@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use freshet_model::Name;
+
 use crate::{Member, Role};
 
 /// The members of one role that have weight. Among equal weights the highest draw wins outright,
@@ -50,6 +52,15 @@ impl Placement {
         }
         scores.sort_unstable();
         scores.into_iter().rev().map(|(_, index)| index)
+    }
+}
+
+impl Member {
+    /// Whether placement would choose this member for `name` rather than `other`.
+    pub fn outranks(&self, other: &Self, name: &Name) -> bool {
+        let key = hash(name.as_str());
+        let score_of = |member: &Self| score(member.weight, mix(mix(hash(&member.name)) ^ key));
+        score_of(self) > score_of(other)
     }
 }
 

@@ -14,6 +14,9 @@ use crate::placement::Placement;
 use crate::roster::Change;
 use crate::{Incarnation, Member, Role, Roster, RosterVersion};
 
+/// How many lost nodes a view remembers, and how many of our own incarnations.
+const REMEMBERED: usize = 16;
+
 /// The newest roster seen, and our place in it.
 pub struct View {
     /// The roster.
@@ -25,8 +28,10 @@ pub struct View {
     /// Oldest first, ending with this roster's. Only the first can have run out when the view was
     /// made: it stands for all before it, so memory is bounded by the changes in one quarantine.
     sightings: Vec<Sighting>,
-    /// The last two nodes that left without giving up their weight first, and when we saw that.
-    pub lost_nodes: Vec<(Incarnation, Instant)>,
+    /// The last nodes that left, and when we saw that.
+    pub lost_nodes: Vec<(Member, Instant)>,
+    /// Our last incarnations, which show a peer that this process has outlived their eviction.
+    pub own_incarnations: Vec<Incarnation>,
     nodes: Placement,
 }
 
@@ -84,17 +89,19 @@ impl View {
         let lost_nodes = previous.map_or_else(Vec::new, |view| view.lost_by(&roster, now));
         let nodes = Placement::new(&roster.members, Role::Node);
         let latest_me = me.or(previous.and_then(|view| view.latest_me));
-        Self { roster, me, latest_me, sightings, lost_nodes, nodes }
+        let mut own = previous.map_or_else(Vec::new, |view| view.own_incarnations.clone());
+        own.extend(me.filter(|me| !own.contains(me)));
+        let own_incarnations = own.split_off(own.len().saturating_sub(REMEMBERED));
+        Self { roster, me, latest_me, sightings, lost_nodes, own_incarnations, nodes }
     }
 
     /// [`Self::lost_nodes`], once `next` has been seen.
-    fn lost_by(&self, next: &Roster, now: Instant) -> Vec<(Incarnation, Instant)> {
-        let serving =
-            self.roster.members.iter().filter(|it| it.role == Role::Node && it.weight > 0);
-        let gone = serving.map(|it| it.incarnation).filter(|it| next.member(*it).is_none());
+    fn lost_by(&self, next: &Roster, now: Instant) -> Vec<(Member, Instant)> {
+        let nodes = self.roster.members.iter().filter(|it| it.role == Role::Node);
+        let gone = nodes.filter(|it| next.member(it.incarnation).is_none());
         let mut lost = self.lost_nodes.clone();
-        lost.extend(gone.map(|node| (node, now)));
-        lost.split_off(lost.len().saturating_sub(2))
+        lost.extend(gone.map(|node| (node.clone(), now)));
+        lost.split_off(lost.len().saturating_sub(REMEMBERED))
     }
 
     /// What this roster says of `incarnation`.

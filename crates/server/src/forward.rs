@@ -3,12 +3,11 @@
 //! A message is `length of the fields (4) | fields | body`. The fields are in the same
 //! [`encoding`] as stored objects, so they can change in the same ways.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::Incarnation;
+use freshet_cluster::{Incarnation, Member};
 use freshet_format::{Damaged, DecodeError, encoding};
 use freshet_model::{Error, Name};
 use freshet_namespace::Failure;
@@ -105,6 +104,8 @@ pub(crate) enum Stage {
     NotSent,
     /// It has come back, or was withdrawn.
     Back,
+    /// It has been served, so whatever became of the nodes that had it before was not its doing.
+    Served,
     /// The node has died, and the client has been told not to send it again.
     GivenUp,
 }
@@ -112,10 +113,10 @@ pub(crate) enum Stage {
 /// What a witness knows that bears on one request.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Recalled {
-    /// The nodes that a resend of it went to, and has not come back from.
-    pub(crate) holders: BTreeSet<Incarnation>,
-    /// The last nodes that were lost, if that was lately.
-    pub(crate) lost: BTreeSet<Incarnation>,
+    /// The nodes that a resend of it went to, and has not come back from, with how long ago it went.
+    pub(crate) holders: Vec<(Incarnation, Duration)>,
+    /// If there are any holders, the last nodes that were lost, with how long ago that was.
+    pub(crate) lost: Vec<(Member, Duration)>,
 }
 
 impl Wire for Recalled {}

@@ -374,9 +374,13 @@ impl Node {
 #[async_trait]
 impl Callee for Node {
     async fn answer(&self, to: Incarnation, service: Service, body: Bytes) -> Option<Bytes> {
-        if self.cluster().view().me != Some(to) {
-            return None;
+        let view = self.cluster().view();
+        if view.me != Some(to) {
+            // An answer to a probe shows that this process was only evicted, and did not die.
+            let is_probe = service == Service::Forward && body == Message::Probe.encode();
+            return (is_probe && view.own_incarnations.contains(&to)).then(Bytes::new);
         }
+        drop(view);
         match service {
             Service::Forward => self.answer_router(to, body).await,
             Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),

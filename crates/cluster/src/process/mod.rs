@@ -33,8 +33,8 @@ use self::pulse::Pulse;
 use self::state::{Shared, Trust};
 use crate::peer_clocks::MAX_READING_AGE;
 use crate::{
-    CallError, ClusterConfig, Incarnation, JoinError, LastPause, NoProof, Service, Standing,
-    Transport, View,
+    CallError, ClusterConfig, Incarnation, JoinError, LastPause, Member, NoProof, Service,
+    Standing, Transport, View,
 };
 
 /// A process that cannot join within this time gives up.
@@ -275,6 +275,16 @@ impl Cluster {
             reply = shared.send(to, service, body) => reply,
             () = evicted => Err(CallError::NoReply("it was evicted".into())),
         }
+    }
+
+    /// Calls the address of a node that has left the roster, to learn whether its process still runs.
+    pub async fn call_former(
+        &self,
+        to: &Member,
+        service: Service,
+        body: Bytes,
+    ) -> Result<Bytes, CallError> {
+        self.shared.transport.call(to, &self.view().roster.secret, service, body).await
     }
 
     /// Answers a [`Service::Cluster`] call.

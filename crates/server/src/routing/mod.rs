@@ -9,6 +9,7 @@
 //! certainly did nothing or the client gave an idempotency key. Nor does it send a request on that two nodes
 //! have [died with](suspects).
 
+mod losses;
 mod overtime;
 mod peers;
 mod progress;
@@ -317,8 +318,10 @@ impl Router {
             return error.into();
         }
         let outcome = self.send_and_probe(request, progress, target, view).await;
-        if let Some(noted) = noted.filter(|_| progress.silent.lock().contains(&target.node)) {
-            noted.keep();
+        match (noted, &outcome) {
+            (Some(noted), Outcome::Replied(reply)) if reply.status == 200 => noted.acquit(),
+            (Some(noted), _) if progress.silent.lock().contains(&target.node) => noted.keep(),
+            _ => {}
         }
         outcome
     }

@@ -5,26 +5,26 @@
 //! a few *witnesses* note that, and they forget it once that node has replied. A note that outlives its
 //! node shows that a resend was running there when it died.
 //!
-//! A request is given up once two nodes have died with it. For an SDK's resend the first of those
-//! may have left no note, so the recent loss of any other node stands in for it. A first attempt is
-//! never refused for what another request did, and costs nothing here unless it is hedged.
+//! A request is given up once two nodes have [died](super::losses) with it, and waits while that is in doubt.
+//! For an SDK's resend the first of those may have left no note, so a node that could have had it, and
+//! that died just before, stands in. A first attempt is never refused for what another request did, and
+//! costs nothing here unless it is hedged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{Cluster, Incarnation, Role, Service};
+use freshet_cluster::{Cluster, Incarnation, Member, Role, Service};
 use freshet_host::{Host, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
+use super::losses::{CALL_LIMIT, Fate, earlier_victims, fate_of_lost, loss_of};
 use crate::forward::{Message, Note, Recalled, Request, Stage, Wire};
 
 /// The namespace's best-ranked nodes. Enough that some outlive the request's two victims.
 const WITNESSES: usize = 4;
-/// For a witness to answer, or a node to show that it is alive.
-const CALL_LIMIT: Duration = Duration::from_millis(250);
 /// Longer than all the attempts of one call of an SDK.
 const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 /// The same once the request has been given up. The SDKs stop at once, and a client that goes on for
@@ -50,9 +50,14 @@ struct Shared {
 
 #[derive(Default)]
 struct Memory {
-    /// When each expires, by the request's fingerprint and its node.
-    notes: BTreeMap<(u64, Incarnation), Instant>,
+    /// By the request's fingerprint and its node.
+    notes: BTreeMap<(u64, Incarnation), Kept>,
     next_pruning: Instant,
+}
+
+struct Kept {
+    sent: Instant,
+    expires: Instant,
 }
 
 /// Whether an attempt may go to a node.
@@ -85,7 +90,7 @@ impl Suspects {
     /// Whether `node` is a member, and shows that it is alive.
     pub(super) async fn answers_probe(&self, node: Incarnation) -> bool {
         let (cluster, view) = (&self.shared.cluster, self.shared.cluster.view());
-        if view.latest_me == Some(node) {
+        if view.own_incarnations.contains(&node) {
             return true;
         }
         view.member(node).is_some()
@@ -114,25 +119,61 @@ impl Suspects {
         if request.retry_count == Some(0) {
             recalled = Recalled::default();
         }
-        recalled.holders.remove(&target);
+        recalled.holders.retain(|(node, _)| *node != target);
         if silent.len() < 2 && recalled.holders.is_empty() {
             return Verdict::Send(noted);
         }
-        let suspects = BTreeSet::from_iter(silent.iter().chain(&recalled.holders).copied());
-        let check = |node| async move { (!self.is_alive(node).await).then_some(node) };
-        let dead = join_all(suspects.into_iter().map(check)).await;
-        let dead = BTreeSet::from_iter(dead.into_iter().flatten());
-        let was_a_resend = !dead.is_disjoint(&recalled.holders);
-        let losses = if was_a_resend { dead.union(&recalled.lost).count() } else { dead.len() };
-        let view = self.shared.cluster.view();
-        match losses {
-            0 | 1 => Verdict::Send(noted),
-            _ if dead.iter().any(|node| view.member(*node).is_some()) => Verdict::Wait,
-            _ => {
-                noted.inspect(|noted| dead.iter().for_each(|it| noted.send(*it, Stage::GivenUp)));
-                Verdict::GiveUp
-            }
+        recalled.lost.extend(self.shared.lost_nodes());
+        let victims = self.victims(request, silent, &recalled).await;
+        let dead = || victims.iter().filter(|(_, fate)| **fate == Fate::Dead);
+        if victims.len() < 2 {
+            Verdict::Send(noted)
+        } else if dead().count() < 2 {
+            Verdict::Wait
+        } else {
+            noted.inspect(|noted| dead().for_each(|(node, _)| noted.send(*node, Stage::GivenUp)));
+            Verdict::GiveUp
         }
+    }
+
+    /// The nodes that the request may have killed, and that have not shown themselves alive.
+    async fn victims(
+        &self,
+        request: &Request,
+        silent: &[Incarnation],
+        recalled: &Recalled,
+    ) -> BTreeMap<Incarnation, Fate> {
+        let holders = recalled.holders.iter().map(|(node, _)| node);
+        let mut victims =
+            self.fates(silent.iter().chain(holders).copied().collect(), recalled).await;
+        if let [&holder] = Vec::from_iter(victims.keys())[..] {
+            let view = self.shared.cluster.view();
+            let line = view.member(holder).or(loss_of(recalled, holder).map(|(line, _)| line));
+            let earlier = line.map(|holder| earlier_victims(request, recalled, holder));
+            let mut earlier = earlier.unwrap_or_default();
+            earlier.remove(&holder);
+            victims.extend(self.fates(earlier, recalled).await);
+        }
+        victims
+    }
+
+    /// The fates of those of `nodes` that are not alive.
+    async fn fates(
+        &self,
+        nodes: BTreeSet<Incarnation>,
+        recalled: &Recalled,
+    ) -> BTreeMap<Incarnation, Fate> {
+        let Shared { host, cluster, .. } = &*self.shared;
+        let fate = |node| async move {
+            let view = cluster.view();
+            let fate = if view.member(node).is_some() || view.own_incarnations.contains(&node) {
+                if self.is_alive(node).await { Fate::Alive } else { Fate::Unknown }
+            } else {
+                fate_of_lost(host, cluster, loss_of(recalled, node)?).await
+            };
+            (fate != Fate::Alive).then_some((node, fate))
+        };
+        join_all(nodes.into_iter().map(fate)).await.into_iter().flatten().collect()
     }
 
     /// Awaits the `race` of a first attempt on two nodes. If this is one of them, the request may kill
@@ -185,6 +226,12 @@ impl Noted {
         self.witnesses.clear();
     }
 
+    /// Has the witnesses forget all the request's notes, since it has been served.
+    pub(super) fn acquit(self) {
+        self.send(self.note.node, Stage::Served);
+        self.keep();
+    }
+
     /// Tells the witnesses more of the same request, without waiting for them.
     fn send(&self, node: Incarnation, stage: Stage) {
         let (shared, witnesses) = (self.shared.clone(), self.witnesses.clone());
@@ -207,29 +254,38 @@ impl Shared {
     fn witness(&self, Note { fingerprint, node, stage }: Note) -> Recalled {
         let (now, mut memory) = (self.host.now(), self.memory.lock());
         if now >= memory.next_pruning {
-            memory.notes.retain(|_, expiry| *expiry > now);
+            memory.notes.retain(|_, kept| kept.expires > now);
             memory.next_pruning = now + Duration::from_secs(1);
         }
         let key = (fingerprint, node);
         match stage {
             Stage::Sent if memory.notes.len() >= MAX_NOTES => {}
-            Stage::Sent => drop(memory.notes.insert(key, now + REMEMBERED_FOR)),
+            Stage::Sent => {
+                drop(memory.notes.insert(key, Kept { sent: now, expires: now + REMEMBERED_FOR }))
+            }
             Stage::Back => drop(memory.notes.remove(&key)),
-            Stage::NotSent => {}
+            Stage::NotSent | Stage::Served => {}
             Stage::GivenUp => {
-                memory.notes.entry(key).and_modify(|it| *it = (*it).min(now + REFUSED_FOR));
+                memory
+                    .notes
+                    .entry(key)
+                    .and_modify(|it| it.expires = it.expires.min(now + REFUSED_FOR));
             }
         }
-        let is_alike = |(noted, _): &&(u64, Incarnation)| *noted == fingerprint;
-        let from_here = memory.notes.range(key..).map(|(key, _)| key);
-        let before = memory.notes.range(..key).rev().map(|(key, _)| key);
+        let is_alike = |((noted, _), _): &(&(u64, Incarnation), &Kept)| *noted == fingerprint;
+        let (from_here, before) = (memory.notes.range(key..), memory.notes.range(..key).rev());
         let alike = from_here.take_while(is_alike).chain(before.take_while(is_alike));
-        let view = self.cluster.view();
-        let lately = view.lost_nodes.iter().filter(|(_, seen)| now < *seen + REMEMBERED_FOR);
-        Recalled {
-            holders: alike.map(|(_, holder)| *holder).collect(),
-            lost: lately.map(|(node, _)| *node).collect(),
+        let holders = Vec::from_iter(alike.map(|((_, holder), kept)| (*holder, now - kept.sent)));
+        if matches!(stage, Stage::Served) {
+            holders.iter().for_each(|(holder, _)| _ = memory.notes.remove(&(fingerprint, *holder)));
         }
+        let is_suspect = holders.iter().any(|(holder, _)| *holder != node);
+        Recalled { holders, lost: if is_suspect { self.lost_nodes() } else { Vec::new() } }
+    }
+
+    fn lost_nodes(&self) -> Vec<(Member, Duration)> {
+        let (view, now) = (self.cluster.view(), self.host.now());
+        view.lost_nodes.iter().map(|(node, seen)| (node.clone(), now - *seen)).collect()
     }
 
     /// All that those of the witnesses recall who answer in time.

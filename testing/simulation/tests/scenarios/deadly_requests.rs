@@ -8,6 +8,14 @@ const NODES: usize = 7;
 
 /// Runs `requests`, kills each node that starts to copy a segment, and counts those.
 async fn count_victims(client: &Client, requests: impl Future<Output = ()>) -> usize {
+    count_victims_of(client, requests, |node| client.fleet.kill(node)).await
+}
+
+async fn count_victims_of(
+    client: &Client,
+    requests: impl Future<Output = ()>,
+    mut kill_node: impl FnMut(usize),
+) -> usize {
     let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
     create(client).await;
     client.await_index(NAME).await;
@@ -20,7 +28,7 @@ async fn count_victims(client: &Client, requests: impl Future<Output = ()>) -> u
             let copying =
                 sent.find(|it| it.verb == Verb::Put && it.key.contains("deadly/segments/"));
             if let Some(request) = copying {
-                fleet.kill(request.from);
+                kill_node(request.from);
                 victims += 1;
             }
         }
@@ -83,6 +91,28 @@ fn an_sdks_resends_kill_no_third_node_whichever_nodes_they_come_to() {
 }
 
 #[test]
+fn an_sdks_resends_kill_no_third_machine_though_dead_ones_refuse_no_connection() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, mut cuts) = (&client.fleet, Vec::new());
+            let cut_power = |node| {
+                cuts.push(fleet.world.sever(Place::Process(node), Place::Processes));
+                fleet.kill(node);
+            };
+            let requests = async {
+                for count in 0..5 {
+                    let door = ranked(client).pop().unwrap();
+                    client.send_numbered(door, DEADLY, &copy(), count, ms(60_000)).await;
+                    sleep(ms(500)).await;
+                }
+            };
+            assert_eq!(count_victims_of(client, requests, cut_power).await, 2);
+        },
+    );
+}
+
+#[test]
 fn a_resend_is_not_refused_for_deaths_that_it_had_no_part_in() {
     tell(
         |plan| plan.nodes = NODES,
@@ -99,6 +129,95 @@ fn a_resend_is_not_refused_for_deaths_that_it_had_no_part_in() {
                 client.fleet.settle().await;
                 client.perform(NAME, Operation::Read(Query::Size)).await;
             }
+        },
+    );
+}
+
+#[test]
+fn a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before() {
+    tell(
+        |plan| plan.nodes = 5,
+        async |client| {
+            let (fleet, name) = (&client.fleet, "harmless");
+            client.insist(1_001, name, &upsert(client, [0], 0)).await;
+            let owner = fleet.holders(name)[0];
+            let [door, bystander] = [1, 2].map(|step| (owner + step) % 5);
+            fleet.kill(bystander);
+            sleep(ms(60_000)).await;
+            assert_eq!(fleet.holders(name), [owner]);
+            let write = upsert(client, [1], 0);
+            let send = |count| client.send_numbered(door, name, &write, count, CALM_PATIENCE);
+            let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
+            let kill = async {
+                sleep(ms(500)).await;
+                fleet.kill(owner);
+            };
+            assert!(!matches!(tokio::join!(send(1), kill).0, Attempt::Answered(_)));
+            fleet.settle().await;
+            let is_answered = matches!(send(2).await, Attempt::Answered(_));
+            assert!(is_answered);
+        },
+    );
+}
+
+/// Holds a resend on the owner of `DEADLY` until `fault` has had that node evicted.
+async fn lose_owner_with_resend<T>(
+    client: &Client,
+    write: &Operation,
+    count: u64,
+    fault: impl FnOnce(usize) -> T,
+) -> T {
+    let (fleet, nodes) = (&client.fleet, ranked(client));
+    let (owner, door) = (nodes[0], nodes[nodes.len() - 1]);
+    let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
+    let strike = async {
+        sleep(ms(300)).await;
+        fault(owner)
+    };
+    let (attempt, fault) =
+        tokio::join!(client.send_numbered(door, DEADLY, write, count, CALM_PATIENCE), strike);
+    assert!(!matches!(attempt, Attempt::Answered(_)));
+    fault
+}
+
+async fn assert_resend_is_answered(client: &Client, write: &Operation, count: u64) {
+    let door = ranked(client).pop().unwrap();
+    let attempt = client.send_numbered(door, DEADLY, write, count, CALM_PATIENCE).await;
+    assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+}
+
+#[test]
+fn the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            client.fleet.kill(ranked(client)[2]);
+            client.fleet.settle().await;
+            let write = upsert(client, [1], 0);
+            lose_owner_with_resend(client, &write, 1, |owner| client.fleet.kill(owner)).await;
+            client.fleet.settle().await;
+            assert_resend_is_answered(client, &write, 2).await;
+        },
+    );
+}
+
+#[test]
+fn nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let write = upsert(client, [1], 0);
+            for count in 1..=2 {
+                client.insist(1_000 + count, DEADLY, &upsert(client, [0], 0)).await;
+                let pause = |owner| client.fleet.computer(owner).unwrap().pause();
+                let pause = lose_owner_with_resend(client, &write, count, pause).await;
+                sleep(ms(3_000)).await;
+                drop(pause);
+                client.fleet.settle().await;
+                sleep(ms(3_000)).await;
+            }
+            assert_resend_is_answered(client, &write, 3).await;
         },
     );
 }

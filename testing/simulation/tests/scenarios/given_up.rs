@@ -59,31 +59,3 @@ fn a_deleted_namespace_leaves_no_floor() {
         },
     );
 }
-
-#[test]
-#[should_panic(expected = "known bug innocent_resend_refused")]
-fn a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before() {
-    tell(
-        |plan| plan.nodes = 5,
-        async |client| {
-            let (fleet, name) = (&client.fleet, "harmless");
-            client.insist(1_001, name, &upsert(client, [0], 0)).await;
-            let owner = fleet.holders(name)[0];
-            let [door, bystander] = [1, 2].map(|step| (owner + step) % 5);
-            fleet.kill(bystander);
-            sleep(ms(60_000)).await;
-            assert_eq!(fleet.holders(name), [owner]);
-            let write = upsert(client, [1], 0);
-            let send = |count| client.send_numbered(door, name, &write, count, CALM_PATIENCE);
-            let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
-            let kill = async {
-                sleep(ms(500)).await;
-                fleet.kill(owner);
-            };
-            assert!(!matches!(tokio::join!(send(1), kill).0, Attempt::Answered(_)));
-            fleet.settle().await;
-            let is_answered = matches!(send(2).await, Attempt::Answered(_));
-            assert!(is_answered, "known bug innocent_resend_refused");
-        },
-    );
-}
