@@ -185,7 +185,11 @@ async fn enter_disk(
     let entering = entry.tiers.disk_queue.enter(priority, ticket, cost);
     // Such reads wait on purpose, for a fill.
     if priority == Priority::Deferrable {
-        return patience.deferred().wait_for(entering).await.map(Some);
+        return patience
+            .deferred()
+            .wait_for(&entry.tiers.lines.deferred_at_disk, entering)
+            .await
+            .map(Some);
     }
     Ok(entry.tiers.host.until(deadline, entering).await.ok())
 }
@@ -203,8 +207,11 @@ async fn enter_bucket(
         return Ok(None);
     };
     let priority = priority(groups);
-    let patience = if priority == Priority::Deferrable { patience.deferred() } else { patience };
-    patience.wait_for(entry.tiers.bucket_queue.enter(priority, ticket, cost)).await.map(Some)
+    let (patience, line) = match priority {
+        Priority::Deferrable => (patience.deferred(), &entry.tiers.lines.deferred_at_bucket),
+        _ => (patience, &entry.tiers.lines.records),
+    };
+    patience.wait_for(line, entry.tiers.bucket_queue.enter(priority, ticket, cost)).await.map(Some)
 }
 
 fn disk_cost<'a>(groups: impl Iterator<Item = &'a Group>) -> Option<Cost> {
@@ -405,7 +412,7 @@ async fn read_bucket(
         loads.extend(share_loads(entry, &mut group, &unbegun));
         of_records.extend(group.are_records.then_some(group));
     }
-    let loads = patience.wait_for_loads(try_join_all(loads), &unbegun);
+    let loads = patience.wait_for_loads(&entry.tiers.lines.blocks, try_join_all(loads), &unbegun);
     let (blocks, records) = try_join(loads, read_records(entry, &of_records, permit)).await?;
     Ok(blocks.into_iter().chain(records).flatten().collect())
 }

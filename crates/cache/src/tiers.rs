@@ -14,6 +14,7 @@ use crate::disk::{Disk, DiskTier};
 use crate::fetched::FetchError;
 use crate::memory::Memory;
 use crate::part::length;
+use crate::patience::Lines;
 
 const MIB: u64 = 1 << 20;
 
@@ -36,6 +37,7 @@ pub(crate) struct Tiers {
     pub memory: Memory,
     pub disk_queue: Queue,
     pub bucket_queue: Queue,
+    pub lines: Lines,
 }
 
 /// The parts of a memory limit, in bytes.
@@ -106,6 +108,7 @@ impl Tiers {
             memory: Memory::new(shares.blocks),
             disk_queue: shares.disk_queue(),
             bucket_queue: bucket.queue().clone(),
+            lines: Lines::default(),
             bucket,
         }
     }

@@ -182,9 +182,9 @@ impl<'a> Loader<'a> {
                 || wanted().any(|(id, it)| reader.tier(id, it.offset) == Tier::Bucket);
             if !charge.try_raise(reader.pinned_bytes(), wanted_bytes, needs_bucket) {
                 reader.unpin_all();
-                let turn =
-                    self.context.host.timeout(MEMORY_PATIENCE, charge.wait_for_turn(wanted_bytes));
-                turn.await.map_err(|_| fetch_failed(FetchError::Crowded))?;
+                let (host, turn) = (&self.context.host, charge.wait_for_turn(wanted_bytes));
+                let turn = self.context.pins.line.wait_for(host, host.now(), MEMORY_PATIENCE, turn);
+                turn.await.map_err(fetch_failed)?;
             }
         }
         let cache = self.cache.clone();

@@ -10,6 +10,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use freshet_cache::Line;
 use tokio::sync::{Mutex, watch};
 
 /// The limit is this fraction of the memory cache, on top of it.
@@ -30,6 +31,8 @@ pub(crate) struct Pins {
     uncharged_bytes: AtomicU64,
     /// Held by the query at the front of the queue.
     front: Mutex<()>,
+    /// Those who wait for a turn.
+    pub line: Line,
 }
 
 /// One query's share, returned when dropped.
@@ -43,8 +46,8 @@ pub(crate) struct Charge<'a> {
 impl Pins {
     pub fn new(cache_memory_bytes: u64) -> Self {
         let limit_bytes = (cache_memory_bytes / CACHE_FRACTION).max(MIN_LIMIT_BYTES);
-        let (charged_bytes, uncharged_bytes, front) = Default::default();
-        Self { limit_bytes, charged_bytes, uncharged_bytes, front }
+        let (charged_bytes, uncharged_bytes, front, line) = Default::default();
+        Self { limit_bytes, charged_bytes, uncharged_bytes, front, line }
     }
 
     /// The share of a query that has pinned nothing yet.

@@ -39,6 +39,11 @@ async fn queries_that_the_link_cannot_carry_are_refused_and_the_others_answered_
         let slowest = outcomes.iter().map(|(_, took)| *took).max().unwrap();
         let answered_late = outcomes[2000..].iter().filter(|(outcome, _)| outcome.is_ok()).count();
         assert!(slowest < ms(7000) && answered_late > 100, "{slowest:?}, {answered_late}");
+        // By then the first waits have run out.
+        let refusals = outcomes[2500..].iter().filter(|(outcome, _)| outcome.is_err());
+        let (prompt, late): (Vec<_>, Vec<_>) = refusals.partition(|(_, took)| took.is_zero());
+        let (prompt, late) = (prompt.len(), late.len());
+        assert!(prompt > 2 * late, "{prompt} were refused at once, and {late} after a wait");
         machine.wait(1000).await;
         assert!(query(0).await.0.is_ok(), "the queue has drained");
     }

@@ -1,0 +1,79 @@
+//! Refuses on arrival a query that would only wait until its time was up.
+//!
+//! A limit on waiting bounds a queue, but tells each client late. So once a wait has run out, the line
+//! knows its pace, and takes only as many queries as it can serve well within their limit. It forgets
+//! that as soon as a wait is short, so refusals end with the overload.
+
+use std::time::Duration;
+
+use freshet_host::{Host, Instant};
+use parking_lot::Mutex;
+
+use crate::fetched::FetchError;
+
+/// A device may give many turns at once and then none for seconds, so one wait does not show its pace.
+const MARK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// The queries that are waiting for one thing.
+#[derive(Default)]
+pub struct Line(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    waiting: u32,
+    served: u64,
+    /// Two earlier counts of those, the older first.
+    marks: [(Instant, u64); 2],
+    /// While it is overloaded, the time between two turns.
+    pace: Option<Duration>,
+}
+
+/// A query's place in the line, which it leaves when this is dropped.
+struct Place<'a>(&'a Line);
+
+impl Line {
+    /// Waits for `turn` until `limit` after `began`, unless that is hopeless.
+    pub async fn wait_for<T>(
+        &self,
+        host: &Host,
+        began: Instant,
+        limit: Duration,
+        turn: impl Future<Output = T>,
+    ) -> Result<T, FetchError> {
+        let joined = host.now();
+        // A query that has only looked again at what it lacks keeps its place at the device.
+        let is_newcomer = joined - began < limit / 8;
+        let (_place, served_before) = {
+            let mut state = self.0.lock();
+            if is_newcomer && state.pace.is_some_and(|pace| pace * state.waiting > limit / 2) {
+                return Err(FetchError::Crowded);
+            }
+            state.waiting += 1;
+            (Place(self), state.served)
+        };
+        let outcome = host.until(began + limit, turn).await;
+        let (now, mut state) = (host.now(), self.0.lock());
+        state.served += u64::from(outcome.is_ok());
+        if now - state.marks[1].0 >= MARK_INTERVAL {
+            state.marks = [state.marks[1], (now, state.served)];
+        }
+        let pace_since = |(then, served): (Instant, u64)| {
+            (now - then).div_f64((state.served - served).max(1) as f64)
+        };
+        let pace = pace_since((joined, served_before)).min(pace_since(state.marks[0]));
+        state.pace = match outcome {
+            Ok(_) if now - began < limit / 8 => None,
+            // Only a whole wait shows the pace.
+            _ if !is_newcomer => state.pace,
+            Ok(_) => state.pace.and(Some(pace)),
+            Err(_) => Some(pace),
+        };
+        outcome.map_err(|_| FetchError::Crowded)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().waiting -= 1;
+    }
+}
