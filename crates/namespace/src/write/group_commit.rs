@@ -14,6 +14,7 @@ use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::position::Position;
+use freshet_storage::receipts::RequestHash;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
 use super::bind::bind;
@@ -212,6 +213,12 @@ impl GroupCommit {
             self.check_receipt_memory()?;
         }
         Ok(verdict)
+    }
+
+    /// Whether the receipts at hand show that an SDK's `request` has been applied.
+    pub fn has_applied(&self, request: RequestHash) -> bool {
+        let mut answered = self.sequencer.receipts.numbered(request, self.tenure.age());
+        answered.any(|(_, effect)| effect.is_some())
     }
 
     /// `None` if the write is to be handed back, or its client has gone.

@@ -38,6 +38,9 @@ const MAX_HAND_BACKS: usize = 2;
 /// A write that waits for room stops this long before its deadline, so that it gets a definite answer.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(5);
 
+/// A refusal should be prompt, so it waits only this long for a look at the receipts.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(100);
+
 /// A receipt leaves the bucket within this time, even if its namespace must wait for sweeps.
 const RECEIPTS_GO_WITHIN: Duration = Duration::from_secs(3600);
 
@@ -95,9 +98,9 @@ impl Writer {
         };
         let answer = match bound {
             Ok(Some(batch)) => match self.check_room(&batch, identity) {
-                Ok(()) => {
+                room @ (Ok(()) | Err(Error::Overloaded { .. })) => {
                     let write = Write { request, batch, bound_to, reading: None };
-                    return Ok(self.sequence_with_room(call, identity, &write).await?);
+                    return Ok(self.sequence_with_room(call, identity, &write, room).await?);
                 }
                 Err(refusal @ Error::TooLarge(_)) => Err(refusal),
                 Err(error) => return Err(error.into()),
@@ -112,24 +115,41 @@ impl Writer {
         Box::pin(self.answer_unchanged(call, identity, answer)).await
     }
 
-    /// A partial write by filter is repeated byte for byte until no rows remain, and each fills much of
-    /// the backlog. After a 429, an SDK's resend of the next could not be told from a duplicate of the
-    /// last. So such a write waits here for room, as long as that leaves it time to be committed.
-    async fn sequence_with_room(&self, call: &Call, identity: Identity, write: &Write) -> Answer {
+    /// After a 429, an SDK's resend of a write that repeats another byte for byte could not be told from a
+    /// duplicate of that one. So such a write waits here for `room`, while that leaves it time to be committed.
+    async fn sequence_with_room(
+        &self,
+        call: &Call,
+        identity: Identity,
+        write: &Write,
+        mut room: Result<(), Error>,
+    ) -> Answer {
         let host = &self.tenure.context.host;
-        let patched = write.batch.patch_by_filter.iter().map(|(selection, _)| selection);
-        let is_partial = patched.chain(&write.batch.delete_by_filter).any(|it| it.allow_partial);
-        let may_wait = is_partial && matches!(identity, Identity::Numbered { .. });
         loop {
-            match self.sequence(call, identity, write).await {
-                Err(Error::Overloaded { retry_after, .. })
-                    if may_wait && host.now() + retry_after + TIME_TO_COMMIT < call.deadline =>
-                {
-                    host.sleep(retry_after).await;
-                }
-                answer => return answer,
+            let answer = match room {
+                Ok(()) => self.sequence(call, identity, write).await,
+                Err(error) => Err(error),
+            };
+            let Err(Error::Overloaded { retry_after, .. }) = answer else { return answer };
+            let has_time = host.now() + retry_after + TIME_TO_COMMIT < call.deadline;
+            if !has_time || !Box::pin(self.is_repeated(identity, &write.batch)).await {
+                return answer;
             }
+            host.sleep(retry_after).await;
+            room = Ok(());
         }
+    }
+
+    /// Whether an SDK has sent this write, and it repeats one that was applied lately. A partial write by
+    /// filter counts without a look, since it is meant to be repeated until no rows remain.
+    async fn is_repeated(&self, identity: Identity, batch: &Batch) -> bool {
+        let Identity::Numbered { request, .. } = identity else { return false };
+        let patched = batch.patch_by_filter.iter().map(|(selection, _)| selection);
+        if patched.chain(&batch.delete_by_filter).any(|it| it.allow_partial) {
+            return true;
+        }
+        let turn = self.tenure.context.host.timeout(MAX_REFUSAL_DELAY, self.group_commit.lock());
+        turn.await.is_ok_and(|turn| turn.has_applied(request))
     }
 
     /// Has `write` sequenced, and fetches beforehand whatever rows that needs.

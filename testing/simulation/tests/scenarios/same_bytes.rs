@@ -49,6 +49,27 @@ fn an_sdks_loop_of_partial_deletes_goes_on_through_backpressure() {
 }
 
 #[test]
+fn an_sdks_repeat_of_a_write_waits_for_room_where_a_new_write_gets_a_429() {
+    tell(with_a_small_backlog, async |client| {
+        let write = |id: u64| json!({"upsert_rows": [{"id": id, "text": "x".repeat(200)}]});
+        assert_eq!(attempt(client, 0, &write(0)).await, 200);
+        assert_eq!(attempt(client, 0, &json!({"deletes": [0]})).await, 200);
+        let indexer = client.fleet.computer(client.fleet.plan.nodes).unwrap().pause();
+        let mut rows = 0;
+        while attempt(client, 0, &write(rows + 1)).await != 429 {
+            rows += 1;
+        }
+        let resume = async {
+            sleep(ms(3_000)).await;
+            drop(indexer);
+        };
+        let repeat = write(0);
+        assert_eq!(tokio::join!(attempt(client, 0, &repeat), resume).0, 200);
+        assert_eq!(row_count(client).await, rows + 1);
+    });
+}
+
+#[test]
 fn another_calls_429_does_not_let_a_resend_take_effect_again() {
     tell(with_a_small_backlog, async |client| {
         let delete = load_for_partial_deletes(client).await;
