@@ -293,6 +293,12 @@ impl Owner {
         self.publisher.set_retiring(is_retiring);
     }
 
+    /// Whether the log still holds rows that an earlier owner did not get to index.
+    pub fn has_inherited_backlog(&self) -> bool {
+        let oldest = self.replica.read(|state| state.tail.front().map(|it| it.position.epoch));
+        oldest.is_ok_and(|epoch| epoch.is_some_and(|epoch| epoch < self.tenure.epoch))
+    }
+
     /// When there is next something to index or purge, as a time of day. In doubt, that is at once.
     pub fn next_work(&self) -> Option<i64> {
         match self.tenure.head.try_lock() {

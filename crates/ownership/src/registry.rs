@@ -242,7 +242,10 @@ impl Registry {
             }
             return Ok((found.clone(), false));
         }
-        if let Some(successor) = self.successors.get(name, &self.context.cluster.view()) {
+        // A successor that has released the namespace sends requests back to the node that may claim it.
+        if !intent.may_claim
+            && let Some(successor) = self.successors.get(name, &self.context.cluster.view())
+        {
             return Err(Failure::Elsewhere(Some(successor)));
         }
         // Releases normally keep the count near the setting; this is the hard bound.

@@ -1,6 +1,7 @@
 //! The first step of a tick: how recently each namespace was used, next to all the others.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,12 @@ const YIELD_AFTER: Duration = Duration::from_secs(10);
 const SPARE_AFTER: Duration = Duration::from_secs(1);
 const SPARED_ONE_IN: usize = 8;
 
+/// A namespace that has lost its place this often with no fold keeps it for one, for at most so long.
+/// For so many places, one more namespace may stay on that ground.
+const MAX_UNFOLDED_EPOCHS: u32 = 3;
+const FOLD_STAY: Duration = Duration::from_secs(60);
+const PLACES_PER_FOLD_STAY: usize = 4;
+
 /// One namespace, as a tick found it.
 pub(super) struct Surveyed {
     pub owned: Arc<Owned>,
@@ -52,6 +59,7 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
     let yielding = yielding.filter(|_| registry.is_sweep_waiting());
     let memory = &registry.context.memory;
     let spared = if memory.is_tight() { spare(&all, memory.is_short(), now) } else { Vec::new() };
+    let staying = stay_for_fold(&all, settings.max_open_namespaces, now);
 
     let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
         let (places, mut idle_from) = match record.last_used {
@@ -64,7 +72,8 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
         let is_idle = now >= idle_from && !record.is_pinned;
         let is_finished =
             is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
-        let recency = if rank >= places || is_finished || spared.contains(&rank) {
+        let stays = staying.contains(&rank);
+        let recency = if rank >= places && !stays || is_finished || spared.contains(&rank) {
             Recency::Finished
         } else if record.is_pinned || record.is_unused_for(UNUSED_AFTER, now) == Some(false) {
             Recency::InUse
@@ -72,13 +81,33 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
             Recency::Unused
         };
         // An idle namespace is first compacted, so that it opens quickly and needs no sweep for now.
-        if is_idle != owned.owner.is_retiring() && !record.would_lose_work() {
-            owned.owner.set_retiring(is_idle);
+        let is_retiring = is_idle || stays;
+        if is_retiring != owned.owner.is_retiring() && !record.would_lose_work() {
+            owned.owner.set_retiring(is_retiring);
         }
         let is_moving = record.is_leaving || owned.plan.lock().has_heir_accepted().is_some();
         Surveyed { residency: owned.owner.replica().residency(), owned, record, recency, is_moving }
     };
     all.into_iter().enumerate().map(judge).collect()
+}
+
+/// The ranks in `all` of those beyond the `places` that are not released yet. While more namespaces are in use
+/// than there are places, some would otherwise never be indexed, and take longer to open each time.
+fn stay_for_fold(all: &[(Record, Arc<Owned>)], places: usize, now: Instant) -> BTreeSet<usize> {
+    let needs_fold = |rank: &usize| {
+        let (record, owned) = &all[*rank];
+        owned.owner.tenure().replayed_epochs >= MAX_UNFOLDED_EPOCHS
+            && record.owned_for(now) < FOLD_STAY
+            && !record.is_leaving
+            && owned.owner.has_inherited_backlog()
+    };
+    let mut ranks = Vec::from_iter((places..all.len()).filter(needs_fold));
+    // Those that are folding already go first, or none might get to finish.
+    ranks.sort_by_cached_key(|rank| {
+        let owner = &all[*rank].1.owner;
+        Reverse((owner.is_retiring(), owner.tenure().replayed_epochs))
+    });
+    ranks.into_iter().take(places.div_ceil(PLACES_PER_FOLD_STAY)).collect()
 }
 
 /// The places in `all`, which has the least recently used last, of those to release for their memory.

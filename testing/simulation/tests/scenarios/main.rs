@@ -7,6 +7,7 @@ mod clocks;
 mod containment;
 mod copies;
 mod copy_sources;
+mod crowding;
 mod damage;
 mod deadly_requests;
 mod followers;
