@@ -86,6 +86,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
             tls: None,
             keys: Keys::open(),
             max_connections: 8,
+            max_strangers: 8,
             render_metrics,
         };
         Server::bind(Host::system(1), ([127, 0, 0, 1], 0).into(), settings)

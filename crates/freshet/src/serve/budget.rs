@@ -20,14 +20,22 @@ const TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// them all, so more memory than this would only make takeovers longer.
 const BACKLOG_MEMORY_PER_LIMIT_BYTE: u64 = 16;
 
+const MOST_CONNECTIONS: u32 = 16_384;
+
 pub fn default_cache_bytes(memory_bytes: u64) -> u64 {
     memory_bytes / 4
 }
 
 /// A caller with no key can make a connection hold 80 KB, and a little more with TLS. This many then
 /// take about a sixth of the memory, which the slack has room for.
+pub fn max_strangers(memory_bytes: u64) -> u32 {
+    (memory_bytes / (512 << 10)).clamp(256, MOST_CONNECTIONS.into()) as u32
+}
+
+/// Every request that waits for the bucket has a connection. One key may have half of these, and so can
+/// hold no more memory than callers with none.
 pub fn max_connections(memory_bytes: u64) -> u32 {
-    (memory_bytes / (512 << 10)).clamp(256, 16_384) as u32
+    (2 * max_strangers(memory_bytes)).min(MOST_CONNECTIONS)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

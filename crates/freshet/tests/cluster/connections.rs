@@ -69,6 +69,25 @@ async fn a_full_port_does_not_cut_off_a_reply_that_is_still_going_out() {
     assert!(serde_json::from_slice::<serde_json::Value>(&body).is_ok(), "{} bytes", body.len());
 }
 
+/// With this memory, 512 connections may be without a key, and twice as many may be open.
+#[tokio::test]
+async fn a_flood_of_strangers_closes_no_connection_that_has_shown_a_key() {
+    let cluster = Cluster::start(1, &["--memory=256MiB"]).await;
+    let url = &cluster.urls()[0];
+    let list = head("GET /v1/namespaces", cluster.api_key(), 0, "");
+    let mut tenant = Raw::connect(url).await;
+    tenant.send(&list).await;
+    assert_eq!(tenant.status().await, Some(200));
+    let mut strangers = Vec::new();
+    for _ in 0..600 {
+        strangers.push(Raw::connect(url).await);
+    }
+    // The tenant has been idle for longer than this one, which has to make room.
+    assert_eq!(strangers[0].status().await, None);
+    tenant.send(&list).await;
+    assert_eq!(tenant.status().await, Some(200));
+}
+
 #[tokio::test]
 async fn a_stopping_node_waits_for_a_write_that_is_still_arriving() {
     const PIECE_BYTES: usize = 1 << 20;

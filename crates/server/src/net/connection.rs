@@ -63,7 +63,7 @@ async fn unless_swept<T>(
     began: Instant,
     sweeps: &mut watch::Receiver<Sweep>,
 ) -> Option<T> {
-    let swept = sweeps.wait_for(|sweep| began < sweep.idle_before).map(|it| it.is_ok());
+    let swept = sweeps.wait_for(|sweep| sweep.closes_stranger_from(began)).map(|it| it.is_ok());
     tokio::select! {
         biased;
         outcome = handshake => Some(outcome),

@@ -1,5 +1,6 @@
 //! What is known of one connection, and when it has stayed too long.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::Instant;
@@ -27,6 +28,14 @@ pub(super) struct Sweep {
     /// These finish the request in hand first.
     pub(super) opened_before: Instant,
     pub(super) idle_before: Instant,
+    /// This spares idle connections that have shown a key.
+    pub(super) keyless_before: Instant,
+}
+
+impl Sweep {
+    pub(super) fn closes_stranger_from(self, since: Instant) -> bool {
+        since < self.idle_before.max(self.keyless_before)
+    }
 }
 
 pub(super) struct Connection {
@@ -44,8 +53,8 @@ struct State {
     ready_since: Instant,
     /// `None` once a request has shown a good key.
     stranger_since: Option<Instant>,
-    /// Against the key of its last request.
-    counted: Option<CountedConnection>,
+    /// Against the key of its last request, and among the port's connections that have shown one.
+    counted: Option<(CountedConnection, Arc<()>)>,
     is_over_limit: bool,
     /// Runs once HTTP has ended; gives the rest of the connection's life if the peer is genuine.
     peer: Option<BoxFuture<'static, Option<BoxFuture<'static, ()>>>>,
@@ -132,12 +141,13 @@ impl Connection {
         &self,
         tenant: Tenant,
         count: impl FnOnce() -> Result<CountedConnection, Error>,
+        trusted: &Arc<()>,
     ) -> Result<(), Error> {
         let mut state = self.state.lock();
-        if state.counted.as_ref().is_none_or(|counted| counted.tenant != tenant) {
+        if state.counted.as_ref().is_none_or(|(counted, _)| counted.tenant != tenant) {
             let counted = count();
             state.is_over_limit = counted.is_err();
-            state.counted = Some(counted?);
+            state.counted = Some((counted?, trusted.clone()));
             state.stranger_since = None;
         }
         Ok(())
@@ -158,7 +168,8 @@ impl Connection {
         };
         // Requests that need no key must not keep a place in a full port, or anyone could fill it.
         if let Some(stranger_since) = *stranger_since {
-            return now - lull.began > STRANGER_TIMEOUT || stranger_since < sweep.idle_before;
+            return now - lull.began > STRANGER_TIMEOUT
+                || sweep.closes_stranger_from(stranger_since);
         }
         let idle_since =
             lull.idle_since(now, self.lookout.written_bytes(), self.lookout.is_writing());

@@ -11,7 +11,7 @@ use freshet_host::{Host, Instant, Task};
 use futures::FutureExt;
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use super::connection;
@@ -42,6 +42,12 @@ struct Port {
     site: Arc<Site>,
     places: Arc<Semaphore>,
     sweeps: watch::Sender<Sweep>,
+}
+
+/// Whose connections leave no room for another.
+enum Crowd {
+    Strangers,
+    Everybody,
 }
 
 impl Server {
@@ -145,9 +151,12 @@ impl Port {
     async fn accept(self: Arc<Self>, mut listener: Listener) {
         loop {
             self.sweep_after_pause();
-            let Ok(place) = self.places.clone().try_acquire_owned() else {
-                self.make_room().await;
-                continue;
+            let place = match self.take_place() {
+                Ok(place) => place,
+                Err(crowd) => {
+                    self.make_room(crowd).await;
+                    continue;
+                }
             };
             match listener.next(self.site.host.now()).await {
                 Ok(Some(socket)) => {
@@ -161,10 +170,24 @@ impl Port {
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
-                    self.make_room().await;
+                    self.make_room(Crowd::Everybody).await;
                 }
             }
         }
+    }
+
+    /// Anybody can make a connection hold memory, so only those with a key go beyond `max_strangers`.
+    fn take_place(&self) -> Result<OwnedSemaphorePermit, Crowd> {
+        let ServerSettings { max_connections, max_strangers, .. } = self.site.settings;
+        let taken = max_connections as usize - self.places.available_permits();
+        let place = self.places.clone().try_acquire_owned().map_err(|_| Crowd::Everybody)?;
+        if taken >= max_strangers as usize && self.site.is_memory_tight() {
+            return Err(Crowd::Everybody);
+        }
+        if taken >= max_strangers as usize + self.site.trusted_connections() {
+            return Err(Crowd::Strangers);
+        }
+        Ok(place)
     }
 
     /// Connections from before a pause can start no write, so clients should not keep them.
@@ -177,11 +200,14 @@ impl Port {
         }
     }
 
-    async fn make_room(&self) {
+    async fn make_room(&self, crowd: Crowd) {
         metrics::counter!("freshet_connection_limit_reached_total").increment(1);
         let uptime = self.site.host.now() - Instant::default();
-        let idle_before = Instant::after_boot(uptime.saturating_sub(CROWDED_IDLE_TIMEOUT));
-        self.sweeps.send_modify(|sweep| sweep.idle_before = idle_before);
+        let before = Instant::after_boot(uptime.saturating_sub(CROWDED_IDLE_TIMEOUT));
+        self.sweeps.send_modify(|sweep| match crowd {
+            Crowd::Strangers => sweep.keyless_before = before,
+            Crowd::Everybody => sweep.idle_before = before,
+        });
         sleep(POLL_INTERVAL).await;
     }
 }

@@ -1,7 +1,7 @@
 //! What the port answers: probes and metrics in every process, the API and the console in a node.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +32,8 @@ pub struct ServerSettings {
     pub keys: Keys,
     /// The most connections from clients. Peers' do not count.
     pub max_connections: u32,
+    /// The most of those that have shown no key. It bounds them all while memory is tight.
+    pub max_strangers: u32,
     /// The metrics, as Prometheus text.
     pub render_metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
@@ -54,6 +56,8 @@ pub(super) struct Site {
     pub(super) closing: AtomicBool,
     /// A request has been answered since then, and since this was last cleared.
     pub(super) has_late_request: AtomicBool,
+    /// Each connection that has shown a key holds a clone, which counts it.
+    trusted: Arc<()>,
 }
 
 pub(super) struct Process {
@@ -73,7 +77,18 @@ impl Site {
             process: OnceLock::new(),
             closing,
             has_late_request,
+            trusted: Arc::default(),
         }
+    }
+
+    /// How many connections have shown a key.
+    pub(super) fn trusted_connections(&self) -> usize {
+        Arc::strong_count(&self.trusted) - 1
+    }
+
+    pub(super) fn is_memory_tight(&self) -> bool {
+        let node = self.process.get().and_then(|process| process.node.as_ref());
+        node.is_some_and(|node| node.namespaces().memory().is_tight())
     }
 
     pub(super) fn last_pause(&self) -> LastPause {
@@ -179,7 +194,7 @@ impl Site {
             return Err(Error::Unavailable(reason.into()).into());
         }
         let count = || node.count_connection(&authorized, self.settings.max_connections);
-        connection.trust(authorized.tenant(), count)?;
+        connection.trust(authorized.tenant(), count, &self.trusted)?;
         let mut memory = node.reserve_body(&authorized);
         let body = if authorized.changes_state() {
             body::read_change(body, &mut memory, self.host.now() - connection.ready_since()).await?

@@ -36,7 +36,8 @@ fn site(tls: Option<Tls>) -> Arc<Site> {
         last_pause: Arc::new(LastPause::default),
     };
     let (keys, render_metrics) = (Keys::open(), Box::new(String::new));
-    let settings = ServerSettings { threads, tls, keys, max_connections: 1, render_metrics };
+    let settings =
+        ServerSettings { threads, tls, keys, max_connections: 1, max_strangers: 1, render_metrics };
     let site = Site::new(host, settings);
     site.process.get_or_init(|| Process { called, is_ready: Box::new(|| true), node: None });
     Arc::new(site)

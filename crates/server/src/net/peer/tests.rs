@@ -66,6 +66,7 @@ impl Fixture {
             tls,
             keys: Keys::open(),
             max_connections: 2,
+            max_strangers: 2,
             render_metrics,
         };
         let server = Server::bind(host.clone(), ([127, 0, 0, 1], 0).into(), settings).unwrap();
