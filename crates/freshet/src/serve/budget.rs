@@ -104,7 +104,10 @@ mod tests {
     #[test]
     fn a_port_full_of_unfinished_headers_takes_a_small_share_of_the_memory() {
         for memory_bytes in [GIB / 4, GIB, 4 * GIB, 128 * GIB] {
-            assert!(u64::from(max_connections(memory_bytes)) * 80_000 < memory_bytes / 6);
+            let of_one_key = max_connections(memory_bytes) / 2;
+            for connections in [max_strangers(memory_bytes), of_one_key] {
+                assert!(u64::from(connections) * 80_000 < memory_bytes / 6);
+            }
         }
         assert_eq!(max_connections(8 * GIB), 16_384);
     }
