@@ -47,7 +47,7 @@ a request. Each cell gives all three runs, in order. The percentiles of answered
 - **The host was busy.** The virtual CPUs waited for the host's for 242, 132 and 54 s in the old build's runs of two minutes, and for 225, 110 and 149 s in the new build's pairs of runs.
   So even `2dae3d4` met a p99 of 150 ms in only one run. On another day, its ancestor `9abf4da` had 5.4-7.8 ms on 14 cores. Compare the columns with each other, and not with older pages.
 - **The new build's headline is that of an overloaded machine.** Its cores and latencies do not say what a query costs, or what a write takes on a cluster with room.
-- **The default misses queries at a rate that the lease carries:** 3-6% at 6,000 a second. The kind of those misses was not kept. [An open bug](bugs/bursts_stay_overloaded.md) is the likely cause.
+- **The default misses queries at a rate that the lease carries:** 3-6% at 6,000 a second. The kind of those misses was not kept. [The likely cause](bugs/bursts_stay_overloaded.md) has been fixed since.
 - **Not measured:** any rate between 2,000 and 6,000 a second, or a light load on warm nodes. So the rate at which the lease gives a p99 under 150 ms is not known. Nor were restarts,
   rows on disk or cold queries measured again. The fixes that came after `e1baeb3a` are not in these figures, such as [a call between peers](bugs/frozen_router.md) for each change that is passed on, and [a second pass](bugs/lucky_estimates.md) in some searches.
 
@@ -67,6 +67,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
 | Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
 | Availability | A query whose reads stall is held for up to 38 s, where it was 12. One that advances is held for up to five minutes more | [long_cold_query](bugs/long_cold_query.md) |
+| Availability | Without a lease, an overloaded node's queries wait up to 0.2 s longer. An SDK's repeat of a write waits up to 20 s for room before its 429. An overloaded link refuses some cold queries that would just have been answered | [bursts_stay_overloaded](bugs/bursts_stay_overloaded.md), [repeat_told_unknown](bugs/repeat_told_unknown.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |
 | Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |
 | Format | Receipts have new kinds, which hold the request's hash or an encrypted answer | [reused_key](bugs/reused_key.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 133: 5 open, 13 partly fixed, 114 fixed, 1 refuted.
+There are 135: 3 open, 13 partly fixed, 118 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -21,8 +21,6 @@ There are 133: 5 open, 13 partly fixed, 114 fixed, 1 refuted.
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | open | crash or hang | A write of words that never repeat kills the indexer that folds it |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | partly fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
-| [bursts_stay_overloaded](bursts_stay_overloaded.md) | open | lost service | Without a lease, a node goes on refusing queries at a load that it can carry |
-| [innocent_resend_refused](innocent_resend_refused.md) | open | lost service | A harmless request can be given up as deadly when two nodes are lost within five minutes |
 | [azure_parts_stay](azure_parts_stay.md) | partly fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Four small promises no longer hold to the letter, as the cost of worse bugs' fixes |
@@ -93,11 +91,13 @@ There are 133: 5 open, 13 partly fixed, 114 fixed, 1 refuted.
 | [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
+| [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
+| [innocent_resend_refused](innocent_resend_refused.md) | fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
@@ -110,7 +110,9 @@ There are 133: 5 open, 13 partly fixed, 114 fixed, 1 refuted.
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
 | [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |
 | [receipts_fill_memory](receipts_fill_memory.md) | fixed | lost service | One key's receipts filled a node's memory for five minutes |
+| [redirected_in_a_circle](redirected_in_a_circle.md) | fixed | lost service | Two nodes redirected a request to each other for up to 10 s after a handover |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
+| [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
 | [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |

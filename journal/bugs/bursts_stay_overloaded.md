@@ -1,9 +1,8 @@
-# Without a lease, a node goes on refusing queries at a load that it can carry
+# Without a lease, a node went on refusing queries at a load that it could carry
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts` in `crates/server/src/admission/tests.rs`
-- **Left:** With the default of no lease, a busy node that has once been overloaded can go on giving 429s to a part of its queries, at a load that it carries with a lease. `refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts` is expected to fail.
+- **Test:** `refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts`, `without_a_lease_a_thread_that_has_room_ends_its_refusals` and `without_a_lease_an_overload_is_still_refused` in `crates/server/src/admission/tests.rs`
 
 ## How it showed
 
@@ -16,7 +15,11 @@ A queue that counts as overloaded refuses a newcomer whenever it holds over 20 m
 Without a lease, one read of the roster releases many queries at once. Such a burst can be over 20 ms of work though the thread is idle before the next, so the overload never ends.
 In the test, a thread that is 70% busy refuses 11% of its queries a minute after one stall.
 
-## What failed
+## Fix
 
-Nothing has been built yet. A refusal could prolong the overload only if the queue has not been empty lately. But a line of costly searches is often empty under a true overload too,
-so that rule should hold only without a lease, and needs a measurement under overload. A longer limit than 20 ms without a lease would be plainer.
+Without a lease, a queue refuses nothing if it has been short at any moment of the last 200 ms, and a crowd of short lines must last as long. A thread that has room catches up between bursts, and an overloaded one does not.
+With a lease nothing has changed. In the tests, a thread that is 90% busy refuses nothing, with searches of 50 µs to 5 ms, in one namespace or in 250.
+
+## Cost
+
+Without a lease, the queries that an overloaded node takes wait longer. At twice its capacity, a simulated thread was 76-98% busy, and the longest wait for it was 0.17-0.39 s.

@@ -16,15 +16,15 @@ Reads and writes with a key were resent until their deadline, whatever became of
 
 A router gives a request up once two nodes that took it have left the roster without a reply, and answers 503 with `x-should-retry: false`. While two such nodes are silent but still members, it waits.
 
-For the SDKs' resends, the router first tells the namespace's four best-ranked nodes where the resend is going, and takes that back after the reply. A note whose node is dead, together with the recent
-loss of any other node, makes every router refuse a further resend of that request. That also works when the router is itself the node that dies.
+For the SDKs' resends, the router first tells the namespace's four best-ranked nodes where the resend is going, and takes that back after the reply. A note whose node is dead, together with
+[a likely earlier victim](innocent_resend_refused.md), makes every router refuse a further resend of that request. That also works when the router is itself the node that dies.
 
 This only contains the harm. A client that sends the request anew, as a first attempt or over 10 s after it was told to stop, can kill two more. So the cure is still that no request kills a node.
 
 ## Cost
 
 Nothing for a first attempt, and one probe for a hedge or a resend. A resend that has a retry count costs up to nine more small calls between peers, and waits up to 250 ms each for a witness or a node that is silent. An innocent request fails if two of its nodes die
-with it in turn, or if a resend of it is running on a node that dies within five minutes of another. There is one new message between nodes.
+with it in turn, or if a resend of it is running on a node that dies within 30 s of another that could have had its first attempt. There is one new message between nodes.
 
 ## What failed
 

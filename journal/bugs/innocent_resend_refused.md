@@ -1,9 +1,8 @@
-# A harmless request can be given up as deadly when two nodes are lost within five minutes
+# A harmless request could be given up as deadly when two nodes were lost within five minutes
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before` in `testing/simulation/tests/scenarios/given_up.rs`
-- **Left:** If a node dies or is evicted while it has an SDK's resend, and another was lost in the last five minutes, the SDK raises an error where one more resend would have succeeded; so does any request that two lost nodes had. A new call succeeds at once. `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before` is expected to fail.
+- **Test:** `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change` and `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it` in `testing/simulation/tests/scenarios/deadly_requests.rs`
 
 ## How it showed
 
@@ -16,5 +15,20 @@ It came with the fix of [deadly_request](deadly_request.md). Nothing tells a rou
 
 ## Fix
 
-None yet, and the old bug, in which one request killed every node, was worse. A note for each first attempt would end the guess, at several calls between peers for every request.
-A node that returns under a new incarnation of the same process could also be taken off the count, since it did not die.
+- **An eviction is not a death.** The router calls the lost node's address. A process that was only evicted answers for its last 16 incarnations, and does not count. It is dead if the connection is refused, if another process
+  answers, or if it is still silent 30 s after its eviction. Until then the request is held, and goes on as soon as either node answers.
+- **A loss stands in for the first victim only if it could have been one.** It must have come within 30 s before the resend went to its node, or 5 s after. For a change, that node must not outrank it, since only an owner runs a change.
+- **A 200 clears the request's notes,** so they are not held against a later call of the same bytes.
+
+## Cost
+
+A request that is under suspicion takes up to two more calls for each lost node. Witnesses' replies and one message between nodes have changed.
+A deadly change can kill a third node if its first attempt ran on an owner that placement did not prefer, as can any request that its client resends over 30 s after the first death.
+
+A request is still given up if two nodes did die with it, or if its resend dies with a node just after another that could have had its first attempt. Nothing tells that from a deadly request.
+A cut that refuses connections, where most drop them, looks like a death while it lasts.
+
+## What failed
+
+A note for each first attempt would end the guess, at several calls between peers for every request, and was not built. Not counting silent nodes at all would let a request kill any number of machines,
+which `an_sdks_resends_kill_no_third_machine_though_dead_ones_refuse_no_connection` now checks.

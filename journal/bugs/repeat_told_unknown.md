@@ -23,6 +23,9 @@ The node sees count 0 applied, count 1 answered, a delete, count 0, and count 1.
 B's resend is answered, the row is deleted, B's first attempt arrives, and then A's resend. Applying the fourth request would undo a delete that followed B's 200, and applying the fifth would apply A twice.
 So no rule on counts and bytes does all three: answer a harmless resend with a 200, apply each call at most once, and let this repeat through.
 
+One way in has been closed. A full backlog used to give the repeat a 429, and its resend was then in doubt, with no fault anywhere. A repeat now waits for room for up to 20 s, as a partial write by filter does
+(`an_sdks_repeat_of_a_write_waits_for_room_where_a_new_write_gets_a_429`). So its 429 comes late. It is still refused at once for a key's limits or for lack of memory for its body, or if the receipts cannot be looked at within 100 ms.
+
 ## What failed
 
 These were weighed, and not built.
