@@ -20,6 +20,9 @@ In the test, a thread that is 70% busy refuses 11% of its queries a minute after
 Without a lease, a queue refuses nothing if it has been short at any moment of the last 200 ms, and a crowd of short lines must last as long. A thread that has room catches up between bursts, and an overloaded one does not.
 With a lease nothing has changed. In the tests, a thread that is 90% busy refuses nothing, with searches of 50 µs to 5 ms, in one namespace or in 250.
 
+On real processes, a node on one core got about 70% of what it can serve, then 2.5 times as much for 5 s, and then the first rate again. Without a lease, `2ccaaba` refused 191 queries in the next 4 s, and 36 in the 10 s after.
+With the fix it refused none in either. With a lease it refused 10, and then none. Each is one run. The four-node measurement above was not repeated.
+
 ## Cost
 
 Without a lease, the queries that an overloaded node takes wait longer. At twice its capacity, a simulated thread was 76-98% busy, and the longest wait for it was 0.17-0.39 s.

@@ -16,7 +16,7 @@ Reads waited in order of arrival with no limit. Once the queue was 12 s long, ea
 
 A query gets a 429 once it has waited 2 s for a turn to read records or blocks, or 4 s if it has read the bucket already. A read that waits on purpose for a fill has three times as long. The wait for memory to pin is limited to 4 s. Writes' look-ups and opening a namespace are not refused.
 
-Once a wait has run out, its line knows its pace, and refuses on arrival each query that would wait for over half of its limit. The first short wait ends that.
+Once a wait has run out, its line knows its pace, and refuses on arrival each query that would wait for over half of its limit. Each short wait doubles the number that it takes, so refusals end with the overload.
 In the test, from the fifth second of an overload, all 703 refusals of queries for records came at once, as did 938 of 1,313 for blocks. None did before.
 
 ## Cost

@@ -24,4 +24,7 @@ Writes still wait for those receipts, so they take seconds after such a handover
 
 The case was run twice on a release build, on a machine with five times as much work as cores, and passed neither time. In the first run no write got a 429, but the handover held writes for 6 s, and 4,011 connections were closed unanswered.
 The likely cause is that a node of 4 GiB has 8,192 places for connections, which is two seconds at this rate, and a full port closes those that have been silent for a second.
-The second run, with twice the places, failed writes before the stop and so showed nothing. It needs a run on a quiet machine.
+The second run, with twice the places, failed writes before the stop and so showed nothing. On cores of its own, `2ccaaba` passed: none of 81,204 writes failed, and the slowest took 3.3 s.
+
+Writes have since come to take two or three round trips, so more are in flight. The default of `--max-connections` was therefore [doubled](flood_closes_tenants.md) for nodes of under 8 GiB.
+A node of 4 GiB again has the 16,384 places of `2dae3d4`. On one of 1 GiB, a key that is not an admin's has 2,048, which is too few to send 4,000 writes a second through that node alone.

@@ -1,8 +1,8 @@
 //! Refuses on arrival a query that would only wait until its time was up.
 //!
 //! A limit on waiting bounds a queue, but tells each client late. So once a wait has run out, the line
-//! knows its pace, and takes only as many queries as it can serve well within their limit. It forgets
-//! that as soon as a wait is short, so refusals end with the overload.
+//! knows its pace, and takes only as many queries as it can serve well within their limit. Each short wait
+//! doubles that number, so refusals end with the overload.
 
 use std::time::Duration;
 
@@ -13,6 +13,9 @@ use crate::fetched::FetchError;
 
 /// A device may give many turns at once and then none for seconds, so one wait does not show its pace.
 const MARK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// A pace that would serve this many within their limit is no overload.
+const FORGOTTEN_AT_WAITERS: u32 = 4096;
 
 /// The queries that are waiting for one thing.
 #[derive(Default)]
@@ -62,7 +65,10 @@ impl Line {
         };
         let pace = pace_since((joined, served_before)).min(pace_since(state.marks[0]));
         state.pace = match outcome {
-            Ok(_) if now - began < limit / 8 => None,
+            // One short wait may be luck, as when a slow device gives several turns at once.
+            Ok(_) if now - began < limit / 8 => {
+                state.pace.map(|pace| pace / 2).filter(|pace| *pace > limit / FORGOTTEN_AT_WAITERS)
+            }
             // Only a whole wait shows the pace.
             _ if !is_newcomer => state.pace,
             Ok(_) => state.pace.and(Some(pace)),

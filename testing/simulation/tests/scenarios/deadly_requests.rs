@@ -169,6 +169,11 @@ async fn lose_owner_with_resend<T>(
 ) -> T {
     let (fleet, nodes) = (&client.fleet, ranked(client));
     let (owner, door) = (nodes[0], nodes[nodes.len() - 1]);
+    // A node that has just returned must first be handed its namespace.
+    while fleet.holders(DEADLY) != [owner] {
+        client.perform(DEADLY, READ).await;
+    }
+    client.try_once(door, DEADLY, READ, CALM_PATIENCE).await;
     let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
     let strike = async {
         sleep(ms(300)).await;

@@ -1,0 +1,21 @@
+# A flood of connections with no key closed tenants' idle connections
+
+- **Status:** fixed
+- **Harm:** lost service
+- **Test:** `a_flood_of_strangers_closes_no_connection_that_has_shown_a_key` in `crates/freshet/tests/cluster/connections.rs`
+
+## How it showed
+
+A stranger kept 6,000 connections open to a node of 1 GiB, and went on opening more. A tenant that sent a query every 1.5 s on a kept connection waited 0.2-1.0 s for each. With the fix it waited 2-7 ms.
+
+## Cause
+
+A full port closed every connection that had been idle for a second. The tenant then had to connect again, behind the flood in the kernel's queue.
+
+## Fix
+
+Connections that have shown no key have a limit of their own, which is the old one, and at that limit only they are closed. The port as a whole has twice as many places, up to 16,384, unless memory is tight.
+
+## Cost
+
+Two keys together can make connections hold a third of a node's memory, where it was a sixth. A *new* connection still waits behind a flood, since nothing tells it from a stranger's before it is accepted.
