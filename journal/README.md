@@ -24,6 +24,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
 - [A full link to the bucket](full-links.md)
+- [Suspicions, and what came of them](suspicions.md)
 
 ## Segments and their life
 - [Formats that can change](formats.md)
