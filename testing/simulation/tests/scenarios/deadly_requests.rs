@@ -170,10 +170,11 @@ async fn lose_owner_with_resend<T>(
     let (fleet, nodes) = (&client.fleet, ranked(client));
     let (owner, door) = (nodes[0], nodes[nodes.len() - 1]);
     // A node that has just returned must first be handed its namespace.
+    let read = || client.send_numbered(door, DEADLY, &READ, 0, CALM_PATIENCE);
     while fleet.holders(DEADLY) != [owner] {
-        client.perform(DEADLY, READ).await;
+        read().await;
     }
-    client.try_once(door, DEADLY, READ, CALM_PATIENCE).await;
+    read().await;
     let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
     let strike = async {
         sleep(ms(300)).await;
