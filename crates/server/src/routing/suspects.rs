@@ -261,7 +261,7 @@ impl Shared {
         match stage {
             Stage::Sent if memory.notes.len() >= MAX_NOTES => {}
             Stage::Sent => {
-                drop(memory.notes.insert(key, Kept { sent: now, expires: now + REMEMBERED_FOR }))
+                memory.notes.insert(key, Kept { sent: now, expires: now + REMEMBERED_FOR });
             }
             Stage::Back => drop(memory.notes.remove(&key)),
             Stage::NotSent | Stage::Served => {}
