@@ -4,16 +4,14 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 135: 3 open, 13 partly fixed, 118 fixed, 1 refuted.
+There are 137: 3 open, 10 partly fixed, 123 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint came to lead to a copy of the bucket lost writes, and stayed stale |
 | [frozen_router](frozen_router.md) | partly fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
-| [head_of_another_cluster](head_of_another_cluster.md) | partly fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
-| [source_deleted_during_copy](source_deleted_during_copy.md) | partly fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [paging](paging.md) | partly fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
@@ -21,7 +19,6 @@ There are 135: 3 open, 13 partly fixed, 118 fixed, 1 refuted.
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | open | crash or hang | A write of words that never repeat kills the indexer that folds it |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | partly fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
-| [azure_parts_stay](azure_parts_stay.md) | partly fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Four small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
@@ -33,6 +30,7 @@ There are 135: 3 open, 13 partly fixed, 118 fixed, 1 refuted.
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
 | [glob_and_accents](glob_and_accents.md) | fixed | lost data | In a glob, `?` and classes matched bytes, so a delete removed rows with accents that it should have kept |
+| [head_of_another_cluster](head_of_another_cluster.md) | fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
 | [import_changes_values](import_changes_values.md) | fixed | lost data | `freshet import` cut times to milliseconds and made NaN null, and reported success |
 | [import_drops_rows](import_drops_rows.md) | fixed | lost data | `freshet import` dropped rows and columns of a CSV file, and reported success |
 | [import_merges_times](import_merges_times.md) | fixed | lost data | `freshet import` made one row of those whose ids were Parquet times in one millisecond, and reported success |
@@ -45,6 +43,7 @@ There are 135: 3 open, 13 partly fixed, 118 fixed, 1 refuted.
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
+| [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
@@ -94,6 +93,7 @@ There are 135: 3 open, 13 partly fixed, 118 fixed, 1 refuted.
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
+| [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
@@ -122,6 +122,8 @@ There are 135: 3 open, 13 partly fixed, 118 fixed, 1 refuted.
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
+| [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
+| [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
 | [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |

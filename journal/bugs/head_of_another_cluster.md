@@ -1,9 +1,8 @@
 # The head of a namespace of the same name in another cluster was believed, and passed `verify`
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost data
-- **Test:** `the_head_of_a_namespace_of_the_same_name_in_another_cluster_is_damage` in `testing/simulation/tests/scenarios/damage/heads.rs`
-- **Left:** A log entry from the same slot of a namespace of the same name in another cluster is still believed, and so is a later head from a restored copy of this cluster: `an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage`.
+- **Test:** `the_head_of_a_namespace_of_the_same_name_in_another_cluster_is_damage` in `testing/simulation/tests/scenarios/damage/heads.rs`, with `a_later_head_from_a_restored_copy_is_damage` and `so_is_one_that_has_been_claimed_very_often_there`; `an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage`, `nor_is_such_an_entry_folded_while_its_owner_lives` and `another_clusters_seal_in_place_of_the_last_entry_is_damage` in `testing/simulation/tests/scenarios/damage/log.rs`
 
 ## How it showed
 
@@ -18,10 +17,17 @@ A head said whose it was only by name.
 
 A head has a random `origin`, set by the first claim that names it, and its floor repeats that. If they differ, the head is damaged, and the error names both objects.
 
+That left another cluster's log entry, and a later head from a restored copy of this cluster, which has the same origin. So each claim now has a random *stamp*, and a head remembers its last 32 claims,
+each with the end of the log that it inherited. An entry repeats its claim's stamp, and replays, followers, indexers and `verify` check it. So does a floor. A head is damaged if it has another claim at the floor's revision,
+if it closed an epoch before the floor's position in it, or if it remembers no claim as early as the floor but says that the floor was raised since.
+
+Seals and checkpoints need no stamp. A checkpoint holds its own random id. A seal means the same whoever wrote it, unless it takes the place of an entry, and the floor shows that loss.
+
 ## Cost
 
-A head and a floor are each 16 bytes larger. Another cluster's floor now fails requests until it is deleted, since nothing says which of the two is the stranger.
+An entry and a floor are each about 11 bytes larger for the stamp, and a head up to about 600. A floor that goes back by over 32 claims now fails requests until it is deleted.
+The origin adds 16 bytes to a head and a floor. Another cluster's floor now fails requests until it is deleted, since nothing says which of the two is the stranger.
 
 ## Attempts to break it
 
-This was only read, and nothing was found beyond what is left above. A floor with no origin accepts any head, so a namespace of an earlier build is not taken for damaged, nor is it protected until its next claim.
+The origin was only read, and nobody else has yet attacked the stamps. A head that comes with its own floor is a case of [wrong_head](wrong_head.md). A floor with no origin accepts any head, so a namespace of an earlier build is not taken for damaged, nor is it protected until its next claim.

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_missing_head_is_damage`, `a_sweep_notices_a_missing_head_whose_floor_is_missing_too` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`
-- **Left:** If the bucket loses both a namespace's head and its floor, requests take the name for unused until a sweep has looked, and a write before then starts it anew, after which the old objects may be collected: `a_request_notices_a_missing_head_whose_floor_is_missing_too`.
+- **Test:** `a_missing_head_is_damage`, `a_sweep_notices_a_missing_head_whose_floor_is_missing_too` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `a_request_notices_a_missing_head_whose_floor_is_missing_too`, `a_namespace_that_has_lost_its_head_and_its_floor_is_listed_before_anything_names_it` and `a_namespace_that_has_lost_everything_outside_its_own_folder_loses_nothing_more` in the first file
+- **Left:** If the bucket loses all three of a namespace's head, its floor and its object under `names/`, requests and the list call take the name for unused, and a write starts it anew, until the census has looked, within about an hour. The old segments are kept, and it then gives errors. `a_request_notices_a_namespace_that_has_lost_everything_outside_its_own_folder` is expected to fail.
 
 ## How it showed
 
@@ -18,20 +18,24 @@ An absent head was taken for a name that had never been claimed. Epochs then res
 A missing head whose [floor](wrong_head.md) exists is damage. Where there is neither, a sweep lists one key of the namespace before it claims, and if there is one, leaves a floor, so that requests fail too.
 Namespaces that an earlier build wrote have no floor, so in an upgraded cluster requests make that listing as well.
 
+A first claim also leaves an empty object under `names/`, which is read beside the head. If only that is there, the request makes the listing, and gets the error. The list call lists those objects too.
+Putting the exact head back is still a whole repair.
+
+If all three are lost, the census leads a sweep to the objects. Should a write have started the name anew by then, the old objects' ids [show another claim](wrong_head.md), so they are kept and the namespace is reported as damaged.
+
 The case that first showed it now passes.
 
 ## Cost
 
-That of floors. In an upgraded cluster, a request to a name that was never used takes one listing more, the first write included.
+That of floors. Opening a namespace makes one more GET, a first claim one more PUT, and the list call a third listing, each beside the others. Each name has one more object, which is empty.
+In an upgraded cluster, a request to a name that was never used takes one listing more, the first write included.
 
 ## What failed
 
-Listing for every request to an unused name closes what is left, and was built and tested. It breaks the promise that no write or query lists the bucket, and adds a round trip to every 404 and first write, against a loss of two particular objects at once. The condition is `may_lack_floor` in `Registry::acquire`.
+Listing for every request to an unused name closes what is left, and was built and tested. It breaks the promise that no write or query lists the bucket, and adds a round trip to every 404 and first write, against a loss of three particular objects at once. The condition is `may_lack_floor` in `Registry::acquire`.
 
 ## Attempts to break it
 
-With the head and the floor both lost, a write got a 200 and started the namespace anew.
+With the head and the floor both lost, a write got a 200 and started the namespace anew, until the object under `names/` was added.
 A listing at every use of a name with neither was built again, and closed that in the simulation. It is not in this build. A listing takes ten round trips, so it adds one to two seconds
 to every first write and every 404. Three stories about copies and sweeps failed with it, and the tests of real processes were not run with it.
-
-The list call also leaves such a namespace out until a sweep has looked: `a_namespace_that_has_lost_its_head_and_its_floor_is_listed_before_anything_names_it`.

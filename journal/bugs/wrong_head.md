@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`
-- **Left:** A head that goes back together with its floor, or whose floor is lost or was never written, is still believed: `an_older_head_is_noticed_even_beside_its_own_floor`.
+- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file
+- **Left:** A head that goes back together with its floor is believed until a sweep or the census has listed the namespace, within about an hour. The newer segments are kept, and it then gives errors. If they are lost too, nothing can notice. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
 
 ## How it showed
 
@@ -21,13 +21,20 @@ Heads, floors, entries, seals and checkpoints say whose they are, and the block 
 
 Both cases that first showed it now pass.
 
-**What remains cannot be noticed.** With the head, the floor and the log as they were before a write, the newer segment is one of the owner's epoch that no head names. An indexer that dies before its result is published leaves just that, and it must be collected.
+An earlier argument said that nothing could tell the newer segment from the output of an indexer that died. That was wrong: such an output's entries are still in the log.
+So the id of each object now holds its [claim's stamp](head_of_another_cluster.md), and how far its owner had applied the log. An object of another claim, of a later epoch, or that was made after entries which neither
+the log nor the head has, shows that the head is old. `verify` checks that, and so does a claim that finds no floor, before it swaps anything. So does every listing for orphans, before any is collected.
+An owner that finds such an object gives the namespace up, and raises the floor so far that it refuses every head until an operator has put the right ones back.
+
+**What remains.** Beside its own floor, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state, takes writes, and may merge away segments that the true head shares.
+If the newer objects are lost too, the bucket is exactly what it once was, and nothing can notice. An old head of a copy's destination looks like a copy that was abandoned, unless a write or a claim has followed.
 A namespace of an earlier build has no floor until this build first opens it, and its head does not say whose it is. Another's head is then noticed only if it names a segment.
 
 ## Cost
 
 A claim makes one more GET beside that of the head, and a GET and a PUT afterwards. A probe makes one more GET. An owner makes at most one more PUT a second, besides those that are waited for.
-A deletion, a copy and a change of settings take one more round trip. Each name that was ever claimed has one more small object. A namespace and its branch no longer share blocks that are cached singly.
+A deletion, a copy and a change of settings take one more round trip. A claim that finds no floor lists the namespace. An object id has 48 random bits beside its stamp and slot, where it had 96.
+Each name that was ever claimed has one more small object. A namespace and its branch no longer share blocks that are cached singly.
 
 ## Attempts to break it
 

@@ -19,7 +19,7 @@ pub enum KeyKind {
     Pulses,
     /// `heads/<name>`
     Heads,
-    /// `floors/<name>`
+    /// `floors/<name>` and `names/<name>`
     Floors,
     /// `namespaces/<name>/log/...`
     Log,
@@ -43,7 +43,7 @@ impl KeyKind {
         }
         match key {
             _ if key.contains("/heads/") => (Self::Heads, None),
-            _ if key.contains("/floors/") => (Self::Floors, None),
+            _ if key.contains("/floors/") || key.contains("/names/") => (Self::Floors, None),
             _ if key.ends_with("/roster") => (Self::Roster, None),
             _ if key.contains("/roster-pulses/") => (Self::Pulses, None),
             _ => (Self::Other, None),

@@ -34,7 +34,7 @@ pub(crate) enum Step {
     Deletion,
     /// Any other swap of a head.
     Publish,
-    /// A read or a swap of a floor.
+    /// A read or a write of a floor, or of the note that a name is in use.
     Floor,
     Append,
     Seal,
@@ -314,7 +314,7 @@ impl World {
             (Verb::Get, Some("heads"), _) if self.head(key).exists => Step::HeadRead,
             (Verb::Get, Some("heads"), _) => Step::HeadMiss,
             (Verb::Put, Some("heads"), _) => self.classify_swap(sender, key, body),
-            (_, Some("floors"), _) => Step::Floor,
+            (_, Some("floors" | "names"), _) => Step::Floor,
             (Verb::Get, Some("namespaces"), Some("log")) => Step::LogRead,
             (Verb::Put, Some("namespaces"), Some("log")) if body.len() as u64 == SEAL_BYTES => {
                 Step::Seal

@@ -36,7 +36,7 @@ fn a_damaged_namespace_never_says_that_it_is_purged_and_is_purged_after_either_r
             rig.kill_indexer();
             rig.write(NAME, &[], &[1]).await;
             let key = slot(NAME, 1, 1);
-            let exact = rig.replace(&key, Some("damaged".into()));
+            let exact = rig.replace(&key, None);
             rig.restart_node().await;
             rig.fleet.start(NODE + 1);
             let purge = async |method, body| {
