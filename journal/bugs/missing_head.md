@@ -15,7 +15,7 @@ An absent head was taken for a name that had never been claimed. Epochs then res
 
 ## Fix
 
-A missing head whose [floor](wrong_head.md) exists is damage. Where there is neither, a sweep lists one key of the namespace before it claims, and if there is one, leaves a floor, so that requests fail too.
+A missing head whose [floor](wrong_head.md) exists is damage, even if that floor cannot be read. Where there is neither, a sweep lists one key of the namespace before it claims, and if there is one, leaves a floor, so that requests fail too.
 Namespaces that an earlier build wrote have no floor, so in an upgraded cluster requests make that listing as well.
 
 A first claim also leaves an empty object under `names/`, which is read beside the head. If only that is there, the request makes the listing, and gets the error. The list call lists those objects too.

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file
-- **Left:** A head that goes back together with its floor is believed until a sweep or the census has listed the namespace, within about an hour. The newer segments are kept, and it then gives errors. If they are lost too, nothing can notice. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
+- **Left:** A head that goes back together with its floor is believed until a sweep or the census has listed the namespace, within about an hour. The newer segments are kept, and it then gives errors. If they are lost too, or there are none, as after a change of settings, nothing can notice an old head whose floor is old or lost. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
 
 ## How it showed
 

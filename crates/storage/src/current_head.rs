@@ -15,7 +15,7 @@ use crate::head::{Head, SavedHead};
 use crate::paths;
 
 /// The head, or `None` if there is no floor either. One that is lost or old is damage.
-/// Its `stored` is what the floor knows of the log.
+/// Its `stored` is what the floor knows of the log, if anything.
 pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<SavedHead>, Error> {
     let (found, floor) =
         futures::try_join!(SavedHead::read(bucket, name), read_floor(bucket, name))?;
@@ -38,7 +38,7 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
         let reason = format!("either it or {} is from another cluster", paths::floor(name));
         return Err(damaged(&paths::head(name), reason));
     }
-    saved.head.stored = floor.map(|floor| floor.applied);
+    saved.head.stored = floor.filter(|floor| *floor != Floor::LOWEST).map(|floor| floor.applied);
     Ok(Some(saved))
 }
 
@@ -85,12 +85,13 @@ fn has_outrun(head: &Head, floor: Floor) -> bool {
         && head.floor_revision > Some(floor.revision)
 }
 
-/// A floor holds no data, so a damaged one fails nothing. The next owner replaces it.
+/// A floor holds no data, so a damaged one fails nothing, and the next owner replaces it. It still shows
+/// that there has been a head.
 async fn read_floor(bucket: &Bucket, name: &Name) -> Result<Option<Floor>, Error> {
     match read_twice_if_damaged(|| Floor::read(bucket, name)).await {
         Err(error @ Error::Damaged(_)) => {
             tracing::warn!(namespace = %name, %error, "going on without the floor");
-            Ok(None)
+            Ok(Some(Floor::LOWEST))
         }
         floor => floor,
     }

@@ -322,3 +322,17 @@ fn a_later_head_from_a_restored_copy_is_damage() {
 fn so_is_one_that_has_been_claimed_very_often_there() {
     try_head_of_restored_copy(freshet_storage::claims::MAX_CLAIMS + 1, true);
 }
+
+#[test]
+fn a_damaged_floor_still_shows_that_a_head_is_missing() {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        rig.kill_all_and_let_requests_land().await;
+        rig.keys("chores/").iter().for_each(|marker| drop(rig.replace(marker, None)));
+        for (key, body) in [(HEAD, None), (USED, None), (FLOOR, Some(Bytes::new()))] {
+            rig.replace(key, body);
+        }
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, Err(500));
+    });
+}

@@ -47,11 +47,15 @@ fn a_damaged_namespace_never_says_that_it_is_purged_and_is_purged_after_either_r
             if is_put_back {
                 rig.replace(&key, exact);
                 rig.restart_node().await;
+                assert_eq!(purge("POST", json!({})).await, 200);
             } else {
                 assert_eq!(rig.delete(NAME).await, 200);
             }
-            sleep(freshet_simulation::purge_deadline(&rig.fleet.plan.settings)).await;
-            assert!(!has_secret());
+            let deadline = rig.world.now() + HOUR;
+            while has_secret() {
+                assert!(rig.world.now() < deadline);
+                sleep(ms(10_000)).await;
+            }
         });
     }
 }
