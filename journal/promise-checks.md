@@ -15,7 +15,7 @@ It then searches the bucket and the cache disks for deleted rows, kills and wipe
 | `keys` | Only the surge of keyed writes, across orderly restarts |
 | `starved` | As `tight`, with little memory, no grace and a narrow link to the bucket |
 
-Since `2dae3d4` the default lease is 0, so every profile now stops clocks unless it is given `--lease 1s`, and `tight` differs from `tight-lease0` only in not naming its lease.
+Since `2dae3d4` the default lease is 0, so `tight`, `default` and `starved` now stop clocks too unless they are given `--lease 1s`. `tight` differs from `tight-lease0` only in not naming its lease.
 
 A seed fixes the order of the faults, but not their timing. The check does not try TLS, damaged buckets, proxies, upgrades, imports, real SDKs, overload or large namespaces.
 
@@ -24,6 +24,7 @@ A seed fixes the order of the faults, but not their timing. The check does not t
 Every run is listed, whatever its result. *Answers* are queries that got a 200, 400 or 404, and *accepted* are other requests that got a 200. *Refused* requests got a 429 or a 503,
 and *lost* ones no reply or no connection: many clients give up after a second or two. The counts leave out the surge of keyed writes.
 The *first* version of the check expects the protocol of `2dae3d4`, the *second* the corrected rules for resends, and the *third* [all of the corrections](#how-the-check-was-changed).
+The third was lost, and the *fourth* was [rebuilt from its description](#the-fourth-version).
 
 | Commit | Check | Profile | Seed | Faults | Answers | Accepted | Refused | Lost | Promises held | Untried | Broken (times) |
 |---|---|---|--:|--:|--:|--:|--:|--:|--:|---|---|
@@ -48,20 +49,43 @@ The *first* version of the check expects the protocol of `2dae3d4`, the *second*
 | `cd8e6d5` | third | tight | 893878 | 55 | 80,156 | 27,551 | 9,612 | 12,299 | 59 | W7, D2 | none |
 | `cd8e6d5` | third | tight --lease 1s | 949832 | 55 | 81,301 | 28,630 | 8,401 | 11,873 | 58 | B14, W7, D2 | none |
 | `cd8e6d5` | third | tight-lease0 | 587517 | 53 | 80,539 | 28,262 | 8,208 | 13,114 | 59 | W7, D2 | none |
+| `2ccaaba` | first | default | 123433 | 51 | 77,082 | 24,547 | 9,728 | 14,383 | 50 | B14, D1, D3, D4 | B6 (3), W4 (5), L2 (217), L3 (217), L7 (237), L10 (83), D2 (2) |
+| `2ccaaba` | fourth | tight | 290898 | 54 | 84,531 | 28,109 | 10,226 | 16,162 | 59 | W7, D2 | none |
+| `2ccaaba` | first | tight | 803167 | 54 | 78,501 | 24,794 | 8,571 | 13,078 | 54 | B14, W7, D2 | W4 (6), L2 (46), L3 (46), L7 (38) |
+| `2ccaaba` | fourth | storm --lease 1s | 64961 | 106 | 80,356 | 27,048 | 5,097 | 18,246 | 53 | B11, B14, W7, L9, L10, L11, D2 | B6 (1) |
+| `2ccaaba` | fourth | starved | 404908 | 47 | 72,329 | 25,383 | 9,037 | 21,960 | 58 | W7, D2 | L7 (1) |
+| `2ccaaba` | fourth | keys | 464646 | 7 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `2ccaaba` | fourth | keys --lease 1s | 278703 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
 
 <!-- end of runs -->
 
 ## What broke since the corrections
 
-No run lost an acknowledged write or gave a wrong answer, not even for B6, which is open. The machine had up to five times as much work as cores.
+No run lost an acknowledged write. The only wrong answers were those of B6, which is open. Up to `cd8e6d5` the machine had as much as five times more work than cores. Later runs had ten cores to themselves, two runs at a time.
 
 | Id | What happened |
 |---|---|
 | W4, at `39865d3` | Amid two faults, keyed writes got a 503 with `x-should-retry: false`, and their resends a 200. The judge took that for the "outcome unknown" that only an SDK's resend may get, but it was the answer for a request that two nodes died with. The judge [now tells them apart](#how-the-check-was-changed), and then finds W4 held in the same records. The table keeps the first verdicts. |
-| L7, in `storm` 586320 | Two harmless resends were given up as deadly in a storm, and were still refused when a rolling restart began 7 s later. That is the open bug [innocent_resend_refused](bugs/innocent_resend_refused.md). |
+| L7, in `storm` 586320 | Two harmless resends were given up as deadly in a storm, and were still refused when a rolling restart began 7 s later. That was [innocent_resend_refused](bugs/innocent_resend_refused.md). |
 | L10, in `long` 313603 | A node was restarted during an outage, and requests for its namespaces waited 2 to 5 s. Load was not the cause. That was [outage_waits_for_a_peer](bugs/outage_waits_for_a_peer.md). Run 289204 repeats the fault on a debug build of its fix, before that was rebased as `3b723f58`. |
 | D2, in `default` 101082 | Six purges had not ended after the 240 s that the check waited. A purge now [waits for receipts that hold ids](bugs/purge_leaves_ids.md), and the promise names no time. With a longer wait, in run 466760, they ended and left nothing. |
 | Unfinished, in `starved` 222850 | An export failed amid faults, which the check allows. Its output now ends with lines that are not JSON, and those stopped the exporting client, so the reason was not recorded. All other clients finished, and every promise that was tried held. It has not been run again. |
+| B6, at `2ccaaba` | A node was cut off from its clients. A client with no header hung up and resent through another, and its first attempt landed seconds later, when the link came back. That is the open bug [plain_resend](bugs/plain_resend.md). |
+| L7, in `starved` 404908 | One search was refused during a stop, on nodes that had no capacity to spare. See [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). |
+
+## What the first version reports now
+
+Anyone who has the first version may run it on a later build. At `2ccaaba` it reported these, in `tight` 803167 and `default` 123433.
+
+| Id | Why | Will it again? |
+|---|---|---|
+| W4 | It sends a condition, with rows for it to govern, beside a by-filter operation of the same kind. That [now gets a 400](bugs/condition_beside_filter.md). Each of its six writers of `model-*` stops at its first such batch, so it tests less from then on. | Yes |
+| L2, L3 | It expects a 200 for another write under a used key. That [now gets a 422](bugs/reused_key.md), which has no `Retry-After`. | Yes |
+| L7, 171 times | Its SDK-like clients ignore `x-should-retry: false`. They go on resending after "outcome unknown", even while a node stops. | Sometimes |
+| L7, 104 times | Harmless resends had been given up as deadly. That was [innocent_resend_refused](bugs/innocent_resend_refused.md). | Rarely |
+| L10 | Reads waited for a copy that an outage had interrupted. That was [outage_waits_for_a_change](bugs/outage_waits_for_a_change.md). | No |
+| D2 | Two purges took over 240 s. That was [purge_waits_for_receipts](bugs/purge_waits_for_receipts.md). | No |
+| B6 | [plain_resend](bugs/plain_resend.md), as at `2dae3d4`. | Sometimes |
 
 ## What broke at `2dae3d4`
 
@@ -82,7 +106,7 @@ and another change under a used key got a 200 without being applied (B1).
 ## How the check was changed
 
 These are all the differences between the first version and the third, by file. No fault or rate changed, and only one limit.
-The second version's author made those marked 2. Someone else reviewed them, found one loosening, and made those marked 3. Neither wrote the fixes in question. Of those marked 3, the rules for a request that is given up and for a purge [have been reviewed](changed-tests.md), and the others have not.
+The second version's author made those marked 2. Someone else reviewed them, found one loosening, and made those marked 3. Neither wrote the fixes in question. Of those marked 3, the rules for a request that is given up and for a purge [were reviewed](changed-tests.md) then, and the others [later](#the-fourth-version).
 The rules for a request that is given up, and for a purge, came after the runs of `39865d3`, and the rule for exports after those of `5631edd` and `c60db15`.
 
 | Rule | File | Change |
@@ -103,3 +127,19 @@ The rules for a request that is given up, and for a purge, came after the runs o
 | There are `floors/` and `roster-pulses/` (2, 3) | `rig.py`, `objects`; `judge.py`, `purges` | The whole of the cluster's prefix is searched, and not only `namespaces/`. No other object may hold any row (D1, D2). D3 still looks only under `namespaces/`. |
 
 `--lease` now needs a unit unless it is 0, which the check already gave it.
+
+## The fourth version
+
+A third person, who had written none of the product, rebuilt the check from the first version and the table above, and questioned each rule. Four were not accepted as they stood, and are now stricter.
+
+| Rule | What was wrong | Now |
+|---|---|---|
+| L7 excuses "outcome unknown" | A resend of a cell's write finds the cell as it would leave it, and is owed a 200. The excuse would hide an orderly stop that failed it. | There is no such excuse. A late attempt is excused, as in the first version. |
+| A purge gets 330 s more | The product could meet the first limit, and [now does](bugs/purge_waits_for_receipts.md). | 240 s. Runs of `2ccaaba` would have allowed 570 s, but none of this version purged on request. |
+| The bucket is searched once all purges have ended | A purge that said too soon that it was done could go unnoticed behind a slow one. | Each namespace is also searched as soon as its own purge has ended. |
+| "Outcome unknown" ends a call in doubt | A story whose change ended so was not judged. | It counts as applied, and the story goes on. |
+
+The others were accepted. One is weak: with a fault every few seconds, any five minutes have two failures, so an SDK's resend may be given up after any one failure during its call.
+That is still stricter than the first version, which allowed any 503 amid faults. A client that runs out of patience keeps the first version's excuses, since nothing has decided its key.
+
+The fourth version caught all 58 of the doctored records for which run 290898 had material. Nobody else has reviewed it, and its author also made the two fixes that the first version led to.

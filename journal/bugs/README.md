@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 137: 3 open, 10 partly fixed, 123 fixed, 1 refuted.
+There are 138: 3 open, 10 partly fixed, 123 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -118,6 +118,7 @@ There are 137: 3 open, 10 partly fixed, 123 fixed, 1 refuted.
 | [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |
 | [short_of_memory_sticks](short_of_memory_sticks.md) | fixed | lost service | A node stayed short of memory for minutes after the memory had been freed |
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
+| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | refuted | lost service | With no grace period and a full link to the bucket, a query got a 503 during an orderly stop |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
