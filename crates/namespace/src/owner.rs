@@ -203,7 +203,7 @@ impl Owner {
     pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
         // The id is stored, which the key's own hash must not be.
         let key = match identity {
-            Identity::Keyed { key, .. } => Some(alias(key)),
+            Identity::Keyed { key, .. } => Some(alias(key).0),
             Identity::Anonymous | Identity::Numbered { .. } => None,
         };
         let if_empty = |state: &State| {

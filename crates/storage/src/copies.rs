@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::age::Age;
 use crate::paths::Part;
 use crate::position::Generation;
-use crate::receipts::RequestHash;
 
 /// These bound the size of a head. At either limit a further copy is refused until one has ended.
 const MAX_COPIES: usize = 256;
@@ -26,8 +25,8 @@ pub struct CopyId {
     pub destination: Name,
     /// The destination's. A finished copy raises it, so no later request can get that copy's spare.
     pub generation: Generation,
-    /// Stands for its idempotency key.
-    pub key: Option<RequestHash>,
+    /// A hash that stands for its idempotency key.
+    pub key: Option<u128>,
 }
 
 /// The copies that are not known to have ended.
