@@ -44,4 +44,4 @@ On a release build from before these attempts, the case that first showed it pas
 
 The spares in memory were attacked later, on a release build of `0adb3183`. The source was deleted during a copy, and the destination's node was killed. Another key, no header, the other kind of header and another destination each got a 404.
 The true resend got every row, with a key and with a retry count. Once the copy was deleted, a further resend brought nothing back.
-Nobody else has yet attacked the record in the head.
+With the record in the head, the case that first showed it passes on a debug build, and 600 copies of one source, a hundred at a time, each got a 200. Nobody else has yet attacked that record.
