@@ -82,6 +82,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | A number has at most 10,000 characters, and a query's token 1 KiB. Patterns that ignore case, and growth under NFKC, are bounded | [long_number](bugs/long_number.md), [long_strings_fill_memory](bugs/long_strings_fill_memory.md), [costly_pattern](bugs/costly_pattern.md), [one_write_poisons](bugs/one_write_poisons.md) |
 | Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |
+| Requests | While requests wait for a proof, a node reads the roster's floor as often as the roster. That is a new object | [old_roster](bugs/old_roster.md) |
 | Requests | One PUT a second for each process's pulse | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Requests | Up to one PUT in each round trip for the floor of each namespace that is being written, and up to one GET of the pulse for each entry. With a lease too, a node reads the roster up to 100 times a second while writes wait. A claim makes two more GETs and a PUT, and a takeover 26 more GETs in each round trip | [wrong_head](bugs/wrong_head.md), [lost_middle_entry](bugs/lost_middle_entry.md) |
 | Requests | Each fold of SDK writes stores an object of receipts, whose expiry swaps the head. A keyed or resent refusal takes a PUT | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [late_attempt_without_receipt](bugs/late_attempt_without_receipt.md) |
@@ -102,8 +103,9 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Receipts: two PUTs for each lone write, if an SDK sends it | $520 | $520 |
 | Five claims a second, and the search for stray objects | $120 | $120 |
 | The roster: 95 more GETs a second on nine nodes, or with a lease about 310 in all for writes | $890 | $320 |
-| **In all, if queries go to namespaces of the mean size** | **about $16,800** | **about $16,300** |
-| In all, if every query goes to a namespace of a million rows | about $28,000 | about $26,400 |
+| The roster's floor: about as many again | $930 | $320 |
+| **In all, if queries go to namespaces of the mean size** | **about $17,700** | **about $16,600** |
+| In all, if every query goes to a namespace of a million rows | about $28,900 | about $26,700 |
 
 The mean namespace has 133,000 rows. At 1.5 times the CPU, a query there takes 2 ms with its forwarding, and the load calls for 93 cores where it called for 64. That is six nodes, and memory
 already calls for nine. At five times the CPU it calls for 298 cores, or 19 nodes. Both apply the search's factor to all of a query's CPU but its forwarding, and neither has been run.

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen` in `testing/simulation/tests/scenarios/other_stores.rs`; `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
-- **Left:** If an old roster is put back under a running cluster, a node that slept through both that and its own eviction can answer from old state until it hears from a peer. `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it` is expected to fail.
+- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
+- **Left:** If an old roster is put back under a running cluster, and its floor is lost or goes back too, a node that slept through both that and its own eviction can answer from old state until it hears from a peer. `so_it_does_if_the_rosters_floor_is_gone_too` is expected to fail.
 
 ## How it showed
 
@@ -19,13 +19,19 @@ A version that a peer or a head mentioned only prompted another read, whatever t
 A read that is sent after a peer has mentioned a version, and shows an older one, is distrusted, and the process does not write on top of such a roster. A version that only a head mentions
 raises `FreshetRosterDistrusted` and says what to run, but stops no other namespace, since that one head may be what is wrong. `freshet adopt --force` mends it. Both cases that first showed the bug pass.
 
-A node that slept through everything, and that hears from no peer, reads the very roster that it last knew. Only the namespace's head could tell it more, at one more read for each
-namespace and round of queries.
+A node that slept through everything, and that hears from no peer, reads the very roster that it last knew. So the roster has a floor of its own, `roster-floor`, which holds a version that it has reached.
+Whoever swaps the roster raises that, and a new owner makes sure of it before it acknowledges a change. A query needs a read of the floor beside that of the roster, and a higher version there counts like one that a peer has mentioned.
+So a cluster that starts on an old roster now refuses all requests, until it is adopted. With a lease, a node reads the floor only while something waits for a proof, or once its lease has run out.
+
+If the floor goes back too, every object that a query reads is as the node last knew it. Only the namespace's own objects could tell it more. That would take one more read for each
+namespace and round of queries, and so one for nearly every query where there are many namespaces. It was not built, since the brief allows a warm query no read of its own.
 
 ## Cost
 
-None in health.
+While queries or writes wait for a proof, a node makes twice the reads: up to 200 a second, about $100 a month more. A query without a lease waits for the later of two replies.
+Each change of the roster takes one more GET and PUT, and each node a GET before its next new namespace acknowledges a change. The floor is a new kind of object, of under 100 bytes.
 
 ## Attempts to break it
 
 Read, and not run: a node that starts on an old roster beside live ones stops swapping it once it has heard of a newer version. The original script passes on a release build, with a paused node too.
+Nobody but its author has yet tried to break the roster's floor.

@@ -28,8 +28,8 @@ pub use features::{FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
 pub use process::{AdoptError, Adoption, Cluster, adopt};
 pub use roster::{
-    CORRECTIONS, HEADS_PREFIX, Incarnation, Member, PULSES_PREFIX, ROSTER_KEY, Role, Roster,
-    RosterVersion, Secret,
+    CORRECTIONS, HEADS_PREFIX, Incarnation, Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY,
+    Role, Roster, RosterVersion, Secret,
 };
 pub use transport::*;
 pub use view::{Standing, View};

@@ -22,6 +22,9 @@ pub const CORRECTIONS: Feature = Feature {
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
 
+/// Where a second record of the roster's version is stored, by which a rollback is noticed.
+pub const ROSTER_FLOOR_KEY: &str = "roster-floor";
+
 /// Where each process keeps the small object that it swaps once a second.
 pub const PULSES_PREFIX: &str = "roster-pulses/";
 

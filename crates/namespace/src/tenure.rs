@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::{Incarnation, NoProof};
+use freshet_cluster::{Incarnation, NoProof, RosterVersion};
 use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -92,6 +92,8 @@ pub struct Tenure {
     pub(crate) backlog: Mutex<Backlog>,
     pub(crate) feed: Feed,
     pub(crate) floor: FloorKeeper,
+    /// It shows the eviction of every earlier owner that did not step down.
+    first_roster: RosterVersion,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     pub(crate) overlap: OnceLock<Overlap>,
@@ -126,6 +128,7 @@ impl Tenure {
             floor,
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
+            first_roster: context.cluster.view().roster.version,
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
@@ -344,13 +347,17 @@ impl Tenure {
     }
 
     /// Call it before acknowledging anything that was saved. It waits until the floor mentions that, so
-    /// that its loss would be noticed, and shows that it did not go to a copy of the bucket.
+    /// that its loss would be noticed, and shows that it did not go to a copy of the bucket. A tenure's
+    /// first call also makes sure that no earlier owner could take an old roster for the latest.
     pub(crate) async fn confirm_saved(&self) -> Result<(), Error> {
         let context = &self.context;
         let floor = context.persist(|| self.floor.catch_up());
         let store = context
             .persist(|| async { context.cluster.is_on_same_store().await.map_err(unreachable) });
-        let ((), is_same_store) = futures::try_join!(floor, store)?;
+        let roster = context.persist(|| async {
+            context.cluster.raise_floor(self.first_roster).await.map_err(unreachable)
+        });
+        let ((), is_same_store, ()) = futures::try_join!(floor, store, roster)?;
         if !is_same_store || self.floor.has_gone_back() {
             // The store may lack what we have applied. The next claim holds it against the floor.
             tracing::error!(namespace = %self.name, "the bucket has lost what it held a moment ago");

@@ -13,7 +13,7 @@ const MAX_NAMESPACES: usize = 100_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum KeyKind {
-    /// `roster`
+    /// `roster` and `roster-floor`
     Roster,
     /// `roster-pulses/<token>`
     Pulses,
@@ -44,7 +44,7 @@ impl KeyKind {
         match key {
             _ if key.contains("/heads/") => (Self::Heads, None),
             _ if key.contains("/floors/") || key.contains("/names/") => (Self::Floors, None),
-            _ if key.ends_with("/roster") => (Self::Roster, None),
+            _ if key.ends_with("/roster") || key.ends_with("/roster-floor") => (Self::Roster, None),
             _ if key.contains("/roster-pulses/") => (Self::Pulses, None),
             _ => (Self::Other, None),
         }

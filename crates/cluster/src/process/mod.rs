@@ -11,6 +11,7 @@ mod locality;
 mod messages;
 mod pulse;
 mod reader;
+mod roster_floor;
 mod roster_writer;
 mod state;
 mod upgrade;
@@ -33,8 +34,8 @@ use self::pulse::Pulse;
 use self::state::{Shared, Trust};
 use crate::peer_clocks::MAX_READING_AGE;
 use crate::{
-    CallError, ClusterConfig, Incarnation, JoinError, LastPause, Member, NoProof, Service,
-    Standing, Transport, View,
+    CallError, ClusterConfig, Incarnation, JoinError, LastPause, Member, NoProof, RosterVersion,
+    Service, Standing, Transport, View,
 };
 
 /// A process that cannot join within this time gives up.
@@ -130,6 +131,11 @@ impl Cluster {
     /// endpoint may lead to a copy of the bucket, and what was just written may be only there.
     pub async fn is_on_same_store(&self) -> Result<bool, Unreachable> {
         pulse::check(&self.shared).await
+    }
+
+    /// Returns once a rollback of the roster to before `version` would be noticed by every member.
+    pub async fn raise_floor(&self, version: RosterVersion) -> Result<(), Unreachable> {
+        roster_floor::raise(&self.shared, version).await
     }
 
     /// Waits for a proof that has not expired at the time `asked`.

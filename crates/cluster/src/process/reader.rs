@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_host::Instant;
 
+use super::roster_floor;
 use super::state::{Shared, Trust};
 use crate::{Incarnation, NoProof, ROSTER_KEY, Roster, Standing};
 
@@ -14,8 +15,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
             let (mut state, now) = shared.lock();
             if now >= state.lease.next_read() {
                 state.lease.on_send(now);
-                let reader = shared.clone();
-                shared.host.detach(async move { read(&reader).await });
+                let has_lapsed = !shared.trusted_lease.is_zero() && leased(&shared, now).is_none();
+                let needs_floor = state.lease.waiting > 0 || has_lapsed;
+                shared.host.detach(renew(shared.clone(), now, needs_floor));
             }
             state.lease.next_read()
         };
@@ -23,8 +25,25 @@ pub(super) async fn run(shared: Arc<Shared>) {
     }
 }
 
-/// One read. A roster that is missing, damaged or not a successor of ours proves nothing.
-pub(super) async fn read(shared: &Shared) {
+/// Our incarnation, if a lease is in force for it at `now`.
+fn leased(shared: &Shared, now: Instant) -> Option<Incarnation> {
+    shared.view.load().me.filter(|me| shared.is_proved(*me, now))
+}
+
+/// Renews the proof, and its [clearance](roster_floor).
+async fn renew(shared: Arc<Shared>, sent: Instant, needs_floor: bool) {
+    if needs_floor {
+        futures::join!(read(&shared), roster_floor::read(&shared, sent));
+    } else if read(&shared).await {
+        let (state, now) = shared.lock();
+        if let Some(me) = leased(&shared, now) {
+            shared.clear(&state, me, sent);
+        }
+    }
+}
+
+/// One read, which says whether it was taken in. A roster that is missing, damaged or not a successor of ours proves nothing.
+pub(super) async fn read(shared: &Shared) -> bool {
     let (known, known_tag, heard_of, expected, trust, sent) = {
         let (state, now) = shared.lock();
         (
@@ -37,14 +56,16 @@ pub(super) async fn read(shared: &Shared) {
         )
     };
     if trust == Trust::Lost {
-        return report(
-            "the endpoint has come to lead to a copy of the bucket: mend that, and restart",
-        );
+        report("the endpoint has come to lead to a copy of the bucket: mend that, and restart");
+        return false;
     }
     let object = match shared.bucket.get_once(ROSTER_KEY).await {
         Ok(Some(object)) => object,
         Ok(None) => return distrust(shared, "it is missing"),
-        Err(error) => return tracing::debug!(%error, "could not read the roster"),
+        Err(error) => {
+            tracing::debug!(%error, "could not read the roster");
+            return false;
+        }
     };
     let roster = if object.tag == known_tag {
         Cow::Borrowed(&known.roster)
@@ -61,7 +82,10 @@ pub(super) async fn read(shared: &Shared) {
         return distrust(shared, "it went backwards");
     }
     if roster.version < heard_of {
-        return distrust(shared, "a peer has seen a newer one");
+        return distrust(
+            shared,
+            "a peer or its floor has seen a newer one: see `freshet adopt --force`",
+        );
     }
     if roster.version < expected {
         // Or else that one head is wrong, which must not stop the other namespaces.
@@ -69,9 +93,11 @@ pub(super) async fn read(shared: &Shared) {
         report("a head names an owner that joined after it: see `freshet adopt --force`");
     }
     shared.take_in(sent, &roster, object.tag);
+    true
 }
 
-fn distrust(shared: &Shared, reason: &str) {
+/// Gives `false`, as the outcome of a read.
+fn distrust(shared: &Shared, reason: &str) -> bool {
     let (mut state, _) = shared.lock();
     if state.trust == Trust::Sound {
         state.trust = Trust::InDoubt;
@@ -80,6 +106,7 @@ fn distrust(shared: &Shared, reason: &str) {
     shared.proof.store(None);
     drop(state);
     report(reason);
+    false
 }
 
 fn report(reason: &str) {

@@ -11,6 +11,7 @@ use freshet_format::envelope;
 
 use super::messages::{Reply, Request};
 use super::reader;
+use super::roster_floor;
 use super::state::{Shared, Trust};
 use super::watcher;
 use crate::roster::Change;
@@ -100,6 +101,9 @@ async fn swap(shared: &Arc<Shared>) -> bool {
     shared.take_in(sent, &next, tag);
     report(&view.roster, &next, &changes);
     watcher::announce(shared);
+    // Otherwise every new owner would try to, and its first write would wait for that.
+    let raiser = shared.clone();
+    shared.host.detach(async move { _ = roster_floor::raise(&raiser, next.version).await });
     true
 }
 

@@ -10,7 +10,7 @@ use freshet_bucket::{Bucket, Tag, Unreachable};
 use freshet_host::{Host, Instant, Task, planted};
 use futures::future;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use super::challenge::{self, Verdict};
 use super::messages::Request;
@@ -38,10 +38,13 @@ pub(super) struct Shared {
     /// It never changes, and is kept here so that a query need not take the lock.
     pub(super) trusted_lease: Duration,
     state: Mutex<State>,
-    /// These three change only under the lock, and are read without it.
+    /// These four change only under the lock, and are read without it.
     pub(super) view: ArcSwap<View>,
     pub(super) views: watch::Sender<Arc<View>>,
     pub(super) proof: ArcSwapOption<Proof>,
+    /// What a proof needs beside it. See [`super::roster_floor`].
+    clearance: ArcSwapOption<Proof>,
+    pub(super) raising_floor: AsyncMutex<()>,
     /// Wakes all who wait for a roster read to be answered.
     pub(super) answered: Notify,
     pub(super) reader_wanted: Notify,
@@ -52,8 +55,10 @@ pub(super) struct Shared {
 pub(super) struct State {
     /// The tag of the view's roster.
     pub(super) tag: Tag,
-    /// The newest version that a peer has mentioned.
+    /// The newest version that a peer or the roster's floor has mentioned.
     pub(super) heard_of: RosterVersion,
+    /// What the roster's floor is known to have reached.
+    pub(super) floor: RosterVersion,
     /// The newest version that a head says has admitted its owner, until a read has been judged by it.
     pub(super) expected: RosterVersion,
     pub(super) trust: Trust,
@@ -126,6 +131,7 @@ impl Shared {
         let mut state = State {
             tag,
             heard_of: view.roster.version,
+            floor: RosterVersion(0),
             delegated: Vec::new(),
             expected: view.roster.version,
             trust: Trust::Sound,
@@ -147,6 +153,8 @@ impl Shared {
             first_token: state.membership.token(),
             trusted_lease: state.lease.trusted(),
             proof: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
+            clearance: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
+            raising_floor: AsyncMutex::default(),
             state: Mutex::new(state),
             views: watch::Sender::new(view.clone()),
             view: ArcSwap::new(view),
@@ -183,6 +191,7 @@ impl Shared {
         }
         state.trust = Trust::Sound;
         state.lease.on_reply(sent, now);
+        let before = self.view.load().me;
         if roster.version > self.view.load().roster.version {
             state.tag = tag;
             self.advance(&mut state, roster.clone(), now);
@@ -192,8 +201,12 @@ impl Shared {
             if planted("lease-from-reply") {
                 proof = state.lease.proof(me, now);
             }
-            if !self.is_proved(me, proof.expires) {
+            if !covers(&self.proof, me, proof.expires) {
                 self.proof.store(Some(Arc::new(proof)));
+            }
+            // A new incarnation has owned nothing, so it has no successor.
+            if before != Some(me) {
+                self.clear(&state, me, sent);
             }
         }
         drop(state);
@@ -244,7 +257,21 @@ impl Shared {
     }
 
     pub(super) fn is_proved(&self, incarnation: Incarnation, asked: Instant) -> bool {
-        self.proof.load().as_deref().is_some_and(|proof| proof.covers(incarnation, asked))
+        let mut is_cleared = covers(&self.clearance, incarnation, asked);
+        // It would hide a fault in the proof.
+        if planted("lease-from-reply") || planted("stall-extends-lease") {
+            is_cleared = true;
+        }
+        is_cleared && covers(&self.proof, incarnation, asked)
+    }
+
+    /// When a read was `sent`, no successor of `me` had acknowledged anything under a roster that we lack.
+    pub(super) fn clear(&self, state: &State, me: Incarnation, sent: Instant) {
+        let clearance = state.lease.proof(me, sent);
+        if self.view.load().me == Some(me) && !covers(&self.clearance, me, clearance.expires) {
+            self.clearance.store(Some(Arc::new(clearance)));
+            self.answered.notify_waiters();
+        }
     }
 
     pub(super) fn refresh(&self) {
@@ -328,6 +355,10 @@ impl Shared {
         self.state.lock().confirmed.extend(confirmed.into_iter().chain([member.incarnation]));
         Ok(true)
     }
+}
+
+fn covers(proof: &ArcSwapOption<Proof>, incarnation: Incarnation, asked: Instant) -> bool {
+    proof.load().as_deref().is_some_and(|proof| proof.covers(incarnation, asked))
 }
 
 fn count_members(roster: &Roster) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{PULSES_PREFIX, ROSTER_KEY};
+use freshet_cluster::{PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY};
 use freshet_storage::head::HeadSummary;
 use freshet_storage::log::SEAL_BYTES;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use super::{Verb, World};
 pub(crate) enum Step {
     RosterRead,
     RosterSwap,
-    /// A process's own object, or its reading by a peer.
+    /// A process's own object, or its reading by a peer. Also a swap of the roster's floor.
     Pulse,
     HeadRead,
     /// A read of a head that shows no namespace.
@@ -308,9 +308,9 @@ impl World {
         let step = match (verb, top, kind) {
             (Verb::List, ..) => Step::List,
             (Verb::Delete, ..) => Step::Delete,
-            (Verb::Get, ..) if key == ROSTER_KEY => Step::RosterRead,
+            (Verb::Get, ..) if key == ROSTER_KEY || key == ROSTER_FLOOR_KEY => Step::RosterRead,
             (Verb::Put, ..) if key == ROSTER_KEY => Step::RosterSwap,
-            _ if key.starts_with(PULSES_PREFIX) => Step::Pulse,
+            _ if key.starts_with(PULSES_PREFIX) || key == ROSTER_FLOOR_KEY => Step::Pulse,
             (Verb::Get, Some("heads"), _) if self.head(key).exists => Step::HeadRead,
             (Verb::Get, Some("heads"), _) => Step::HeadMiss,
             (Verb::Put, Some("heads"), _) => self.classify_swap(sender, key, body),

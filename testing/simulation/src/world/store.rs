@@ -13,7 +13,7 @@ use bytes::Bytes;
 use freshet_bucket::{
     Bucket, Listed, MemoryStore, Object, Precondition, Progress, Store, StoreError, Tag,
 };
-use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_KEY, Roster};
+use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Roster};
 use freshet_format::{ObjectId, envelope};
 use freshet_host::Host;
 use freshet_model::Name;
@@ -96,7 +96,8 @@ pub struct Request {
 impl Request {
     /// Whether it is one of those that each process makes at a fixed rate, whatever it serves.
     pub fn is_for_membership(&self) -> bool {
-        self.key == ROSTER_KEY || self.verb == Verb::Put && self.key.starts_with(PULSES_PREFIX)
+        [ROSTER_KEY, ROSTER_FLOOR_KEY].contains(&&*self.key)
+            || self.verb == Verb::Put && self.key.starts_with(PULSES_PREFIX)
     }
 }
 
@@ -381,7 +382,7 @@ impl Store for Connection {
             let moved = |bytes| progress.advance(bytes as u64);
             self.world.transfer(self.address, object.body.len(), moved).await;
         }
-        if key == ROSTER_KEY {
+        if key == ROSTER_KEY || key == ROSTER_FLOOR_KEY {
             self.world.network.cross(Place::Roster, self.place()).await;
         }
         outcome

@@ -1,7 +1,7 @@
 //! A copy of the bucket, or a roster that was put back, is not the bucket.
 
 use freshet_bucket::{Precondition, Store};
-use freshet_cluster::{PULSES_PREFIX, ROSTER_KEY, Role};
+use freshet_cluster::{PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Role};
 
 use super::*;
 
@@ -182,7 +182,11 @@ fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
 
 /// The owner sleeps through its eviction, a delete, and a rollback of the roster. Says whether it answers
 /// a second after it wakes. That is not recorded, since it is known to be stale.
-async fn answer_after_a_rollback(client: &Client, are_peers_alive: bool) -> bool {
+async fn answer_after_a_rollback(
+    client: &Client,
+    are_peers_alive: bool,
+    loses_floor: bool,
+) -> bool {
     let (fleet, (owner, other)) = (&client.fleet, create(client).await);
     let storage = &fleet.world.storage;
     // With anything left to publish, the head would tell it that it has been replaced.
@@ -193,6 +197,9 @@ async fn answer_after_a_rollback(client: &Client, are_peers_alive: bool) -> bool
     succeed(client, other, remove(1)).await;
     let latest = storage.read(ROSTER_KEY);
     storage.overwrite(ROSTER_KEY, older.clone());
+    if loses_floor {
+        storage.overwrite(ROSTER_FLOOR_KEY, None);
+    }
     if !are_peers_alive {
         fleet.addresses().filter(|it| *it != owner).for_each(|it| fleet.kill(it));
     }
@@ -216,7 +223,7 @@ fn a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_ha
         tell(
             |plan| plan.lease = lease,
             async |client| {
-                assert!(!answer_after_a_rollback(client, true).await);
+                assert!(!answer_after_a_rollback(client, true, true).await);
                 client.fleet.settle().await;
             },
         );
@@ -224,13 +231,38 @@ fn a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_ha
 }
 
 #[test]
-#[should_panic(expected = "known bug old_roster")]
 fn a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| assert!(!answer_after_a_rollback(client, false, false).await),
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug old_roster")]
+fn so_it_does_if_the_rosters_floor_is_gone_too() {
     tell(
         |_| {},
         async |client| {
-            let is_stale = answer_after_a_rollback(client, false).await;
+            let is_stale = answer_after_a_rollback(client, false, true).await;
             assert!(!is_stale, "known bug old_roster: the deleted row is returned");
+        },
+    );
+}
+
+#[test]
+fn a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced() {
+    tell(
+        |_| {},
+        async |client| {
+            let (storage, (owner, other)) = (&client.fleet.world.storage, create(client).await);
+            storage.overwrite(ROSTER_FLOOR_KEY, Some("damaged".into()));
+            succeed(client, owner, READ).await;
+            client.fleet.stop(owner).await;
+            succeed(client, other, remove(1)).await;
+            assert_ne!(storage.read(ROSTER_FLOOR_KEY).unwrap(), "damaged");
         },
     );
 }
