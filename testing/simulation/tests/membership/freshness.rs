@@ -127,7 +127,11 @@ fn under_lease_zero_waiting_queries_share_reads() {
         };
         let waits = join_all((0..2_000).map(query)).await;
         assert!(waits.iter().all(|&wait| wait >= ms(100)));
-        assert!((190..=225).contains(&members.roster_reads()));
+        let requests = members.world.storage.take_requests();
+        let reads = Vec::from_iter(requests.iter().filter(|it| it.verb == Verb::Get));
+        let of_floor =
+            reads.iter().filter(|it| it.key == freshet_cluster::ROSTER_FLOOR_KEY).count();
+        assert!([of_floor, reads.len() - of_floor].iter().all(|it| (190..=225).contains(it)));
         sleep(ms(2_000)).await;
         assert!(members.roster_reads() <= 11);
         waits.iter().sum::<Duration>() / 2_000
