@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
-- **Left:** A router that is frozen with its clock, and wakes before it has been evicted, can still pass on a write that it held if no peer's clock shows the freeze: the peers that it pings were frozen with it, or none has answered for a second. Receipts stop that for the official SDKs and for keys. `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` is expected to fail.
+- **Test:** `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it`, `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
+- **Left:** A router that is frozen with its clock, and wakes before it has been evicted, can still pass on a write that it held if, in the second before, it heard from no node whose clock ran on: it was cut off from the owner, and all that it could reach froze with it. Receipts stop that for the official SDKs and for keys. `so_is_one_whose_router_was_cut_off_from_every_clock_that_ran` is expected to fail.
 
 ## How it showed
 
@@ -27,13 +27,19 @@ if that has run on without its own. Before it passes a change on, it pings the o
 
 The case that first showed the bug passes.
 
-What is left needs a clock that ran, and a reading of it from shortly before the freeze. Only the owner's is sure to have run, if a later write was acknowledged.
-The router cannot know the owner before it has the request, so every node would have to ping every other all the time, where it now pings two.
+Only the owner's clock is sure to have run, if a later write was acknowledged, and a router cannot know the owner before it has the request. So each node also reads the clock of every other node,
+up to the next 64 in the roster, at least every 0.8 s. In a larger cluster, the owner's may be missing, which matters only if all those 64 freeze with the router.
+
+**What is left is [a late attempt](plain_resend.md) that looks like a new write.** Take a router that a partition has kept from every running clock. In one run it is frozen with a write in hand, and the partition heals
+before it wakes. In another it is never frozen, but its clock loses as much time over the whole partition, which is allowed, and a new write comes just as that heals. The router sees the same messages at the same times of its own clock, and the owner sees the same silence.
+Only the first write must be dropped. Its client's hang-up would show that, but the network can hold a hang-up for as long as it likes. To refuse both, a router would have to refuse every change on each connection that is older
+than its first contact with the owner, and so would fail writes whenever a node joins or restarts. The same client would still lose to a network that delays its request until the router has woken.
 
 ## Cost
 
 No request, but for a claim's read of the roster, which runs beside its swap. A node without a lease that was evicted refuses changes until it has rejoined,
 and once on each connection that is older. Without a lease, each change that is passed on takes one more call between peers. Attempts and replies to pings have a new field.
+Each node without a lease also makes up to 2.5 calls a second to each of up to 64 others, and so keeps a connection to each.
 
 ## Attempts to break it
 
@@ -43,3 +49,4 @@ The original script passed on a release build before clocks were compared. It an
 
 The reading of peers' clocks was then tried for false alarms. On a release build of `0adb3183`, three nodes were restarted in turn under 991 writes, none of them resent by the client. All got a 200 and were there afterwards, and no node took itself for frozen.
 No clock was frozen in that run. By reading, neither a slow nor an overtaken reply can pass for a freeze.
+At first a node read only the two clocks that it pings, which failed if those froze with it. Nobody but its author has yet tried to break the reading of all.

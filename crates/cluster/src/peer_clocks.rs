@@ -4,16 +4,23 @@
 //! between our sending the first ping and our getting the second reply. If its clock counts much more
 //! between them than ours does for that whole span, we were frozen. A slow network or a slow peer only
 //! lengthens our span, so neither passes for a freeze.
+//!
+//! Only an owner's clock is sure to have run while it acknowledged a later write, and a router cannot
+//! know the owner before it has the request. So each node keeps a recent reading of every other.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_host::Instant;
 
-use crate::{Incarnation, View};
+use crate::{Incarnation, Member, Role, View};
 
 /// A reading that is older leaves too much room for the drift of clocks.
 pub(crate) const MAX_READING_AGE: Duration = Duration::from_secs(1);
+/// A reading is renewed in the first round that finds it this old, and so before it is too old.
+pub(crate) const RENEWAL_AGE: Duration = Duration::from_millis(400);
+/// Bounds the calls of one round. It is more than the busy nodes that a cluster without a lease can have.
+const MAX_RENEWED: usize = 64;
 /// What a freeze of a second still shows of itself, after drift and round trips are allowed for.
 const MIN_LOST_TIME: Duration = Duration::from_millis(400);
 
@@ -58,6 +65,17 @@ impl PeerClocks {
         let recent = self.0.iter().filter(|(_, reading)| now - reading.asked < MAX_READING_AGE);
         let best = recent.max_by_key(|(peer, reading)| (**peer == callee, reading.asked));
         best.map(|(peer, _)| *peer)
+    }
+
+    /// The nodes whose clocks are due to be read, among those that follow us in the roster.
+    pub(crate) fn due<'a>(&self, view: &'a View, now: Instant) -> Vec<&'a Member> {
+        let nodes = view.roster.members.iter().filter(|it| it.role == Role::Node);
+        let Some(place) = nodes.clone().position(|it| Some(it.incarnation) == view.me) else {
+            return Vec::new();
+        };
+        let others = nodes.clone().skip(place + 1).chain(nodes.take(place)).take(MAX_RENEWED);
+        let age = |node: &Member| self.0.get(&node.incarnation).map(|it| now - it.asked);
+        others.filter(|node| age(node).is_none_or(|age| age >= RENEWAL_AGE)).collect()
     }
 
     pub(crate) fn on_view(&mut self, view: &View) {

@@ -79,6 +79,9 @@ impl Cluster {
             tasks.push(host.spawn(pulse.run(shared.clone())));
             tasks.push(host.spawn(roster_writer::run(shared.clone())));
             tasks.push(host.spawn(watcher::rejoin(shared.clone())));
+            if shared.trusted_lease.is_zero() {
+                tasks.push(host.spawn(watcher::read_clocks(shared.clone())));
+            }
             let is_barred = |view: &View| view.roster.feature_beyond(features).is_some();
             shared.view_where(|view| view.me.is_some() || is_barred(view)).await;
             if let Some(feature) = shared.view.load().roster.feature_beyond(features) {

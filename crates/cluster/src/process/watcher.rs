@@ -14,9 +14,10 @@ use super::messages::{Reply, Request};
 use super::state::{Shared, State};
 use super::{challenge, locality, pulse};
 use crate::detector::{Ping, WITNESS_WAIT};
+use crate::peer_clocks::{MAX_READING_AGE, RENEWAL_AGE};
 use crate::roster::Change;
 use crate::stall::TICK;
-use crate::{Incarnation, JoinError, Service};
+use crate::{Incarnation, JoinError, Member, RosterVersion, Service};
 
 /// More than the largest cluster asks for at once; those refused swap for themselves.
 const MAX_DELEGATED: usize = 4096;
@@ -66,6 +67,32 @@ fn check_self(shared: &Shared, state: &mut State, now: Instant) {
         tracing::warn!(?verdict, ?signs, "this process's health has changed");
         metrics::counter!("freshet_health_changes_total", "to" => verdict.label()).increment(1);
         shared.write_wanted.notify_one();
+    }
+}
+
+/// Keeps the readings of [peers' clocks](crate::peer_clocks) recent.
+pub(super) async fn read_clocks(shared: Arc<Shared>) {
+    loop {
+        let view = shared.view.load_full();
+        let due = {
+            let (state, now) = shared.lock();
+            state.peer_clocks.due(&view, now)
+        };
+        due.into_iter().for_each(|it| shared.host.detach(read_clock(shared.clone(), it.clone())));
+        shared.host.sleep(RENEWAL_AGE).await;
+    }
+}
+
+/// It bypasses the failure detector, which would otherwise have every node watch a silent one.
+async fn read_clock(shared: Arc<Shared>, peer: Member) {
+    // The peer may run on another store, so it is told nothing of our roster.
+    let ping = envelope::encode(&Request::Ping(RosterVersion(0)));
+    let (view, sent) = (shared.view.load_full(), shared.host.now());
+    let call = shared.transport.call(&peer, &view.roster.secret, Service::Cluster, ping);
+    if let Ok(Ok(reply)) = shared.host.timeout(MAX_READING_AGE, call).await
+        && let Ok(Reply::Pong { uptime: Some(uptime), .. }) = envelope::decode(&reply)
+    {
+        shared.compare_clocks(peer.incarnation, uptime, sent);
     }
 }
 

@@ -131,13 +131,32 @@ fn a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_w
 }
 
 #[test]
-#[should_panic(expected = "known bug frozen_router")]
 fn a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it() {
     tell(six_nodes_without_lease, async |client| {
         let (owner, _) = create(client).await;
         sleep(ms(5_000)).await;
         let others = Vec::from_iter(client.fleet.addresses().filter(|it| *it != owner));
-        let is_applied = apply_after_a_short_freeze(client, owner, &others).await;
+        assert!(!apply_after_a_short_freeze(client, owner, &others).await);
+    });
+}
+
+/// Nobody can then tell the freeze from more of the partition.
+#[test]
+#[should_panic(expected = "known bug frozen_router")]
+fn so_is_one_whose_router_was_cut_off_from_every_clock_that_ran() {
+    tell(six_nodes_without_lease, async |client| {
+        let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+        let _stuck =
+            Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
+        let cut = fleet.world.sever(Place::Process(owner), Place::Processes);
+        sleep(ms(5_000)).await;
+        let others = Vec::from_iter(fleet.addresses().filter(|it| *it != owner));
+        let heal = async {
+            sleep(ms(500)).await;
+            drop(cut);
+        };
+        let (is_applied, ()) =
+            tokio::join!(apply_after_a_short_freeze(client, owner, &others), heal);
         assert!(!is_applied, "known bug frozen_router: the held write undid a later delete");
     });
 }
