@@ -46,6 +46,8 @@ pub async fn stilled() -> Cluster {
         table.upsert(&client, 0..10, version).await;
     }
     cluster.node(0).kill().await;
+    // Its eviction of the indexer may be on its way to the bucket.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let all = Profile { latency: Some(freshet_local::Latency::NONE), ..Profile::default() };
     cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
     cluster
