@@ -46,3 +46,9 @@ These ran on a release build without that fix, but for the last, on a machine wi
 | 5.4 million such rows, and a bucket of 20 to 100 ms | One search took 3 to 4 s. [A sixth page was never answered](bugs/long_cold_query.md) |
 | The same rows in memory, with `--threads 1`, beside four audits of 0.45 s each | All 239 queries were answered: the median in 0.07 s, and the slowest in 0.37 s |
 | Forty cold namespaces of 150,000 rows, 80 clients, and `--memory` of 384 MiB | All 320 queries were answered at once with a recall of 1, in under 210 MB |
+
+## After signs and corrections were removed
+
+The fix of [paging](bugs/paging.md) changed which rows a search returns, so its author tried five of the harder kinds again, with 40 queries for each figure. They were narrow cones of 512 and of 127 dimensions with stored queries
+far outside them, near copies, norms from 0.001 to 1,000, and noise that is searched by its own rows. With no filter, and under filters of 30% and 3%, the lowest recall at top 1, 10 or 100 was .995.
+A node with 8 MiB of cache gave the very same top 100 as the warm one, for all of eight queries of each kind. The last kind reported 0.999 after 201 audits, and had 0.999. `a_follower_finds_a_rare_name` now tests a follower.

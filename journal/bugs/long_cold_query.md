@@ -23,3 +23,10 @@ One warm search that computes for 12 s takes no step, and is still cut off, as i
 ## Cost
 
 A query whose reads stall is held for up to 38 s, where it was 12. Peers have one more message, and each query takes a lock twice.
+
+## Attempts to break it
+
+Its author sent 8 or 16 `kNN` searches in one request to real processes with 8 MiB of cache, on a bucket of 300 to 400 ms. Four were answered, after 28 to 55 s, through the owner and through another node.
+Two got a 503 that spoke of freshness, soon after the rows were loaded, and the next request succeeded. Each had run for longer than `--grace`, so most likely a merge's inputs had been collected under it.
+A query that long can fail once for each merge, unless `--grace` is raised. It now gets a new proof after its deadline, and so says that it outlasted its snapshot.
+So does a query that is started again on a slower lane, which was found by reading. Neither of those two changes has a test.

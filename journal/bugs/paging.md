@@ -38,4 +38,9 @@ New segments are smaller by their signs and corrections. Those of earlier builds
 The first fix worked out the three pages before a page by searching again. It took five searches, could not know the sizes of the earlier pages, and left the caches' part.
 
 A first page cannot be told from any other query. If it can have a row or lack it, no later page is right for both cases. So pages are safe from audits only if audits never change a search: either every search
-makes the greatest effort, or a target that is missed stays missed. Neither was built, since audits are meant to raise the effort.
+makes the greatest effort, or a target that is missed stays missed. Audits are meant to raise the effort, so neither was kept. The first was tried, by asking for a target of 0.99, on 60,000 rows of 768 dimensions
+that were in the bucket. For real questions a query then read 46 MB where it read 14, and took 2.6 times the CPU.
+
+## Attempts to break it
+
+Its author compared four pages of unequal sizes, from a node that had cached nothing, with one warm search of another process. They agreed for all of 60 queries, at 128 and at 768 dimensions.

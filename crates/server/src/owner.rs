@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_api as api;
 use freshet_cluster::{Cluster, Standing};
@@ -27,6 +28,8 @@ use crate::{gzip, identity, listing};
 /// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
 /// places for followers, and for open namespaces, to other keys.
 const MAX_PINS: usize = 256;
+/// A query that is started again on a slower lane has at least this long to find its snapshot.
+const TIME_TO_RESTART: Duration = Duration::from_secs(2);
 
 pub(crate) struct Owner {
     /// Its lanes are those of `admission`.
@@ -151,15 +154,21 @@ impl Owner {
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         self.admission.admit(work.share, work.began)?;
         let ((query, options), parsed) = self.parse(work, api::parse_query).await?;
-        let mut is_long = false;
+        let mut renewed: Option<Box<Call>> = None;
         loop {
+            let (is_long, call) = (renewed.is_some(), renewed.as_deref().unwrap_or(&work.call));
             let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), is_long);
             let _listed = self.running.list(work.request.id, &account);
-            let answer = pin!(self.answer(work, &query, &options, &account));
-            match account.run(work.share, answer).await {
-                Err(Stop::TooLong) if !is_long => is_long = true,
+            match account
+                .run(work.share, pin!(self.answer(work, call, &query, &options, &account)))
+                .await
+            {
+                Err(Stop::TooLong) if !is_long => {}
                 ended => return ended.map_err(refusal)?,
             }
+            // It may be past its deadline by now, and must wait for a proof again.
+            let deadline = work.call.deadline.max(self.host.now() + TIME_TO_RESTART);
+            renewed = Some(Box::new(Call { deadline, ..work.call.clone() }));
             metrics::counter!("freshet_restarted_queries_total").increment(1);
         }
     }
@@ -167,14 +176,15 @@ impl Owner {
     async fn answer(
         &self,
         work: &Work<'_>,
+        call: &Call,
         query: &QueryRequest,
         options: &api::ReplyOptions,
         account: &Arc<Account>,
     ) -> Result<Reply, Failure> {
         let outcome = if work.as_follower {
-            self.namespaces.query_follower(&work.call, query).boxed().await?
+            self.namespaces.query_follower(call, query).boxed().await?
         } else {
-            self.namespaces.query(&work.call, query).await?
+            self.namespaces.query(call, query).await?
         };
         let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
         let execution = self.host.now() - work.began;

@@ -30,6 +30,8 @@ const BRIEF_PLANNING: Duration = Duration::from_micros(500);
 
 /// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
 const TYPICAL_BLOCKS: usize = 16;
+/// For a proof, to a long query whose deadline has passed.
+const TIME_TO_LOOK_AGAIN: Duration = Duration::from_secs(2);
 
 /// A way of knowing that a replica holds every write that any client has been told of.
 pub trait Freshness: Sync {
@@ -162,6 +164,7 @@ impl Replica {
         };
         if matches!(answer, Err(Error::Damaged(_))) {
             // A query that outlasts the grace period finds its segments collected. That is no damage.
+            let deadline = deadline.max(self.context.host.now() + TIME_TO_LOOK_AGAIN);
             let current = freshness.read(self, deadline, |state| state.documents.clone()).await?;
             if !current.has_segments_of(snapshot) {
                 return Err(unavailable("the query outlasted its snapshot").into());

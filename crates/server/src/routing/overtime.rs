@@ -30,7 +30,8 @@ impl Router {
         while !cluster.is_in_outage() {
             let next = host.now() + ASKING_INTERVAL;
             match host.until(next, self.steps_at(node, request)).await.ok().flatten() {
-                Some(taken) if taken != steps => {
+                // A query that has been started again counts from 0.
+                Some(taken) if taken != steps && taken > 0 => {
                     (steps, last_step, silences) = (taken, host.now(), 0)
                 }
                 Some(_) => silences = 0,
