@@ -9,8 +9,6 @@ use super::{Promise, Report};
 use crate::record::{Event, Exchange, Micros, Record, SECOND, Spreading};
 use crate::request::{BACKLOG_LIMIT, Request};
 
-/// The batch that crosses the limit is accepted, and none is larger than the limit.
-const LARGEST_BACKLOG: u64 = 2 * BACKLOG_LIMIT;
 /// The bound on the median query that follows a 429. It tells serving from stalling, and no more.
 const STALLED: Micros = 2 * SECOND;
 
@@ -54,7 +52,7 @@ pub fn check_backpressure(record: &Record, report: &mut Report) {
             }
             Request::Metadata => {
                 let bytes = index(exchange)["unindexed_bytes"].as_u64().unwrap_or(0);
-                if bytes > LARGEST_BACKLOG {
+                if bytes > BACKLOG_LIMIT {
                     let what = format!("a backlog of {bytes} bytes");
                     report.violate_at(Promise::Backpressure, exchange, what);
                 }

@@ -35,15 +35,15 @@ fn an_error_needs_a_documented_status_a_message_and_a_time_to_retry() {
 }
 
 #[test]
-fn the_backlog_may_pass_its_limit_by_one_batch() {
+fn the_backlog_may_not_pass_its_limit() {
     let broken = |bytes: u64| {
         let mut story = Story::new();
         story.add(LOAD, 200, json!({}));
         story.add(Request::Metadata, 200, json!({"index": {"unindexed_bytes": bytes}}));
         story.broken()
     };
-    assert_eq!(broken(BACKLOG_LIMIT + 1), []);
-    assert_eq!(broken(BACKLOG_LIMIT * 3), [Backpressure]);
+    assert_eq!(broken(BACKLOG_LIMIT), []);
+    assert_eq!(broken(BACKLOG_LIMIT + 1), [Backpressure]);
 }
 
 #[test]
