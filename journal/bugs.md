@@ -85,14 +85,14 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | When every node was stopping, each held its clients' requests for a successor that could not come, and waited for those before it exited. | After a SIGTERM to every process, nodes took 11-13 s to exit, and with 5 s to restart no write succeeded for 16 s. | The fault run | `nodes_that_all_stop_at_once_do_not_wait_for_requests_that_nobody_can_take` |
 | An audit read its thousands of rows from the disk in one batch ([cache-disk.md](cache-disk.md#reading-on-the-querys-own-thread)). | Queries waited behind it in the drive. | The scorecard | `an_audit_of_thousands_of_rows_holds_up_no_query`, in `crates/cache` |
 | A replaced claimant's slow seal landed in a slot that its successor had already folded and collected. Its sweep then took the later entries of that epoch for orphans. | **An acknowledged write was deleted** before it was folded, and the namespace was damaged. | Simulation: 1 of 100,000 seeds | `an_owner_that_has_been_replaced_deletes_nothing_beyond_its_seals`, in `regressions.rs` |
-| The cache keeps the segments that were last listed for a namespace. A follower or a warming that was behind could list older ones after a handover had been prepared on the same node. | An idle new owner kept merged-away segments, with deleted rows, on its cache disk until its next merge or release. | Simulation: 6 of 100,000 seeds | None staged. Those six seeds pass with the fix |
+| The cache keeps the segments that were last listed for a namespace. A follower or a warming that was behind could list older ones after a handover had been prepared on the same node. | An idle new owner kept merged-away segments, with deleted rows, on its cache disk until its next merge or release. | Simulation: 6 of 100,000 seeds | `a_follower_that_was_behind_leaves_no_dead_segment_on_the_disk_of_a_new_owner`, in `caches.rs` |
 | Re-ranking judged eight rows at a time against one cutoff, and a cold search's batches end at other rows than a warm one's. | Now and then the same query had a different last row cold than warm. | A test, once the effort had changed its luck | `a_further_vector_is_found_as_well_and_as_soon_as_the_first` |
 | On the network threads, yielding no longer made hyper read a socket that a short read had emptied. | A write whose client had already hung up could be sequenced. | Independent review | `a_recheck_finds_a_hang_up_whose_event_nobody_has_handled` |
 | A brief search's turn chose its search only when it ran, and could get a long one that had come since. | Long searches could hold every network thread, and stall writes and peers. | Independent review | Each lane now has its own queue: `a_brief_search_that_goes_on_is_stopped_and_then_kept_off_the_network_threads` |
 | A merge held its share of an indexer's memory while it read directories, and while it renewed a marker that had run out in the queue. | An indexer with a queue took up to four round trips for each merge where two would do, and a tiny one took over a minute to finish an index. | Simulation: 2 of 100,000 seeds | `a_merge_that_has_waited_holds_up_the_next_for_only_two_round_trips`, in `regressions.rs` |
 | Visits that waited for a place each looked for one every second, so a node's own sweeps could always get there before a peer's visit. | The peer's sweep stood still for a minute, and a log entry outlasted the purge deadline. | Simulation: seed 50059161, of 100,000 | `visits_get_a_place_in_the_order_in_which_they_began_to_wait`, in `purging.rs` |
 | Namespaces that nobody had used for over a minute kept their places while a sweep queued for the one that was left. | With two places, namespaces were purged one at a time, and deleted rows outlasted the deadline. | Simulation: seed 50001563, of 100,000 | `unused_namespaces_give_their_places_to_a_sweep_that_waits`, in `purging.rs` |
-| A stopping process shut its runtime down while the network threads still used its timers. | 2 of 118 orderly stops logged a panic. No data was at risk. | The independent fault run | No staged test. The fault run fails on any panic |
+| A stopping process shut its runtime down while the network threads still used its timers. | 2 of 118 orderly stops logged a panic. No data was at risk. | The independent fault run | `other_threads_can_still_use_the_timers_after_a_stop` |
 | An exact search read its segments one after another. | Cold, over dozens of tiny segments, it outlasted its client at every attempt. | Simulation: seeds 90008435 and 90027694, of 100,000 | `a_cold_exact_search_takes_no_more_rounds_for_being_over_many_segments` |
 | Only the start of a request counted as use of a namespace. | A search that outlasted `--idle-release` had its namespace released under it, and the next attempt began cold again. | The same seeds | `a_namespace_is_not_released_as_idle_while_a_search_of_it_runs`, in `regressions.rs` |
 | Audits that had seen no miss were taken to have no variance. | At top 1, a lucky run of 18 lowered the effort too far: after a change to rare words, recall stayed under 0.9 in one run of eleven. | `benchmarks/recall_audits.py --only change` | `at_top_one_a_run_of_lucky_audits_seldom_brings_the_recall_under_its_target` |
@@ -117,5 +117,5 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A 429 from one replica was final. | Queries were refused while another replica had room. | Restarts at full load | `a_query_that_one_replica_refuses_is_answered_by_another` |
 | Placement ignored health, and a detour began only when a call failed. | A node with 40% loss kept its namespaces at a p99 of 7 s. | Faults on separate machines | The scenarios in `health.rs` |
 | A cold query read the ids that settle a tie at the end of its page, and only then the page. | It took one or two more round trips. | `freshet bench cold-keywords` | `a_tie_at_the_end_of_a_cold_page_costs_no_further_round` |
-| A claim that failed late, on a node that followed the namespace, left the cache listing the segments of the older head that it had read. | Deleted rows stayed on that follower's cache disk until the namespace next changed. | Simulation: seed 200042238 | None is staged. The seed failed before the fix and passed after it, with no other change |
+| A claim that failed late, on a node that followed the namespace, left the cache listing the segments of the older head that it had read. | Deleted rows stayed on that follower's cache disk until the namespace next changed. | Simulation: seed 200042238 | `a_claim_that_fails_late_leaves_no_dead_segment_on_the_disk_of_a_follower`, in `caches.rs` |
 | Every merge that was lost doubled the pause of a job that was set aside, even if it had been under way before that pause began. | A few seconds of bad network stopped a namespace's merges for four minutes, past its purge deadline. | Simulation: 3 seeds in 97,000, such as 300097805 | `a_kind_of_job_that_keeps_being_lost_is_set_aside_for_ever_longer_and_the_other_goes_on`, in `schedule.rs` |

@@ -246,15 +246,11 @@ It is still exponential in the writes that overlap; 28 at once are out of its re
 
 ## What it allows, and why
 
-The first checks demanded more than the system promises in three places. Each exception was
-reviewed by someone who had not written it, and two were found too wide and narrowed.
+A listing may be ahead of queries by one creation or deletion that is saved but not yet acknowledged. That change must then be the next one, and must happen.
+A merge may [hold live rows twice](#shares-that-are-abandoned-at-the-deadline) at the purge deadline.
 
-- A listing may be ahead of queries by one creation or deletion that is saved but not yet
-  acknowledged. That change must then be the next one, and must happen.
-- A keyed change that was refused, or found no namespace, leaves no receipt, so an earlier attempt
-  under the same key may still be applied after it.
-- A PUT that lands later than [the guarantees](../docs/guarantees.md#assumptions) assume, unknown to its sender, may leave one
-  object that is never collected. It must still cost no answer.
+Two more exceptions went with the bugs that they excused. An attempt may no longer be applied after its resend was refused or found no namespace, and so the network now delivers
+any change late, where it did so only with upserts. And no late PUT may stay in the bucket.
 
 ## What it does not cover
 
@@ -266,9 +262,8 @@ faults. The network code and the S3 client are left to the tests on real process
 Bandwidth is limited, but with at most a few megabytes in a namespace no takeover comes near filling a link. The dropping of
 changes that were held through a pause is checked only for writes that reach their owner directly, and not for deletions or copies.
 
-Two limits on the workload (603411d) spare the checker: with over two writers, reads are at most
-200 ms apart; and with eight writes in doubt, a namespace is not deleted, restored or backed up again.
-They predate the pruning by stamps. With both removed at 62de183, `--seeds 500` passed in 33 s.
+The two limits on the workload of 603411d are gone: runs with many writers may read seldom, and writes in doubt keep no namespace from being deleted or copied.
+One older limit spares the checker: past four writes in doubt in a namespace, writers resend under a key.
 
 The bugs that it found are in [bugs.md](bugs.md). None lost a write or gave a stale answer.
 
@@ -345,13 +340,33 @@ At 71f10a5, 100,000 fresh seeds then passed in one run (`freshet-simulation --fi
 ## A process that was barred from joining
 Seed 155025343 at `4cd0271` failed because a process gave up joining, which the harness never allowed. Two faults in a row had cut it off from its peers and failed its swaps of the roster, from its first
 seconds until the 82nd. A real process exits after a minute of that, as it is meant to. The harness now starts it again, but only if such a fault is still in force. Any other failure to join still fails the seed.
+At first any error was excused during that fault. Now only giving up after a whole minute is, then or if [long faults](#long-faults) took over half of the minute.
 
 ## Shares that are abandoned at the deadline
 Seeds 155018195 at `4cd0271` and 300066191 at `951802e` fail alike. With an indexer of 12 KiB, a split merge that only saves queries some work runs for 90 s, and is still running at the purge deadline.
 The check waits for it, and excuses the outputs that some head goes on to name. But the namespace changes owner, so no head names them, and they are deleted as orphans.
 
-They hold only rows that are live. The check still cannot excuse them, because a patched row's old version has the same mark as its new one, and it tells the two apart by their order in a head.
-So this is left failing. It ends when a merge outlives a change of owner, or when the marks tell versions apart.
+They hold only rows that are live. The check could not excuse them, because a patched row's old version has the same mark as its new one.
+It now decodes the record around each mark (`versions.rs`), in every segment that it looks at. A segment that no head names is excused only if all its rows are live in that very version,
+if merging then ends and leaves nothing behind, and if a head names it lately or later or it landed less than one deadline ago. The last is what the guarantees say of an object that was never part of a namespace.
+A cached file of a segment that no head names must be of one with only live versions, where it used to be searched for dead marks.
+
+Neither seed was run again, since they now take other courses. `aftermath/tests.rs` stages the case, and three near ones that must fail.
+
+## Long faults
+No random fault lasted over 12 s, and none came again on purpose, so no seed met a back-off or a probation at its longest. Now each seed that is a multiple of 20 goes on for 2 to 20 minutes
+with one or two faults (`faults/long.rs`). Each lasts throughout, comes again after minutes, or comes and goes every few seconds. Beside the usual kinds, the bucket may refuse, delay or lose most requests,
+or refuse one process all but the roster. Clients send a request every few seconds.
+
+A minute after the last fault, the processes must agree on the roster, a node must be ready, and no log may be unindexed. Every node must then answer a read and a write of each namespace in use at the first attempt.
+In half of those runs no request comes in that minute. It is not required that a node's probation has ended, or that merges have.
+
+Such a seed took 2.6 s of CPU on a busy machine, where the mean of all 2,000 fixed seeds was 1.2 s. So the long faults add under a tenth. Of those 2,000, 1,062 have a lease and 938 none.
+
+    cargo run -p freshet-simulation -- --long-faults --first 2000000 --seeds 500
+
+Those 500 passed, as did the 100 among the fixed seeds. The first version left any number of writes in doubt, and the checker gave no verdict on seed 1002580. A namespace now gets four,
+and further writes go to one whose history is not recorded. [One bug](bugs/crash_loop_sets_aside.md) of this kind is known, and only a staged story reaches it.
 
 ## What the large runs found after the new placement and containment
 | Commit | Seeds | Failures |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 138: 3 open, 10 partly fixed, 123 fixed, 2 refuted.
+There are 140: 4 open, 10 partly fixed, 124 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -19,6 +19,7 @@ There are 138: 3 open, 10 partly fixed, 123 fixed, 2 refuted.
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | open | crash or hang | A write of words that never repeat kills the indexer that folds it |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | partly fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
+| [crash_loop_sets_aside](crash_loop_sets_aside.md) | open | lost service | Five minutes of nodes dying for another reason can set a sound namespace aside |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Four small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
@@ -91,6 +92,7 @@ There are 138: 3 open, 10 partly fixed, 123 fixed, 2 refuted.
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
+| [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |

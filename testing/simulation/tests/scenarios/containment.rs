@@ -145,6 +145,28 @@ fn a_bucket_that_refuses_most_requests_for_long_sets_no_namespace_aside() {
     );
 }
 
+/// The nodes die whether or not they are opening the namespace, and the bucket is too slow for any to finish.
+#[test]
+#[should_panic(expected = "known bug crash_loop_sets_aside")]
+fn a_namespace_is_served_a_minute_after_nodes_have_long_kept_dying_of_something_else() {
+    tell(without_indexers, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        create(client).await;
+        let reads = [0, 1, 2].map(|node| world.hold_log_reads(node));
+        let end = world.now() + 6 * MINUTE;
+        while world.now() < end {
+            fleet.replace_all().await;
+            client.try_once(0, NAME, READ, ms(3_000)).await;
+        }
+        drop(reads);
+        sleep(MINUTE).await;
+        client.perform("neighbour", upsert(client, 0..3, 0)).await;
+        let attempt = client.try_once(0, NAME, READ, CALM_PATIENCE).await;
+        assert_ne!(attempt, Attempt::Refused(503), "known bug crash_loop_sets_aside");
+        assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+    });
+}
+
 #[test]
 fn indexing_resumes_soon_after_an_indexer_has_long_kept_losing_the_bucket() {
     tell(
