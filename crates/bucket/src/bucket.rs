@@ -166,16 +166,24 @@ impl Bucket {
 
     /// The whole object, as of some moment during the call. Hedged.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, Unreachable> {
-        let progress = Progress::default();
-        let attempt = || self.store.get_watched(key, None, &progress);
+        self.get_watched(key, &Progress::default()).await
+    }
+
+    /// As `get`, noting the object's size in `progress` as soon as that is known.
+    pub async fn get_watched(
+        &self,
+        key: &str,
+        progress: &Progress,
+    ) -> Result<Option<Object>, Unreachable> {
+        let attempt = || self.store.get_watched(key, None, progress);
         let Some(run) = &self.run else {
-            return self.call(&self.kinds.get, &progress, attempt).await;
+            return self.call(&self.kinds.get, progress, attempt).await;
         };
         let front = run.front.lock().await;
         let cost = run.seen.lock().next_cost();
         let _permit = self.turn(&self.kinds.replay, cost).await?;
         drop(front);
-        let found = self.repeat(&self.kinds.replay, &progress, attempt).await?;
+        let found = self.repeat(&self.kinds.replay, progress, attempt).await?;
         run.seen.lock().note(found.as_ref());
         Ok(found)
     }

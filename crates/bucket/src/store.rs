@@ -85,7 +85,8 @@ impl Progress {
         self.received_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    pub(crate) fn size_bytes(&self) -> u64 {
+    /// Zero until it is known.
+    pub fn size_bytes(&self) -> u64 {
         self.size_bytes.load(Ordering::Relaxed)
     }
 

@@ -68,6 +68,11 @@ pub fn resident_bytes() -> Option<u64> {
     number_in(Path::new("/proc/self/status"), "RssAnon:").map(|kib| kib * 1024)
 }
 
+/// The same, with the pages of the program itself.
+pub fn all_resident_bytes() -> Option<u64> {
+    number_in(Path::new("/proc/self/status"), "VmRSS:").map(|kib| kib * 1024)
+}
+
 /// The number that follows `label` at the start of a line.
 fn number_in(file: &Path, label: &str) -> Option<u64> {
     let text = std::fs::read_to_string(file).ok()?;

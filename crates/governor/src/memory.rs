@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::headroom::{Gauge, Headroom, Lack, Step, StepCost};
 use crate::meter::with_room;
 
 /// A key may hold this many times what is free.
@@ -75,9 +76,10 @@ struct Shared {
     is_tight: AtomicBool,
     is_short: AtomicBool,
     loads: AtomicU64,
+    headroom: Arc<Mutex<Headroom>>,
 }
 
-/// The replay of a log, which cannot be charged, since its size shows only as it is read.
+/// The replay of a log, whose size shows only as it is read, a [`Step`] at a time.
 pub struct Load {
     /// `None` once it has given way.
     governor: Option<Governor>,
@@ -172,6 +174,7 @@ impl Governor {
             is_tight: AtomicBool::new(false),
             is_short: AtomicBool::new(false),
             loads: AtomicU64::new(0),
+            headroom: Arc::default(),
         }))
     }
 
@@ -200,6 +203,8 @@ impl Governor {
     /// and some memory is not charged at all. So while it is, only small reservations may grow.
     pub fn set_short(&self, is_short: bool) {
         self.0.is_short.store(is_short, Relaxed);
+        // It is called after each measurement, and other work may have taken what replays had left.
+        self.0.headroom.lock().unmeasured_bytes = 0;
     }
 
     /// Says whether the process is well on its way to being [short](Self::set_short). While it is, the
@@ -222,6 +227,20 @@ impl Governor {
     pub fn begin_load(&self) -> Load {
         self.0.loads.fetch_add(1, Relaxed);
         Load { governor: Some(self.clone()), began_tight: self.is_tight() }
+    }
+
+    /// From now on, the steps of replays are held to `gauge`.
+    pub fn set_gauge(&self, gauge: Gauge) {
+        self.0.headroom.lock().gauge = Some(gauge);
+    }
+
+    /// Begins one step of a replay, if the process has room for it.
+    pub fn begin_step(&self, cost: StepCost) -> Result<Step, Lack> {
+        let has_backlogs = {
+            let backlogs = self.ledger(Pool::Backlogs).lock();
+            backlogs.held_bytes > backlogs.limit_bytes / TIGHT_BACKLOG_ONE_IN
+        };
+        Step::begin(&self.0.headroom, cost, has_backlogs || self.0.loads.load(Relaxed) > 1)
     }
 
     fn ledger(&self, pool: Pool) -> &Mutex<Ledger> {
@@ -348,8 +367,9 @@ impl Reservation {
 
     fn check_in(&self, ledger: &Ledger, before: u64, more: u64) -> Result<(), Refusal> {
         let own_bytes = || ledger.by_tenant.get(&self.tenant).copied().unwrap_or(0);
-        // Receipts are charged once they exist, so another key may have overfilled their pool.
-        if self.pool == Pool::Receipts && own_bytes() <= ledger.limit_bytes / MODEST_RECEIPTS_ONE_IN
+        // Inherited receipts cannot be refused, so another key may have overfilled their pool.
+        if self.pool == Pool::Receipts
+            && own_bytes() + more <= ledger.limit_bytes / MODEST_RECEIPTS_ONE_IN
         {
             return Ok(());
         }

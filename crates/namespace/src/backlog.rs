@@ -180,6 +180,13 @@ pub(crate) fn too_large(bytes: u64, limit_bytes: u64) -> Error {
     ))
 }
 
+pub(crate) fn too_large_to_fold(bytes: u64, limit_bytes: u64) -> Error {
+    Error::TooLarge(format!(
+        "the batch writes at least {bytes} bytes, more than the {limit_bytes} that the smallest indexer's \
+         --memory can index at once: split it"
+    ))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -19,7 +19,7 @@ use crate::purge_times::purge_times;
 use crate::state::{State, TailEntry};
 use crate::tenure::Tenure;
 
-/// A fold of the tail takes no more entries past this size.
+/// A fold of the tail is no larger than this, unless a single entry is.
 const FULL_FOLD_BYTES: u64 = 64 << 20;
 
 /// A namespace at one instant.
@@ -57,10 +57,11 @@ impl Description {
             keep_tombstones = false;
         }
         let fold = |(place, entries): (usize, Vec<&TailEntry>)| {
+            let text_bytes = entries.iter().map(|entry| entry.text_bytes).sum();
             let entries = entries.into_iter().map(TailEntry::position_and_bytes);
             // The segments of the earlier folds are older too.
             let work = Work::fold(schema.clone(), entries, keep_tombstones || place > 0);
-            Work { claims: tenure.claims.clone(), ..work }
+            Work { claims: tenure.claims.clone(), ..work.with_text(text_bytes) }
         };
         Ok(Self {
             size: snapshot.size(),
@@ -103,8 +104,9 @@ fn divide(tail: &VecDeque<TailEntry>) -> Vec<Vec<&TailEntry>> {
     for entry in tail {
         let adds_vector = entry.may_add_vector && entry.vectors > vectors;
         vectors = vectors.max(entry.vectors);
+        let fits = run_bytes + entry.backlog_bytes <= FULL_FOLD_BYTES;
         match runs.last_mut() {
-            Some(run) if !adds_vector && run_bytes < FULL_FOLD_BYTES => run.push(entry),
+            Some(run) if !adds_vector && fits => run.push(entry),
             _ => {
                 runs.push(vec![entry]);
                 run_bytes = 0;

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_format::{Damaged, ObjectId};
+use freshet_governor::StepCost;
 use freshet_host::{Instant, Lane};
 use freshet_model::{Document, Error, Id, Name, Properties, Schema};
 use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
 use freshet_storage::checkpoint::read_checkpoint;
 use freshet_storage::errors::{damaged, not_found};
 use freshet_storage::head::{Contents, Generation, Head};
-use freshet_storage::log::{Entry, Logged};
+use freshet_storage::log::{Entry, Logged, Room};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use freshet_storage::purging::{AT_ONCE, Purging};
@@ -74,6 +75,8 @@ pub struct TailEntry {
     /// Its place in the log.
     pub position: Position,
     pub(crate) backlog_bytes: u64,
+    /// That of all its strings, since any may be searchable by the time that it is folded.
+    pub(crate) text_bytes: u64,
     pub(crate) upserts: usize,
     /// If so, earlier entries were not counted for that vector, and are not folded together with it.
     pub(crate) may_add_vector: bool,
@@ -242,6 +245,17 @@ impl TailEntry {
         (self.position, self.backlog_bytes)
     }
 
+    /// What building its chunk takes, beside its rows.
+    fn chunk_cost(&self, schema: &Schema) -> StepCost {
+        let is_searchable = schema.attributes.iter().any(|it| it.full_text_search.is_some());
+        let for_text =
+            if is_searchable { freshet_search::text_room_bytes(self.text_bytes) } else { 0 };
+        StepCost {
+            likely_bytes: (self.backlog_bytes + for_text) / 2,
+            most_bytes: self.backlog_bytes * RESIDENT_PER_BACKLOG_BYTE + for_text,
+        }
+    }
+
     pub(crate) fn of(entry: &Entry, committed_at: Instant) -> Self {
         let Entry { position, changes, receipts, null_bytes, schema, .. } = entry;
         let upserts =
@@ -251,6 +265,7 @@ impl TailEntry {
         Self {
             position: *position,
             backlog_bytes,
+            text_bytes: freshet_search::text_bytes(&changes.upserts, |_| true),
             upserts: changes.upserts.len(),
             may_add_vector: schema
                 .iter()
@@ -318,11 +333,11 @@ impl State {
         name: &Name,
         head: &Head,
         indexed: Option<Live>,
-        log: Vec<Logged>,
+        (log, room): (Vec<Logged>, &Room),
     ) -> Result<Self, Error> {
         let entries = log.into_iter().collect::<Result<Vec<Entry>, Error>>()?;
         let now = context.host.now();
-        let tail = entries.iter().map(|entry| TailEntry::of(entry, now)).collect();
+        let tail = VecDeque::from_iter(entries.iter().map(|entry| TailEntry::of(entry, now)));
         let Some(last) = entries.last() else {
             return Ok(Self::under(head, indexed.map_or(Documents::Absent, Documents::Live), tail));
         };
@@ -332,13 +347,20 @@ impl State {
         let written_at = last.written_at;
         let invalid = |position, error: Damaged| damaged(&Part::Log(position).key(name), error);
         let schema = schema.ok_or_else(|| invalid(last.position, Damaged::new("no schema")))?;
-        let chunks = entries.into_iter().map(|Entry { position, changes, .. }| {
-            let schema = schema.clone();
-            async move {
-                let chunk = context.host.compute(Lane::Write, move || Chunk::new(&schema, changes));
-                chunk.await.map_err(|error| invalid(position, error))
-            }
-        });
+        let costs = Vec::from_iter(tail.iter().map(|entry| entry.chunk_cost(&schema)));
+        let chunks =
+            entries.into_iter().zip(costs).map(|(Entry { position, changes, .. }, cost)| {
+                let schema = schema.clone();
+                async move {
+                    let step = room.step(cost).await?;
+                    let build = move || (Chunk::new(&schema, changes), drop(step)).0;
+                    context
+                        .host
+                        .compute(Lane::Write, build)
+                        .await
+                        .map_err(|error| invalid(position, error))
+                }
+            });
         let chunks = try_join_all(chunks).await?;
         let live = Live::append(context, name, indexed, schema, chunks, written_at).await?;
         Ok(Self::under(head, Documents::Live(live), tail))
@@ -358,7 +380,7 @@ impl State {
         context: &Context,
         name: &Name,
         head: &Head,
-        log: Vec<Logged>,
+        log: (Vec<Logged>, &Room),
     ) -> Result<Self, Error> {
         let segments = self.documents.open_segments(context, name, head).await?;
         let before = self.documents.existing()?.cloned();

@@ -27,7 +27,7 @@ use freshet_search::Purpose;
 use freshet_storage::current_head::note_used;
 use freshet_storage::errors::{not_found, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
-use freshet_storage::log::Replay;
+use freshet_storage::log::{Replay, Room, short_of_memory};
 use freshet_storage::marker::put_marker;
 use freshet_storage::paths;
 use futures::future::OptionFuture;
@@ -165,7 +165,7 @@ pub(crate) async fn take(
                 Some(load) if !memory.as_mut().is_some_and(Load::gives_way) => load.poll(task),
                 _ => {
                     load.set(None);
-                    Poll::Ready(Err(unavailable("this node is short of memory")))
+                    Poll::Ready(Err(short_of_memory()))
                 }
             });
             let (loaded, proof) = futures::join!(load, proof);
@@ -221,7 +221,10 @@ async fn set_aside(
     let (tag, ()) = futures::try_join!(claim, leave_traces(context, name, found))?;
     let has_entries = Replay::seal_unread(&context.host, &context.bucket, name, head).await?;
     if head.contents.is_none() && !has_entries {
-        return Ok((tag, State::replay(context, name, head, None, Vec::new()).await?));
+        return Ok((
+            tag,
+            State::replay(context, name, head, None, (Vec::new(), &Room::default())).await?,
+        ));
     }
     let failures = head.failed_opens.count;
     tracing::error!(namespace = %name, failures, ?time, "a namespace is set aside");
@@ -264,12 +267,14 @@ async fn load_sealed(
     name: &Name,
     head: &Head,
     purpose: Purpose,
+    room: &Arc<Room>,
 ) -> Result<State, Error> {
     let Context { host, bucket, .. } = context;
-    let replay = Replay::read(host, bucket, name, head.position, head).await?;
+    let replay =
+        Replay::read_within(host, bucket, name, (head.position, head), room.clone()).await?;
     let log = replay.seal_all(host, bucket, name).await?;
     let indexed = State::load_segments(context, name, head, purpose).await?;
-    State::replay(context, name, head, indexed, log).await
+    State::replay(context, name, head, indexed, (log, room)).await
 }
 
 /// Swaps `head` in for `found`, seals the earlier epochs, and gives all that they committed.
@@ -283,11 +288,12 @@ async fn swap_and_load(
 ) -> Result<(Tag, State), Error> {
     let Context { host, bucket, .. } = &**context;
     let claim = swap(context, name, expected, head);
+    let room = &Arc::new(Room::new(host, &context.memory));
     // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
     // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
     let log = async {
         let from = held.as_ref().map_or(head.position, State::end);
-        let replay = Replay::read(host, bucket, name, from, head);
+        let replay = Replay::read_within(host, bucket, name, (from, head), room.clone());
         let (tag, replay) = futures::try_join!(claim, replay)?;
         Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
     };
@@ -297,7 +303,8 @@ async fn swap_and_load(
         }
         let indexed = State::load_segments(context, name, head, purpose).await;
         if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
-            let state = State::replay(context, name, head, Some(live.clone()), vec![]).await?;
+            let state =
+                State::replay(context, name, head, Some(live.clone()), (vec![], room)).await?;
             let replica = Replica::new(context.clone(), name.clone()).with_state(state);
             let _ = preview.send(replica);
         }
@@ -306,15 +313,25 @@ async fn swap_and_load(
     let marker = leave_traces(context, name, found);
     let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
     let state = match held {
-        Some(held) => match held.resume(context, name, head, log).await {
+        Some(held) => match held.resume(context, name, head, (log, room)).await {
             // A follower that had fallen behind may hold segments that have been collected. Only
             // what the head needs can show that the namespace is damaged.
-            Err(Error::Damaged(_)) => Box::pin(load_sealed(context, name, head, purpose)).await,
+            Err(Error::Damaged(_)) => {
+                Box::pin(load_sealed(context, name, head, purpose, room)).await
+            }
             resumed => resumed,
         },
-        None => async { State::replay(context, name, head, indexed?, log).await }.await,
+        None => async { State::replay(context, name, head, indexed?, (log, room)).await }.await,
     };
     match state {
+        // Like a damaged one, it can be deleted, and is tried again ever less often.
+        Err(_) if room.has_run_out() => {
+            tracing::error!(namespace = %name, "a backlog does not fit this node's memory");
+            metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
+            let reason = "the namespace is set aside, because its unindexed writes do not fit its \
+                node's --memory. It needs a larger node until they are indexed, and can be deleted meanwhile";
+            Ok((tag, State::damaged(head, Error::SetAside(reason.into()))))
+        }
         // It is still owned, so that it can be deleted.
         Err(error @ Error::Damaged(_)) => {
             tracing::error!(namespace = %name, %error, "a namespace is damaged");

@@ -38,11 +38,12 @@ pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
 pub use freshet_vector::Effort;
 pub use hidden::{Checkpoint, Hidden};
+pub use index::text::{text_bytes, text_room_bytes};
 pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{
-    Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, merge, merge_without,
-    ranges_to_open, share_count,
+    Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, fold_within, merge,
+    merge_without, ranges_to_open, share_count,
 };
 pub use snapshot::Snapshot;
 pub use tail::Chunk;

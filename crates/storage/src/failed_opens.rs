@@ -56,6 +56,11 @@ impl FailedOpens {
         self.pause().filter(|pause| left <= 2 * *pause).map(|_| left)
     }
 
+    /// Whether the namespace was set aside, and its pause is over.
+    pub fn is_pause_over(&self, now: i64) -> bool {
+        self.pause().is_some() && self.time_aside(now).is_none()
+    }
+
     /// Those that the running `process` has reason to take for deaths: none, if it made one of them.
     pub fn seen_by(&self, process: u64) -> Self {
         if self.processes.contains(&process) { Self::default() } else { self.clone() }

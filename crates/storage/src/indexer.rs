@@ -1,7 +1,8 @@
 //! Running jobs. An indexer keeps nothing between them.
 //!
 //! Folds, small merges and large merges each have their own memory and threads, so one namespace's
-//! large merge never holds up another's fresh log.
+//! large merge never holds up another's fresh log. But a fold cannot be split: one that is far too large
+//! for its class goes ahead of the large merges in theirs, and a job that is too large for that runs alone.
 //!
 //! A job keeps others waiting for as long as it holds its memory. So that time has as few round trips
 //! to the bucket as can be: one to read its rows, and one to upload its segment.
@@ -19,8 +20,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::errors::{damaged, missing, unreachable, unreadable};
-use crate::job::{Done, Inputs, Job, JobFailure, JobReply, Work, gave_way};
+use crate::errors::{damaged, missing, unavailable, unreachable, unreadable};
+use crate::job::{
+    Done, FOLD_MEMORY_PER_INPUT_BYTE, Inputs, Job, JobFailure, JobReply, Work, gave_way,
+};
 use crate::job_queue::JobQueue;
 use crate::log::read_entries;
 use crate::marker::{last_time_to_put, put_marker, put_while_watched};
@@ -43,6 +46,9 @@ const SMALL_MERGE_BYTES: u64 = 512 << 20;
 /// However large the indexers, this bounds the time of a merge and the size of a segment.
 const MAX_MERGE_BYTES: u64 = 5 << 30;
 
+/// An indexer that has less than this cannot keep to its memory whatever is written, and refuses nothing for it.
+const MIN_MEMORY_BYTES: u64 = 512 << 20;
+
 /// Neighbouring blocks are read together up to this size, and so many such reads are in flight.
 const MAX_READ_BYTES: u64 = 4 << 20;
 const CONCURRENT_READS: usize = 32;
@@ -58,11 +64,18 @@ pub fn merge_limit_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / 8 * LARGE_MERGE_EIGHTHS).clamp(1, MAX_MERGE_BYTES)
 }
 
+/// The most that one write may add to the backlog, so that an indexer of `memory_bytes` can fold it.
+/// Some rows take twice what a fold is forecast to.
+pub fn write_limit_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes.max(MIN_MEMORY_BYTES) / (2 * FOLD_MEMORY_PER_INPUT_BYTE + 2)
+}
+
 /// Runs jobs for owners. Cheap to clone.
 #[derive(Clone)]
 pub struct Indexer {
     host: Host,
     bucket: Bucket,
+    memory_bytes: u64,
     /// For folds, small merges and large merges.
     classes: Arc<[Class; 3]>,
     /// What is left of [`READ_AHEAD_BYTES`].
@@ -75,10 +88,13 @@ struct Class {
     units: u32,
 }
 
+/// A job's part of one class's memory, or of each.
+type Memory = Vec<OwnedSemaphorePermit>;
+
 /// What a job has when its turn has come.
 struct Turn {
     lane: Lane,
-    memory: OwnedSemaphorePermit,
+    memory: Memory,
     /// Those of a merge's inputs.
     directories: Vec<(BlockKey, Block)>,
 }
@@ -87,9 +103,15 @@ fn units(work: &Work) -> u64 {
     work.memory_bytes / MEMORY_UNIT_BYTES + 1
 }
 
+/// What a fold takes without its text indexes.
+fn bytes_for_rows(work: &Work) -> u64 {
+    let Inputs::Log { bytes, .. } = work.inputs else { return 0 };
+    bytes.saturating_mul(FOLD_MEMORY_PER_INPUT_BYTE)
+}
+
 impl Indexer {
     /// `memory_bytes` bounds the jobs that run at once. Owners keep each merge within
-    /// [`merge_limit_bytes`]; a job that is too large all the same runs alone in its class.
+    /// [`merge_limit_bytes`]; a job that is too large all the same runs alone.
     pub fn new(host: Host, bucket: Bucket, memory_bytes: u64) -> Self {
         let class = |lane, eighths: u64| {
             let units = (memory_bytes / 8 * eighths / MEMORY_UNIT_BYTES).clamp(1, 1 << 24) as u32;
@@ -101,23 +123,35 @@ impl Indexer {
             class(Lane::Background, LARGE_MERGE_EIGHTHS),
         ];
         let read_ahead = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
-        Self { host, bucket, classes: Arc::new(classes), read_ahead }
+        Self { host, bucket, memory_bytes, classes: Arc::new(classes), read_ahead }
     }
 
     /// Answers a `Service::Job` call.
     pub async fn handle(&self, body: Bytes) -> Bytes {
         let result = match envelope::decode(&body) {
-            Ok(job) => self.run(job).await.map_err(JobFailure::from),
+            Ok(job) => self.run_if_possible(job).await.map_err(JobFailure::from),
             Err(error) => Err(JobFailure::Other(error.to_string())),
         };
         envelope::encode(&JobReply(result))
+    }
+
+    /// Rows that cannot fit were written while the cluster had no indexer this small. Trying to fold them
+    /// would kill everyone else's jobs too.
+    async fn run_if_possible(&self, job: Job) -> Result<Done, Error> {
+        let needed_bytes = bytes_for_rows(&job.work);
+        if needed_bytes > self.memory_bytes.max(MIN_MEMORY_BYTES) {
+            let problem =
+                format!("the fold takes {needed_bytes} bytes, more than the indexer's --memory");
+            return Err(unavailable(problem));
+        }
+        self.run(job).await
     }
 
     /// Runs `job` in its turn. A slow merge is given up if a purge is waiting for its memory.
     pub async fn run(&self, job: Job) -> Result<Done, Error> {
         // A marker that was saved before a long wait would have to be renewed before the upload.
         let turn = self.await_turn(&job.source, &job.work).await?;
-        let (class, is_urgent) = (self.class_of(&job.work), job.work.is_urgent);
+        let (class, is_urgent) = (self.class_of(&job.work), self.is_urgent(&job.work));
         let patience = job.time_before_giving_way();
         let wanted = async {
             self.host.sleep(patience).await;
@@ -158,19 +192,47 @@ impl Indexer {
         let is_small =
             work.memory_bytes <= SMALL_MERGE_BYTES && units(work) <= self.classes[1].units.into();
         &self.classes[match work.inputs {
+            Inputs::Log { .. } if self.is_large_fold(work) => 2,
             Inputs::Log { .. } => 0,
             Inputs::Segments(_) if is_small => 1,
             Inputs::Segments(_) => 2,
         }]
     }
 
+    fn is_large_fold(&self, work: &Work) -> bool {
+        matches!(work.inputs, Inputs::Log { .. })
+            && units(work) > u64::from(self.classes[0].units) * 3 / 2
+    }
+
+    fn is_urgent(&self, work: &Work) -> bool {
+        work.is_urgent || self.is_large_fold(work)
+    }
+
+    /// What a fold's rows leave for its text indexes, when it runs alone. With their columns, rows may
+    /// take twice what they usually do.
+    fn spare_bytes(&self, work: &Work) -> u64 {
+        (self.memory_bytes.max(MIN_MEMORY_BYTES) / 4 * 3)
+            .saturating_sub(bytes_for_rows(work).saturating_mul(2))
+    }
+
+    /// A job that needs more than one class takes the large one first, so none waits for another in a circle.
+    async fn reserve(&self, work: &Work) -> Memory {
+        let (class, [folds, small, large]) = (self.class_of(work), &*self.classes);
+        let units_here = units(work).min(class.units.into()) as u32;
+        let mut memory =
+            vec![class.memory.reserve(&self.host, units_here, self.is_urgent(work)).await];
+        if std::ptr::eq(class, large) && units(work) > u64::from(large.units) * 5 / 4 {
+            for other in [small, folds] {
+                memory.push(other.memory.reserve(&self.host, other.units, false).await);
+            }
+        }
+        memory
+    }
+
     /// Waits for the memory that `work` needs, and reads its inputs' directories meanwhile.
     async fn await_turn(&self, source: &Name, work: &Work) -> Result<Turn, Error> {
-        let class = self.class_of(work);
-        let reserve = async {
-            let units = units(work).min(class.units.into()) as u32;
-            Ok::<_, Error>(class.memory.reserve(&self.host, units, work.is_urgent).await)
-        };
+        let lane = if self.is_large_fold(work) { Lane::Write } else { self.class_of(work).lane };
+        let reserve = async { Ok::<_, Error>(self.reserve(work).await) };
         let infos = match &work.inputs {
             Inputs::Log { .. } => Vec::new(),
             Inputs::Segments(inputs) => Vec::from_iter(inputs.iter().map(|(it, _)| it.clone())),
@@ -178,12 +240,12 @@ impl Indexer {
         let wanted = Vec::from_iter(infos.iter().map(|info| (info.contents, info.directory)));
         let sizes = wanted.iter().map(|(_, directory)| directory.payload_bytes);
         let room = self.read_ahead.try_acquire_many(sizes.fold(0, u32::saturating_add));
-        let read = self.read_blocks(source, &infos, wanted, class.lane);
+        let read = self.read_blocks(source, &infos, wanted, lane);
         let (memory, directories) = match room {
             Ok(_room) => futures::try_join!(reserve, read)?,
             Err(_) => (reserve.await?, read.await?),
         };
-        Ok(Turn { lane: class.lane, memory, directories })
+        Ok(Turn { lane, memory, directories })
     }
 
     /// The segment, and the share of memory that it still takes up.
@@ -193,8 +255,9 @@ impl Indexer {
         output: ObjectId,
         work: Work,
         turn: Turn,
-    ) -> Result<(Option<Built>, OwnedSemaphorePermit), Error> {
-        let kind = work.kind();
+    ) -> Result<(Option<Built>, Memory), Error> {
+        let (kind, spare_bytes, memory_bytes) =
+            (work.kind(), self.spare_bytes(&work), work.memory_bytes);
         // A copied segment's contents have an id that is not its name. So do these, so that code
         // which confuses the two fails at once, and not only after a copy. It is all random, since
         // it must differ from those of every other namespace.
@@ -211,8 +274,14 @@ impl Indexer {
                 let Turn { lane, memory, .. } = turn;
                 let fold = move || {
                     (
-                        freshet_search::fold(contents, &schema, changes, keep_tombstones)
-                            .map_err(ReadError::from),
+                        freshet_search::fold_within(
+                            contents,
+                            &schema,
+                            changes,
+                            keep_tombstones,
+                            spare_bytes,
+                        )
+                        .map_err(ReadError::from),
                         memory,
                     )
                 };
@@ -222,7 +291,14 @@ impl Indexer {
                 let infos = Vec::from_iter(inputs.iter().map(|(info, _)| info.clone()));
                 let merge = move |reader: &Reader| {
                     let needless = keep_tombstones.then_some(&needless_tombstones[..]);
-                    freshet_search::merge_without(contents, &schema, &inputs, needless, reader)
+                    freshet_search::merge_without(
+                        contents,
+                        &schema,
+                        &inputs,
+                        needless,
+                        memory_bytes,
+                        reader,
+                    )
                 };
                 self.run_rounds(source, &infos, turn, merge).await?
             }
@@ -244,7 +320,7 @@ impl Indexer {
         inputs: &[SegmentInfo],
         turn: Turn,
         merge: impl Fn(&Reader) -> Result<T, ReadError> + Send + 'static,
-    ) -> Result<(Result<T, ReadError>, OwnedSemaphorePermit), Error> {
+    ) -> Result<(Result<T, ReadError>, Memory), Error> {
         let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
         let Turn { lane, memory, directories } = turn;
         let (mut held, mut wanted) = ((merge, reader, memory), Vec::new());
@@ -305,6 +381,19 @@ mod tests {
         let (source, output) = (Name::new("a").unwrap(), Epoch(1).object_id(0));
         let work = Work { is_urgent, timeout_factor, ..work };
         Job { target: source.clone(), source, output, work, watch_period: ms(400) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fold_that_is_too_large_for_its_class_takes_the_memory_of_the_others() {
+        let (store, bucket) = Scripted::new();
+        let indexer = Indexer::new(store.host.clone(), bucket, 1 << 30);
+        let units_taken = async |mebibytes: u64| {
+            let work = Work { memory_bytes: mebibytes << 20, ..job(false, 1).work };
+            Vec::from_iter(indexer.reserve(&work).await.iter().map(|it| it.num_permits()))
+        };
+        assert_eq!(units_taken(150).await, [128]);
+        assert_eq!(units_taken(400).await, [401]);
+        assert_eq!(units_taken(700).await, [512, 128, 128]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -24,7 +24,10 @@ const MERGE_WAIT: Duration = Duration::from_secs(120);
 const URGENT_MERGE_WAIT: Duration = Duration::from_secs(30);
 
 /// A fold holds its entries, their rows, its output and some working copies.
-const FOLD_MEMORY_PER_INPUT_BYTE: u64 = 3;
+pub(crate) const FOLD_MEMORY_PER_INPUT_BYTE: u64 = 3;
+
+/// A column's keys are copied twice.
+const COLUMN_MEMORY_PER_TEXT_BYTE: u64 = 2;
 
 /// A request to build one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,6 +169,18 @@ impl Work {
             is_urgent: false,
             timeout_factor: 1,
         }
+    }
+
+    /// The same fold, of entries that have so many [`text_bytes`](freshet_search::text_bytes).
+    pub fn with_text(mut self, text_bytes: u64) -> Self {
+        let attributes = || self.schema.attributes.iter();
+        if attributes().any(|it| it.full_text_search.is_some()) {
+            self.memory_bytes += freshet_search::text_room_bytes(text_bytes);
+        }
+        if attributes().any(|it| it.filterable) {
+            self.memory_bytes += text_bytes * COLUMN_MEMORY_PER_TEXT_BYTE;
+        }
+        self
     }
 
     /// Merging one `share` of some segments.

@@ -161,7 +161,7 @@ impl Receipt {
     pub fn memory_bytes(&self) -> usize {
         let held_bytes = match &self.applied {
             Applied::Keyed(outcome) | Applied::Answered { answer: Ok(outcome), .. } => {
-                ids_of(outcome).map(|id| size_of_val(id) + id.0.logical_bytes() as usize).sum()
+                listed_id_bytes(outcome)
             }
             Applied::Answered { answer: Err(refusal), .. } => refusal.text().len(),
             Applied::Encrypted { answer, .. } => answer.len(),
@@ -169,6 +169,11 @@ impl Receipt {
         };
         size_of::<Self>() + held_bytes
     }
+}
+
+/// The memory of the ids that `outcome` lists.
+pub fn listed_id_bytes(outcome: &WriteOutcome) -> usize {
+    ids_of(outcome).map(|id| size_of_val(id) + id.0.logical_bytes() as usize).sum()
 }
 
 fn ids_of(outcome: &WriteOutcome) -> impl Iterator<Item = &Id> {

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use freshet_governor::Governor;
+use freshet_governor::{Gauge, Governor};
 use freshet_host::{Host, Lane};
 use freshet_namespace::Settings;
 
@@ -45,6 +45,8 @@ pub struct Budget {
     /// With this much resident, memory is tight. With the next, the process is short of it.
     tight_from_bytes: u64,
     short_from_bytes: u64,
+    /// No replay of a log takes it further than this.
+    full_from_bytes: u64,
 }
 
 impl Budget {
@@ -63,11 +65,17 @@ impl Budget {
             backlog_bytes: (rest_bytes / 3).min(useful_bytes.max(usual_bytes)),
             tight_from_bytes: cache_bytes + rest_bytes / 8 * 6,
             short_from_bytes: cache_bytes + rest_bytes / 8 * 7,
+            full_from_bytes: cache_bytes + rest_bytes / 32 * 31,
         }
     }
 
     /// Tells `governor` whenever the slack is nearly used up. Runs for as long as that can be measured.
     pub async fn watch(self, host: Host, governor: Governor) {
+        governor.set_gauge(Gauge {
+            resident_bytes: process::all_resident_bytes,
+            crowded_limit_bytes: self.short_from_bytes,
+            limit_bytes: self.full_from_bytes,
+        });
         let (tidier, pressed) = (host.clone(), governor.clone());
         let _returning = host.spawn(return_freed_memory(tidier, pressed, crate::allocator::trim));
         let is_short_gauge = metrics::gauge!("freshet_short_of_memory");

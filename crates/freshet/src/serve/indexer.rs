@@ -48,6 +48,7 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
 impl IndexerArguments {
     async fn start(&self) -> Result<(Server, IndexerNode)> {
         let memory_bytes = self.memory.unwrap_or_else(|| process::memory_bytes() / 4);
+        crate::allocator::suit(memory_bytes);
         let Member { host, bucket, server, threads, config, .. } = self
             .member
             .prepare(Role::Indexer, WEIGHT, memory_bytes, NetworkThreads::start(2)?)

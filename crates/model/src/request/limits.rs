@@ -70,6 +70,11 @@ pub const MAX_STRING_TEXT_BYTES: usize = 48 << 20;
 /// What Unicode's NFKC may add to one string. Any string can be given the `legal` tokenizer later,
 /// which holds two copies of the result, and a few characters grow elevenfold.
 pub const MAX_NORMALIZED_GROWTH_BYTES: usize = 8 << 20;
+/// All the strings of one row, and the different words in them. An indexer cannot divide a row, each
+/// word takes it about a hundred bytes, and any string can be made searchable later.
+pub const MAX_ROW_TEXT_BYTES: usize = 64 << 20;
+/// See [`MAX_ROW_TEXT_BYTES`].
+pub const MAX_ROW_WORDS: usize = 2 << 20;
 /// A token that a query gives for a `pre_tokenized_array`. Stored ones may be longer, but an index
 /// keeps only enough of them to tell that they are, since its directory stays in memory.
 pub const MAX_GIVEN_TOKEN_BYTES: usize = 1024;

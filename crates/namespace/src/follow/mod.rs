@@ -29,6 +29,7 @@ use freshet_model::request::QueryRequest;
 use freshet_model::{Error, QueryOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
+use freshet_storage::log::Room;
 use freshet_storage::position::Position;
 use parking_lot::Mutex;
 
@@ -149,7 +150,7 @@ impl Follower {
         if Applied::of(&state) != last || state.revision >= head.revision {
             return Err(unavailable("the namespace has moved on since that handover"));
         }
-        state.resume(replica.context(), replica.name(), head, Vec::new()).await
+        state.resume(replica.context(), replica.name(), head, (Vec::new(), &Room::default())).await
     }
 
     /// Answers one query or several, or says with [`Failure::Elsewhere`] that the owner must.

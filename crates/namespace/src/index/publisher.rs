@@ -261,9 +261,14 @@ impl Publisher {
                 let (first, count) = (state.position_after(entries.start), entries.len());
                 let entries = state.tail.range(entries);
                 let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
+                let text_bytes = entries.clone().map(|entry| entry.text_bytes).sum();
                 let inputs = entries.map(TailEntry::position_and_bytes);
                 let work = Work::fold(snapshot.schema().clone(), inputs, keep_tombstones);
-                let work = Work { timeout_factor, claims: tenure.claims.clone(), ..work };
+                let work = Work {
+                    timeout_factor,
+                    claims: tenure.claims.clone(),
+                    ..work.with_text(text_bytes)
+                };
                 let (replaces, time_limit) =
                     (Replaces::Entries { first, count }, work.time_limit());
                 let fold =

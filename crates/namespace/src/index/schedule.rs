@@ -304,10 +304,10 @@ impl Schedule {
             }
             let mut taken_bytes = 0;
             let taken = tail.range(start..).take_while(|entry| {
-                let has_room = taken_bytes <= policy::full_fold_bytes(backlog_limit_bytes)
-                    && (entry.position == first.position || !entry.may_add_vector);
+                let is_full = taken_bytes > policy::full_fold_bytes(backlog_limit_bytes);
                 taken_bytes += entry.backlog_bytes;
-                has_room
+                let fits = taken_bytes <= policy::largest_fold_bytes(facts.merge_limit_bytes);
+                entry.position == first.position || (!is_full && fits && !entry.may_add_vector)
             });
             let end = start + taken.count();
             // The segments of folds still in work are older too, and not among the shapes.
@@ -391,6 +391,7 @@ mod tests {
         let entry = |(slot, size): (usize, &u64)| TailEntry {
             position: EPOCH.start().advance(slot as u64),
             backlog_bytes: size << 20,
+            text_bytes: 0,
             upserts: 1,
             may_add_vector: false,
             vectors: None,
@@ -451,6 +452,13 @@ mod tests {
         let mut tail = tail(&[1; 4]);
         tail[2].may_add_vector = true;
         assert_eq!(schedule().plan(&facts(1, &tail)).jobs, [fold(0..2, false), fold(2..4, true)]);
+    }
+
+    #[test]
+    fn an_entry_that_would_make_a_fold_too_large_for_the_indexers_is_folded_alone() {
+        let tail = tail(&[30, 60]);
+        let facts = Facts { merge_limit_bytes: 512 << 20, ..facts(1, &tail) };
+        assert_eq!(schedule().plan(&facts).jobs, [fold(0..1, false), fold(1..2, true)]);
     }
 
     #[test]

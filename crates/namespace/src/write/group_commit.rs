@@ -14,7 +14,7 @@ use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::position::Position;
-use freshet_storage::receipts::RequestHash;
+use freshet_storage::receipts::{RequestHash, listed_id_bytes};
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
 use super::bind::bind;
@@ -306,9 +306,21 @@ impl GroupCommit {
             let is_awaited = !reply.is_closed() && submission.ticket.take();
             is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))
         };
+        // A receipt that lists ids may be larger than the whole pool, so it is reserved before it exists.
+        let id_bytes = listed_id_bytes(&candidate.resolved.outcome) as u64;
+        if id_bytes > 0 && matches!(candidate.identity, Identity::Keyed { .. }) {
+            self.receipt_memory.grow(id_bytes).map_err(|_| {
+                receipt_table::no_room_for(id_bytes, context.memory.largest_bytes(Pool::Receipts))
+            })?;
+        }
         let (now, mut backlog) = (context.host.now(), tenure.backlog.lock());
         backlog.set_tenant(submission.share.tenant);
-        self.sequencer.admit(candidate, &mut backlog, (now, tenure.clock.age_at(now)), confirm)
+        let time = (now, tenure.clock.age_at(now));
+        let answer = self.sequencer.admit(candidate, &mut backlog, time, confirm);
+        if id_bytes > 0 {
+            self.charge_receipts();
+        }
+        answer
     }
 
     /// Closes the group, and sends its entry if it has one.
@@ -333,7 +345,7 @@ async fn resolve(
     write: &Write,
 ) -> Result<Option<Resolved>, Error> {
     let Some(reading) = &write.reading else {
-        return resolution.without_fetching(tenure, None).await;
+        return resolution.beside(write.held_bytes).without_fetching(tenure, None).await;
     };
     if tenure.context.host.now() - reading.queued_at > MAX_WAIT_TO_READ {
         return Err(too_many_lookups());

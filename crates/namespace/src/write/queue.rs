@@ -42,6 +42,8 @@ pub(super) struct Write {
     /// The request bound to `bound_to`, which spares the sequencer if that is still the schema.
     pub batch: Arc<Batch>,
     pub bound_to: Option<Arc<Schema>>,
+    /// The memory of its body and its parsed rows.
+    pub held_bytes: u64,
     /// `None` if the batch reads no rows.
     pub reading: Option<Reading>,
 }

@@ -51,6 +51,17 @@ pub(super) fn full() -> Error {
     Error::Overloaded { reason: reason.into(), retry_after: Duration::from_secs(1) }
 }
 
+/// The same for a receipt whose ids take `bytes`, where one key can have `limit_bytes`.
+pub(super) fn no_room_for(bytes: u64, limit_bytes: u64) -> Error {
+    if bytes <= limit_bytes {
+        return full();
+    }
+    Error::TooLarge(format!(
+        "remembering the affected ids takes {bytes} bytes, more than the {limit_bytes} that the \
+         node's --memory allows one key: write fewer rows at a time"
+    ))
+}
+
 impl ReceiptTable {
     pub fn new(window: Duration) -> Self {
         Self { window, spans: BTreeMap::new() }

@@ -8,14 +8,16 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
+use freshet_model::text::check_row_text;
 use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
 use freshet_search::{Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
+use freshet_storage::indexer::write_limit_bytes;
 use freshet_storage::paths;
 use parking_lot::Mutex;
 
 use super::lookups::{Fetched, Tested};
-use crate::backlog::too_large;
+use crate::backlog::{too_large, too_large_to_fold};
 use crate::loader::Loader;
 use crate::state::backlog_bytes;
 use crate::tenure::Tenure;
@@ -74,12 +76,16 @@ pub(super) struct Resolution {
     before: Sequenced,
     /// The size in the backlog past which a batch is refused.
     limit_bytes: u64,
+    /// The error beyond it, given the batch's size and the limit.
+    too_large: fn(u64, u64) -> Error,
     governor: Governor,
     tenant: Tenant,
     /// `None` for a write that reads no rows.
     tested: Option<Arc<Tested>>,
     /// Likewise. It covers the blocks that the write has fetched.
     blocks_memory: Option<Arc<Reservation>>,
+    /// What a write that reads no rows holds already.
+    held_bytes: u64,
     is_comparing: bool,
 }
 
@@ -94,7 +100,10 @@ impl Resolution {
         outcome: WriteOutcome,
         before: Sequenced,
     ) -> Self {
-        let limit_bytes = tenure.backlog.lock().batch_limit_bytes();
+        let backlog_bytes = tenure.backlog.lock().batch_limit_bytes();
+        let indexer_bytes = tenure.context.cluster.view().indexer_memory_bytes();
+        let foldable_bytes = indexer_bytes.map_or(u64::MAX, write_limit_bytes);
+        let limit_bytes = backlog_bytes.min(foldable_bytes);
         let governor = tenure.context.memory.clone();
         let tenant = Share::current().tenant;
         Self {
@@ -102,12 +111,19 @@ impl Resolution {
             outcome,
             before,
             limit_bytes,
+            too_large: if foldable_bytes < backlog_bytes { too_large_to_fold } else { too_large },
             governor,
             tenant,
             tested: None,
             blocks_memory: None,
+            held_bytes: 0,
             is_comparing: false,
         }
+    }
+
+    /// Says what its request holds, which waiting cannot free. Fetched blocks say so themselves.
+    pub fn beside(self, held_bytes: u64) -> Self {
+        Self { held_bytes, ..self }
     }
 
     /// If so, it also reads the rows that it writes, and leaves out those that would stay the same.
@@ -172,7 +188,8 @@ impl Resolution {
     /// The rows that it reads and makes are charged until it returns. From then on the backlog
     /// stands for them, or they are dropped.
     fn metered(&self, reader: &Reader) -> Attempted {
-        let held_bytes = self.blocks_memory.as_ref().map_or(0, |memory| memory.request_bytes());
+        let held_bytes =
+            self.blocks_memory.as_ref().map_or(self.held_bytes, |memory| memory.request_bytes());
         let memory = self.governor.reserve(Pool::Requests, self.tenant).beside(held_bytes);
         memory.cover(|| self.resolve(reader)).unwrap_or_else(|refusal| Ok(Err(refusal.into())))
     }
@@ -185,6 +202,7 @@ impl Resolution {
             writes: Writes::new(),
             written_bytes: 0,
             limit_bytes: self.limit_bytes,
+            too_large: self.too_large,
             outcome: self.outcome.clone(),
         };
         match resolver
@@ -219,6 +237,7 @@ struct Resolver<'a> {
     /// What that comes to in the backlog, and the most that it may.
     written_bytes: u64,
     limit_bytes: u64,
+    too_large: fn(u64, u64) -> Error,
     outcome: WriteOutcome,
 }
 
@@ -320,8 +339,13 @@ impl Resolver<'_> {
         let replaced_bytes = self.writes.get(&id).map_or(0, |old| self.size(&id, old.as_ref()));
         self.written_bytes = self.written_bytes + bytes - replaced_bytes;
         if self.written_bytes > self.limit_bytes {
-            return Err(Unresolved::Refused(too_large(self.written_bytes, self.limit_bytes)));
+            return Err(Unresolved::Refused((self.too_large)(
+                self.written_bytes,
+                self.limit_bytes,
+            )));
         }
+        // Patches can make a row larger than any one request was, so it is the result that is checked.
+        document.iter().try_for_each(check_row_text).map_err(Unresolved::Refused)?;
         let affected = match kind {
             Kind::Upsert => &mut self.outcome.upserted,
             Kind::Patch => &mut self.outcome.patched,

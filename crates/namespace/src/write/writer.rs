@@ -99,7 +99,13 @@ impl Writer {
         let answer = match bound {
             Ok(Some(batch)) => match self.check_room(&batch, identity) {
                 room @ (Ok(()) | Err(Error::Overloaded { .. })) => {
-                    let write = Write { request, batch, bound_to, reading: None };
+                    let write = Write {
+                        request,
+                        batch,
+                        bound_to,
+                        held_bytes: call.held_bytes,
+                        reading: None,
+                    };
                     return Ok(self.sequence_with_room(call, identity, &write, room).await?);
                 }
                 Err(refusal @ Error::TooLarge(_)) => Err(refusal),
@@ -157,7 +163,8 @@ impl Writer {
         let (tenure, host) = (&self.tenure, &self.tenure.context.host);
         let submit = |reading| {
             let (request, batch) = (write.request.clone(), write.batch.clone());
-            let write = Write { request, batch, bound_to: write.bound_to.clone(), reading };
+            let write =
+                Write { request, batch, bound_to: write.bound_to.clone(), reading, ..*write };
             self.submit(call, identity, Content::Write(write))
         };
         // An ambiguous resend is compared with the stored rows, and is handed back if it lacks them.

@@ -94,6 +94,8 @@ pub(crate) struct NewRows<'a> {
     pub origins: &'a [Origin],
     /// For any random choice, so that the same job writes the same bytes.
     pub seed: u64,
+    /// Text indexes that would take more memory than this between them are left to a later merge.
+    pub text_room_bytes: u64,
 }
 
 /// Where a row of a new segment comes from.

@@ -56,6 +56,7 @@ pub(super) fn build(
     sources: &[Source<'_, Inputs>],
     versions: Vec<Version<'_>>,
     keep_tombstones: bool,
+    text_room_bytes: u64,
 ) -> Result<Option<Built>, Damaged> {
     let Newest { ids, mut stored, origins, tombstones } = Newest::of(versions, keep_tombstones);
     if ids.is_empty() && tombstones.is_empty() {
@@ -69,8 +70,14 @@ pub(super) fn build(
         (attributes, logical_bytes) = survey(schema, &stored)?;
     }
     let seed = object.0 as u64;
-    let new_rows =
-        NewRows { schema, stored: &stored, populated: &attributes, origins: &origins, seed };
+    let new_rows = NewRows {
+        schema,
+        stored: &stored,
+        populated: &attributes,
+        origins: &origins,
+        seed,
+        text_room_bytes,
+    };
     let mut indexes = Indexes::builder(new_rows, sources)?;
     let row_numbers = indexes.vectors.row_numbers();
     assert_eq!(row_numbers.len(), ids.len(), "every row has a number");

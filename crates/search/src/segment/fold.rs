@@ -7,6 +7,7 @@ use freshet_model::{Changes, Schema};
 
 use super::Built;
 use super::build::{Version, build};
+use crate::index::text::{searchable_bytes, text_room_bytes};
 use crate::index::{Origin, Source};
 use crate::key::Key;
 use crate::row::{self, StoredRow};
@@ -19,6 +20,17 @@ pub fn fold(
     schema: &Schema,
     changes: Vec<Changes>,
     keep_tombstones: bool,
+) -> Result<Option<Built>, Damaged> {
+    fold_within(object, schema, changes, keep_tombstones, u64::MAX)
+}
+
+/// The same, with no more than `spare_bytes` for text indexes, even if their text would get more.
+pub fn fold_within(
+    object: ObjectId,
+    schema: &Schema,
+    changes: Vec<Changes>,
+    keep_tombstones: bool,
+    spare_bytes: u64,
 ) -> Result<Option<Built>, Damaged> {
     let (mut bytes, mut ends) = (Vec::new(), vec![0]);
     for entry in &changes {
@@ -40,5 +52,7 @@ pub fn fold(
         versions.extend(deletes.map(|id| Version { id: Key::of(&id.0), document: None }));
     }
     let sources: Vec<_> = changes.iter().map(|entry| Source::Log(&entry.upserts)).collect();
-    build(object, schema, &sources, versions, keep_tombstones)
+    let text_bytes = changes.iter().map(|entry| searchable_bytes(schema, &entry.upserts)).sum();
+    let room_bytes = text_room_bytes(text_bytes).min(spare_bytes);
+    build(object, schema, &sources, versions, keep_tombstones, room_bytes)
 }

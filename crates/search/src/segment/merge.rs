@@ -24,15 +24,17 @@ pub fn merge(
     keep_tombstones: bool,
     reader: &Reader,
 ) -> Result<Option<Built>, ReadError> {
-    merge_without(object, schema, inputs, keep_tombstones.then_some(&[]), reader)
+    merge_without(object, schema, inputs, keep_tombstones.then_some(&[]), u64::MAX, reader)
 }
 
-/// The same, leaving out each input's `needless` tombstones, or with `None` all of them.
+/// The same, leaving out each input's `needless` tombstones, or with `None` all of them. It also leaves
+/// out text indexes that would take it well past the `memory_bytes` that it was forecast to take.
 pub fn merge_without(
     object: ObjectId,
     schema: &Schema,
     inputs: &[(SegmentInfo, Hidden)],
     needless: Option<&[Hidden]>,
+    memory_bytes: u64,
     reader: &Reader,
 ) -> Result<Option<Built>, ReadError> {
     let keep_tombstones = needless.is_some();
@@ -52,7 +54,21 @@ pub fn merge_without(
         input.list_rows(schema, source, &mut versions)?;
     }
     let sources: Vec<_> = loaded.iter().map(|input| Source::Segment(&input.indexes)).collect();
-    Ok(build(object, schema, &sources, versions, keep_tombstones)?)
+    // Such a merge was forecast for the worst text. Were it to give up too, it would be repeated for ever.
+    let is_last_resort = loaded.iter().all(|input| input.segment.has_unindexed_text(schema));
+    let room_bytes =
+        if is_last_resort { u64::MAX } else { text_room_bytes(memory_bytes, &loaded, &versions) };
+    Ok(build(object, schema, &sources, versions, keep_tombstones, room_bytes)?)
+}
+
+/// What the rows that are read and written leave of a merge's forecast, with some tolerance. A forecast
+/// takes all of a segment's rows to be alike, and a new analysis to find as many terms as the old one.
+fn text_room_bytes(memory_bytes: u64, inputs: &[Input], versions: &[Version<'_>]) -> u64 {
+    const SPARE_BYTES: u64 = 4 << 20;
+    let read = inputs.iter().flat_map(|input| &input.rows).map(|block| block.len());
+    let written = versions.iter().filter_map(|version| Some(version.document?.0.0.len()));
+    let tolerated = memory_bytes.saturating_add(memory_bytes / 4 + SPARE_BYTES);
+    tolerated.saturating_sub(read.chain(written).sum::<usize>() as u64)
 }
 
 /// Reads every id, row, vector and tombstone as a merge would, and builds nothing. Of filter

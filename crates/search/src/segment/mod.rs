@@ -25,7 +25,7 @@ use freshet_model::{AttributeId, Field, Schema, VectorId};
 use freshet_vector::Index;
 use serde::{Deserialize, Serialize};
 
-pub use self::fold::fold;
+pub use self::fold::{fold, fold_within};
 pub use self::front::Front;
 pub(crate) use self::live::LiveSegment;
 pub use self::merge::{check, merge, merge_without};

@@ -18,16 +18,17 @@ use freshet_vector::{WeightedPoint, divide};
 use super::live::LiveSegment;
 use super::{Access, Segment, SegmentInfo};
 use crate::index::Kind;
-use crate::index::text::searchable;
 use crate::{Hidden, prorate};
 
 /// Beside its inputs and its output, a merge holds lists of this much for each row or tombstone.
 const LIST_BYTES_PER_ENTRY: u64 = 170;
 
-/// What a text index is taken to need for each byte of its rows, until there is one to go by. Prose
-/// needs under two.
-const NEW_TEXT_INDEX_FACTOR: u64 = 3;
-/// The same for a column, whose keys are copied twice. Each short element of an array is a posting too.
+/// What a text index is taken to need for each byte of its rows' attributes, until there is one to go by.
+/// Prose needs under two, but this is the merge that cannot give up, so it allows for words that never repeat.
+const NEW_TEXT_INDEX_FACTOR: u64 = 24;
+/// Every stored row has at least this much beside its vectors and attributes.
+const ROW_FRAME_BYTES: u64 = 12;
+/// What a new column needs for each byte, whose keys are copied twice. Each short element of an array is a posting too.
 const NEW_COLUMN_FACTOR: u64 = 2;
 const NEW_ARRAY_COLUMN_FACTOR: u64 = 12;
 
@@ -43,6 +44,8 @@ const MIN_BLOCKS_PER_SHARE: u64 = 4;
 /// Blocks at the edges of a share are read whole. If that makes one too large, the merge is divided
 /// again into more, at most this often.
 const MAX_ATTEMPTS: usize = 3;
+/// A share that is still a quarter too large is halved, unless it is too small to harm any indexer.
+const HARMLESS_BYTES: u64 = 8 << 20;
 
 /// Into about how many shares a merge that needs `bytes` is split, if a job may have `job_bytes`.
 pub fn share_count(bytes: u64, job_bytes: u64) -> usize {
@@ -56,7 +59,10 @@ impl Segment {
     /// About the most memory that it adds to a merge under `schema`, if so many of its rows are `hidden`.
     pub fn merge_bytes(&self, schema: &Schema, hidden: u32) -> u64 {
         let rows = self.merge_bytes_for_rows(schema, self.rows().saturating_sub(hidden));
-        self.info.index_offset + rows + self.merge_bytes_for_tombstones()
+        self.info.index_offset
+            + rows
+            + self.new_text_bytes(schema, 0..self.rows())
+            + self.merge_bytes_for_tombstones()
     }
 
     /// The part of that which is for its tombstones, and cannot be split.
@@ -65,14 +71,43 @@ impl Segment {
         3 * stored.sum::<u64>() + u64::from(self.info.tombstones) * LIST_BYTES_PER_ENTRY
     }
 
-    /// The memory for so many of its `rows`, apart from the blocks that they are read from.
-    fn merge_bytes_for_rows(&self, schema: &Schema, rows: u32) -> u64 {
-        let mut all = self.info.bytes + self.indexes.merge_bytes(self.rows());
-        // An index of another analysis is counted already, and is about the size of its successor.
-        if searchable(schema).any(|(id, _)| self.holds(id) && !self.indexes.texts.has_any(id)) {
-            all += self.info.index_offset * NEW_TEXT_INDEX_FACTOR;
+    /// Whether it has text for which it has no index. One of another analysis is about the size of its successor.
+    pub(super) fn has_unindexed_text(&self, schema: &Schema) -> bool {
+        let attributes = schema.attributes.iter().zip((0..=u16::MAX).map(AttributeId));
+        let mut searchable = attributes.filter(|(it, _)| it.full_text_search.is_some());
+        searchable.any(|(_, id)| self.holds(id) && !self.indexes.texts.has_any(id))
+    }
+
+    /// For the text indexes that it lacks, over the blocks that hold `rows`. One row may have nearly all
+    /// of a block's text, so nothing is taken off for its other rows, or for hidden ones.
+    fn new_text_bytes(&self, schema: &Schema, rows: Range<u32>) -> u64 {
+        if rows.is_empty() || !self.has_unindexed_text(schema) {
+            return 0;
         }
-        all += self.new_column_bytes(schema);
+        let (around, bytes) = self.table().blocks_around(rows);
+        let others = around.len() as u64 * (self.table().vector_bytes() as u64 + ROW_FRAME_BYTES);
+        (bytes.end - bytes.start).saturating_sub(others) * NEW_TEXT_INDEX_FACTOR
+    }
+
+    /// The size of `rows`, and their [new text indexes](Self::new_text_bytes). They count for the whole of
+    /// the blocks that they fill, and in proportion for the one at either end.
+    fn bytes_of(&self, schema: &Schema, rows: Range<u32>) -> (u64, u64) {
+        let block_of = |row: u32| self.table().blocks_around(row..row + 1).0;
+        let second = block_of(rows.start).end.min(rows.end);
+        let last = block_of(rows.end - 1).start.max(second);
+        let parts = [rows.start..second, second..last, last..rows.end];
+        parts.into_iter().filter(|part| !part.is_empty()).fold((0, 0), |(read, for_text), part| {
+            let (around, bytes) = self.table().blocks_around(part.clone());
+            let own = |bytes| prorate(bytes, part.len() as u32, around.len() as u32);
+            let more_for_text = own(self.new_text_bytes(schema, part.clone()));
+            (read + own(bytes.end - bytes.start), for_text + more_for_text)
+        })
+    }
+
+    /// The memory for so many of its `rows`, apart from the blocks that they are read from and new text indexes.
+    fn merge_bytes_for_rows(&self, schema: &Schema, rows: u32) -> u64 {
+        let all =
+            self.info.bytes + self.indexes.merge_bytes(self.rows()) + self.new_column_bytes(schema);
         // A column of arrays has a bit for every row, whichever input the arrays come from.
         let arrays = schema.attributes.iter().filter(|it| it.array && it.filterable).count() as u64;
         let each = LIST_BYTES_PER_ENTRY
@@ -103,7 +138,8 @@ struct Piece {
     rows: Range<u32>,
     /// Which of the centroids is theirs.
     cluster: usize,
-    live_rows: u32,
+    /// Its live rows, or if they are unusually large, as many average ones as they come to.
+    weight_rows: u32,
     memory_bytes: u64,
 }
 
@@ -133,7 +169,11 @@ impl Split {
         let (mut split, total) = (Self::whole(&self.schema, &self.inputs), self.whole_bytes());
         let blocks = self.inputs.iter().flat_map(|live| live.segment.table().blocks());
         let largest_block = blocks.map(|block| u64::from(block.payload_bytes)).max().unwrap_or(0);
-        let job_bytes = job_bytes.max(MIN_BLOCKS_PER_SHARE * largest_block);
+        let has_new_text = self.inputs.iter().any(|it| it.segment.has_unindexed_text(&self.schema));
+        let for_text = if has_new_text { largest_block * NEW_TEXT_INDEX_FACTOR } else { 0 };
+        let least_bytes = MIN_BLOCKS_PER_SHARE * largest_block;
+        let job_bytes =
+            job_bytes.max(least_bytes).max((MIN_BLOCKS_PER_SHARE * for_text).min(HARMLESS_BYTES));
         let mut count = share_count(total, job_bytes);
         if count == 1 {
             return Ok(split);
@@ -157,7 +197,22 @@ impl Split {
             }
             count += count.div_ceil(8);
         }
+        split.halve_shares_over((job_bytes + job_bytes / 4).max(HARMLESS_BYTES));
         Ok(split)
+    }
+
+    /// Pieces that are few and large may not divide evenly. It makes at most a share for each piece.
+    fn halve_shares_over(&mut self, limit_bytes: u64) {
+        let mut number = 0;
+        while number < self.shares.len() {
+            let pieces = self.shares[number].len();
+            if pieces > 1 && self.memory_bytes(number) > limit_bytes {
+                let half = self.shares[number].split_off(pieces / 2);
+                self.shares.push(half);
+            } else {
+                number += 1;
+            }
+        }
     }
 
     /// How many shares there are: at least one.
@@ -197,12 +252,15 @@ impl Split {
         let mut bytes = if number == 0 { self.tombstone_bytes() } else { 0 };
         for pieces in pieces.chunk_by(|left, right| left.input == right.input) {
             let segment = &self.inputs[pieces[0].input].segment;
-            let blocks = pieces.iter().map(|it| segment.table().blocks_around(it.rows.clone()).1);
-            let mut blocks = Vec::from_iter(blocks);
-            crate::coalesce(&mut blocks);
-            bytes += blocks.iter().map(|range| range.end - range.start).sum::<u64>();
+            let read = pieces.iter().map(|it| segment.table().blocks_around(it.rows.clone()).0);
+            let mut read = Vec::from_iter(read);
+            crate::coalesce(&mut read);
+            for rows in read {
+                let blocks = segment.table().blocks_around(rows.clone()).1;
+                bytes += blocks.end - blocks.start + segment.new_text_bytes(&self.schema, rows);
+            }
             bytes += segment
-                .merge_bytes_for_rows(&self.schema, pieces.iter().map(|it| it.live_rows).sum());
+                .merge_bytes_for_rows(&self.schema, pieces.iter().map(|it| it.weight_rows).sum());
         }
         bytes
     }
@@ -245,21 +303,34 @@ impl Split {
         let mut pieces = Vec::new();
         for (cluster, &(input, ref rows, _)) in clusters.iter().enumerate() {
             let LiveSegment { segment, hidden } = &self.inputs[input];
-            let piece = |rows: Range<u32>| {
-                let live_rows = hidden.live_among(rows.clone());
-                let (around, bytes) = segment.table().blocks_around(rows.clone());
-                let read = prorate(bytes.end - bytes.start, rows.len() as u32, around.len() as u32);
-                let memory_bytes = 1 + read + prorate(sampled_bytes[input], live_rows, SAMPLE_ROWS);
-                Piece { input, rows, cluster, live_rows, memory_bytes }
-            };
             if rows.is_empty() {
                 continue;
             }
-            let cuts = piece(rows.clone()).memory_bytes.div_ceil(largest_bytes);
-            let step = (rows.len() as u64).div_ceil(cuts) as u32;
-            let starts = rows.clone().step_by(step as usize);
-            let cut = starts.map(|start| piece(start..rows.end.min(start.saturating_add(step))));
-            pieces.extend(cut.filter(|piece| piece.live_rows > 0));
+            let table_bytes = segment.table().blocks_around(0..segment.rows()).1;
+            let mean_bytes = (table_bytes.end - table_bytes.start).div_ceil(segment.rows().into());
+            let piece = |rows: Range<u32>| {
+                let live_rows = hidden.live_among(rows.clone());
+                let (read, for_text) = segment.bytes_of(&self.schema, rows.clone());
+                let by_size = (prorate(read, live_rows, rows.len() as u32) / mean_bytes) as u32;
+                let weight_rows = if by_size / 2 > live_rows { by_size } else { live_rows };
+                let memory_bytes =
+                    1 + read + for_text + prorate(sampled_bytes[input], weight_rows, SAMPLE_ROWS);
+                Piece { input, rows, cluster, weight_rows, memory_bytes }
+            };
+            // Rows differ in size, so a part may have to be cut again. Each is shorter than its whole.
+            let mut uncut = vec![(piece(rows.clone()), largest_bytes)];
+            while let Some((whole, limit_bytes)) = uncut.pop() {
+                let Range { start, end } = whole.rows;
+                if whole.memory_bytes <= limit_bytes || end - start == 1 {
+                    pieces.extend((whole.weight_rows > 0).then_some(whole));
+                    continue;
+                }
+                let cuts = whole.memory_bytes.div_ceil(largest_bytes);
+                let step = u64::from(end - start).div_ceil(cuts) as u32;
+                let starts = (start..end).step_by(step as usize).rev();
+                let parts = starts.map(|start| piece(start..end.min(start.saturating_add(step))));
+                uncut.extend(parts.map(|part| (part, largest_bytes.saturating_mul(2))));
+            }
         }
         pieces
     }

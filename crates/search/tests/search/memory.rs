@@ -9,7 +9,7 @@ use freshet_model::{
     Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Value, Vectors,
 };
-use freshet_search::{Chunk, fold, merge};
+use freshet_search::{Chunk, fold, merge, merge_without, text_bytes, text_room_bytes};
 
 use crate::generate::{attribute, field, rows};
 use crate::table::Table;
@@ -155,4 +155,72 @@ fn a_fold_of_words_that_never_repeat_keeps_to_its_forecast() {
         taken < 3 * forecast,
         "known bug distinct_words_outgrow_a_fold: {taken} for {forecast}"
     );
+}
+
+fn distinct_words(numbers: std::ops::Range<u64>) -> String {
+    Vec::from_iter(numbers.map(|it| format!("{it:x}"))).join(" ")
+}
+
+fn analyse_with(table: &mut Table, options: &str) {
+    let setting = TextOptions::parse(options, None).unwrap().to_setting();
+    change_attributes(table, |it| it.full_text_search = Some(setting.clone()));
+}
+
+fn lacks_text_index(table: &Table) -> bool {
+    table.snapshot.segments().any(|(segment, _)| segment.needs_text_index(&table.schema))
+}
+
+#[test]
+fn a_fold_leaves_indexes_that_together_outgrow_its_room_to_a_merge() {
+    let mut table = table(vec![attribute(ScalarType::String, false, false); 20]);
+    analyse_with(&mut table, "true");
+    let words = distinct_words(0..60_000);
+    table.write(vec![document(0, vec![text(&words); 20])], vec![]);
+    let room_bytes = text_room_bytes(20 * words.len() as u64);
+    assert!(table.snapshot.excess_tail_bytes() < room_bytes * 2 / 3);
+    table.fold_all();
+    assert!(lacks_text_index(&table));
+    table.merge(0..1);
+    assert!(!lacks_text_index(&table));
+}
+
+#[test]
+fn the_shares_of_a_first_text_index_keep_to_their_jobs_though_a_few_rows_have_all_the_words() {
+    const JOB_BYTES: u64 = 40 << 20;
+    let mut table = table(vec![attribute(ScalarType::String, false, false)]);
+    let long = (0..8).map(|id| document(id, [text(&distinct_words(id << 17..(id + 1) << 17))]));
+    table.write(long.chain((8..20_000).map(|id| document(id, []))).collect(), vec![]);
+    table.fold_all();
+    analyse_with(&mut table, "true");
+    let whole = table.snapshot.merge_of(0..1);
+    let split = table.objects.read(|reader| whole.within(JOB_BYTES, 1, reader));
+    let reader = Reader::new(Arc::new(table.objects.blocks.clone()));
+    for share in (0..split.count()).map(|number| split.share(number)) {
+        let taken = allocation_counter::measure(|| {
+            merge(ObjectId(u128::MAX), &table.schema, &share.inputs, false, &reader).unwrap();
+        });
+        assert!(taken.bytes_max < JOB_BYTES * 5 / 4, "a share took {}", taken.bytes_max);
+    }
+}
+
+#[test]
+fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_expects_them() {
+    let mut table = table(vec![attribute(ScalarType::String, false, false)]);
+    analyse_with(&mut table, r#"{"tokenizer":"whitespace"}"#);
+    table.write(vec![document(0, [text(&distinct_words(0..300_000).replace(' ', "-"))])], vec![]);
+    table.fold_all();
+    analyse_with(&mut table, "true");
+    let share = table.snapshot.merge_of(0..1).share(0);
+    let (object, schema) = (table.objects.fresh_id(), table.schema.clone());
+    let built = table.objects.read(|reader| {
+        merge_without(object, &schema, &share.inputs, None, share.memory_bytes, reader)
+    });
+    assert!(built.as_ref().unwrap().info.bytes < share.memory_bytes / 2, "it has an index");
+
+    let segment = table.store(built).unwrap();
+    assert!(segment.merge_bytes(&schema, 0) > 300_000 * 100);
+    let inputs = [(segment.info().clone(), Default::default())];
+    let object = table.objects.fresh_id();
+    let built = table.objects.read(|it| merge_without(object, &schema, &inputs, None, 0, it));
+    assert!(!table.store(built).unwrap().needs_text_index(&schema));
 }

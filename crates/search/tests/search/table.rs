@@ -267,7 +267,7 @@ impl Table {
         self.objects.read(|reader| search.run(reader))
     }
 
-    fn store(&mut self, built: Option<Built>) -> Option<Arc<Segment>> {
+    pub fn store(&mut self, built: Option<Built>) -> Option<Arc<Segment>> {
         let built = built?;
         self.objects.put(&built);
         let segment = self.objects.open(&built.info);

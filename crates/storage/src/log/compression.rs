@@ -32,6 +32,11 @@ impl Compressed {
         is_worthwhile.then(|| Self { plain_bytes: plain.len(), lz4: lz4.into() })
     }
 
+    /// What it expands to, unless it is damaged.
+    pub fn plain_bytes(&self) -> usize {
+        self.plain_bytes.min(self.lz4.len().saturating_mul(MAX_RATIO))
+    }
+
     pub fn expand(&self) -> Result<Vec<u8>, Damaged> {
         if self.plain_bytes > self.lz4.len().saturating_mul(MAX_RATIO) {
             return Err(Damaged::new("a compressed entry claims an impossible size"));

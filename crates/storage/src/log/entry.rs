@@ -4,15 +4,17 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Object};
 use freshet_cluster::Roster;
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, packed};
+use freshet_governor::StepCost;
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::Room;
 use crate::claims::{Claims, Stamp};
 use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
 use crate::features;
@@ -26,6 +28,9 @@ pub const SEAL_BYTES: u64 = 128;
 
 /// Decoding less than this takes less time than handing it to another thread.
 const INLINE_DECODE_BYTES: usize = 32 << 10;
+
+/// Decoded, a stored byte of ordinary rows takes about one, and a byte of the tiniest values this many.
+const MOST_DECODED_PER_BYTE: u64 = 32;
 
 /// Entries read at once: ten seconds of a busy namespace's log in one round trip.
 const CONCURRENT_READS: usize = 256;
@@ -119,6 +124,15 @@ impl Stored for Form {
 impl Form {
     fn is_plain(&self) -> bool {
         matches!(self, Self::Entry(_) | Self::Seal(_) | Self::SealOf(..))
+    }
+
+    /// The size of the bytes that are still to be decoded.
+    fn compressed_bytes(&self) -> usize {
+        match self {
+            #[cfg(not(feature = "without-compressed-log"))]
+            Self::Compressed(compressed) => compressed.plain_bytes(),
+            _ => 0,
+        }
     }
 
     fn into_record(self, name: Option<&Name>, expected: Position) -> Result<Record, DecodeError> {
@@ -224,7 +238,8 @@ pub async fn read_record(
     name: &Name,
     position: Position,
 ) -> Result<Option<Record>, Error> {
-    read_twice_if_damaged(|| read_record_once(host, bucket, name, position)).await
+    let room = Room::default();
+    read_twice_if_damaged(|| read_record_once(host, bucket, name, position, &room)).await
 }
 
 pub(super) async fn read_record_once(
@@ -232,18 +247,26 @@ pub(super) async fn read_record_once(
     bucket: &Bucket,
     name: &Name,
     position: Position,
+    room: &Room,
 ) -> Result<Option<Record>, Error> {
     let key = Part::Log(position).key(name);
-    let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
-    let is_small = object.body.len() < INLINE_DECODE_BYTES;
-    let record = match is_small.then(|| envelope::decode::<Form>(&object.body)) {
+    let Some(Object { body, .. }) = room.get(bucket, &key).await? else { return Ok(None) };
+    let cost = |bytes: usize, copies: u64| StepCost {
+        likely_bytes: bytes as u64 * copies,
+        most_bytes: bytes as u64 * MOST_DECODED_PER_BYTE,
+    };
+    // A step goes with its computation, which outlasts a caller that gives up.
+    let (is_small, step) =
+        (body.len() < INLINE_DECODE_BYTES, room.step(cost(body.len(), 2)).await?);
+    let decode = move || (envelope::decode::<Form>(&body), drop(step)).0;
+    let form = if is_small { decode() } else { host.compute(Lane::Write, decode).await };
+    let form = form.map_err(|error| unreadable(&key, error))?;
+    let record = if form.is_plain() {
+        form.into_record(Some(name), position)
+    } else {
         // A compressed entry may be far larger than it looks.
-        Some(Ok(form)) if form.is_plain() => form.into_record(Some(name), position),
-        _ => {
-            let name = name.clone();
-            let decode = move || Record::decode_stored(&object.body, &name, position);
-            host.compute(Lane::Write, decode).await
-        }
+        let (name, step) = (name.clone(), room.step(cost(form.compressed_bytes(), 3)).await?);
+        host.compute(Lane::Write, move || (form.into_record(Some(&name), position), step)).await.0
     };
     record.map(Some).map_err(|error| unreadable(&key, error))
 }

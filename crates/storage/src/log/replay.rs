@@ -7,6 +7,7 @@
 //! it was filled, the bucket has lost something. That is reported as damage, and the slot is left
 //! unsealed so that the object can be put back. So a replay reads some way beyond an empty slot.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Created};
@@ -16,7 +17,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::entry::{encode_seal, read_record_once, read_seal};
-use super::{Entry, Record};
+use super::{Entry, Record, Room, short_of_memory};
 use crate::claims::Claims;
 use crate::errors::{damaged, missing, unreachable};
 use crate::head::Head;
@@ -54,7 +55,8 @@ struct EpochLog {
     /// been put behind a seal that could not be read, so it is no evidence against that seal.
     applied: Position,
     sealed: bool,
-    skips_entries: bool,
+    /// `None` if its entries are not to be loaded.
+    room: Option<Arc<Room>>,
     /// Only the last epoch is likely to lack a seal, and so to need a look beyond its end.
     is_last: bool,
     claims: Claims,
@@ -70,7 +72,19 @@ impl Replay {
         from: Position,
         head: &Head,
     ) -> Result<Self, Error> {
-        Self::find_ends(host, bucket, name, (from, head), false).await
+        Self::read_within(host, bucket, name, (from, head), Arc::default()).await
+    }
+
+    /// The same, within `room`. If that [runs out](Room::has_run_out), it still finds the ends, so that
+    /// they can be sealed. The entries that it has not loaded then count as damaged.
+    pub async fn read_within(
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+        (from, head): (Position, &Head),
+        room: Arc<Room>,
+    ) -> Result<Self, Error> {
+        Self::find_ends(host, bucket, name, (from, head), Some(&room)).await
     }
 
     /// Seals the epochs before `head`'s without loading any of their entries. Says whether they have any.
@@ -80,7 +94,7 @@ impl Replay {
         name: &Name,
         head: &Head,
     ) -> Result<bool, Error> {
-        let ends = Self::find_ends(host, bucket, name, (head.position, head), true).await?;
+        let ends = Self::find_ends(host, bucket, name, (head.position, head), None).await?;
         ends.seal_all(host, bucket, name).await.map(|log| !log.is_empty())
     }
 
@@ -89,7 +103,7 @@ impl Replay {
         bucket: &Bucket,
         name: &Name,
         (from, head): (Position, &Head),
-        skips_entries: bool,
+        room: Option<&Arc<Room>>,
     ) -> Result<Self, Error> {
         let starts = (from.epoch.0..head.epoch.0).map(|epoch| from.max(Epoch(epoch).start()));
         let confirmed = head.stored_end();
@@ -102,7 +116,7 @@ impl Replay {
                 confirmed,
                 applied,
                 sealed: false,
-                skips_entries,
+                room: room.cloned(),
                 is_last,
                 claims: head.claims.clone(),
             };
@@ -148,15 +162,16 @@ impl EpochLog {
 
     async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
         let bucket = &bucket.replaying();
-        let (skips_entries, claims) = (self.skips_entries, &self.claims.clone());
+        let (room, claims) = (self.room.clone(), &self.claims.clone());
+        let room = room.as_deref();
         let read = |position| async move {
-            match skips_entries {
-                true => read_seal(bucket, name, position).await,
-                false => {
-                    let record = read_record_once(host, bucket, name, position).await?;
-                    record.map(|record| record.if_under(name, claims)).transpose()
+            if let Some(room) = room.filter(|room| !room.has_run_out()) {
+                let record = read_record_once(host, bucket, name, position, room).await;
+                if record.is_ok() || !room.has_run_out() {
+                    return record?.map(|record| record.if_under(name, claims)).transpose();
                 }
             }
+            read_seal(bucket, name, position).await
         };
         for round in 0.. {
             let beyond = if self.is_last { LOOKAHEAD_SLOTS } else { 0 };
@@ -244,6 +259,9 @@ async fn read_slots<Read: Future<Output = Result<Option<Record>, Error>>>(
         };
         let unanswered = Vec::from_iter((0..slots.len()).filter(is_unanswered));
         let Some(&first) = unanswered.first() else { return Ok(records) };
+        if records.iter().any(|record| record.as_ref().is_err_and(|it| *it == short_of_memory())) {
+            return Err(short_of_memory());
+        }
         if unanswered.len() == asked {
             let may_pass = matches!(records[first], Err(Error::Unavailable(_)));
             if !(has_read_some && may_pass && pauses < MAX_PAUSES) {

@@ -343,3 +343,21 @@ fn receipts_take_only_their_share_of_a_nodes_memory_and_give_it_back_unasked() {
         },
     );
 }
+
+#[test]
+fn no_single_receipt_overfills_the_pool() {
+    tell(
+        |plan| (plan.nodes, plan.settings.backlog_memory_bytes) = (1, 4 << 20),
+        async |client| {
+            let post = |key: u64, body: Value| {
+                let request = http::Request::post("/v2/namespaces/greedy");
+                send(client, 0, request.header("idempotency-key", key), body)
+            };
+            assert_eq!(post(0, json!({"upsert_rows": [{"id": "a"}]})).await, 200);
+            // They fit the backlog, but one key has only 1.5 MiB for receipts.
+            let ids = Vec::from_iter((0..28_000).map(|it| format!("{it:032}")));
+            assert_eq!(post(1, json!({"deletes": ids, "return_affected_ids": true})).await, 413);
+            assert_eq!(post(2, json!({"deletes": ids})).await, 200);
+        },
+    );
+}

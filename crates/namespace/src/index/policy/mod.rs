@@ -65,6 +65,12 @@ pub(super) fn full_fold_bytes(backlog_limit_bytes: u64) -> u64 {
     URGENT_FOLD_BYTES.min(backlog_limit_bytes / 4)
 }
 
+/// An entry that would take a fold past this size gets one of its own. With its text indexes, the
+/// fold then takes no more memory than one job of a merge may.
+pub(super) fn largest_fold_bytes(merge_limit_bytes: u64) -> u64 {
+    (merge_limit_bytes / 8).max(URGENT_FOLD_BYTES / 2)
+}
+
 /// When the next fold should start, unless more is written first.
 pub(super) fn fold_due(tail: Unfolded, backlog_limit_bytes: u64) -> Instant {
     if tail.bytes >= full_fold_bytes(backlog_limit_bytes) {

@@ -6,6 +6,9 @@
 //! A term takes some 200 bytes in a hash table, which is five times its place in the finished index.
 //! So the table is bounded. When it is full it becomes a compact sorted *run*, and the runs are merged
 //! at the end. Beside that table, inverting takes at most about four times the index that it makes.
+//!
+//! That index is under the size of prose, but eight times a text in which no word repeats, and nobody
+//! knows which beforehand. So an inverter is given its room, and gives up rather than take more.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -18,14 +21,13 @@ use freshet_model::text::{Analysis, Position};
 use super::extent::{Extent, StreamWriter};
 use super::lengths::{Lengths, Totals};
 use super::list::{List, Posting, put, take};
-use crate::key::{Key, KeyList};
+use crate::key::{Key, KeyList, Keys};
 
 /// The most terms in the hash table. Few texts of a million paragraphs have more.
 pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 };
 
-/// A term's place in a finished index, and how much of that a node can spare whatever the text's size.
-const FINISHED_TERM_BYTES: usize = 40;
-const SPARE_BYTES: usize = 16 << 20;
+/// A finished index is held twice while it is copied into a segment.
+pub(super) const COPIES: u64 = 2;
 
 /// The index of one attribute's texts.
 pub(crate) struct Inverted {
@@ -40,6 +42,21 @@ pub(crate) struct Inverted {
     pub lists: Extent,
     /// For each posting of each term, the distance of each position from the one before.
     pub positions: Extent,
+}
+
+impl Inverted {
+    /// The size of its terms, lists and positions.
+    pub fn bytes(&self) -> u64 {
+        (term_bytes(&self.terms) + self.lists.len() + self.positions.len()) as u64
+    }
+}
+
+/// With their places, and those of their lists.
+fn term_bytes(terms: &KeyList) -> usize {
+    match terms.view() {
+        Keys::Bytes { ends, bytes } => 2 * size_of_val(ends) + bytes.len(),
+        Keys::Numbers(_) => 0,
+    }
 }
 
 /// Where one term has been seen so far. It is compact, because a merge holds one for every term.
@@ -60,7 +77,8 @@ pub(super) struct Inverter {
     lengths: Vec<u32>,
     /// Oldest first. The table has what came after them.
     runs: Vec<Run>,
-    text_bytes: usize,
+    /// What the runs leave of its room. `None` once they have outgrown it.
+    room_bytes: Option<u64>,
     table: HashMap<Box<str>, Sightings>,
 }
 
@@ -73,20 +91,23 @@ impl Sightings {
 }
 
 impl Inverter {
-    pub fn new(analysis: Analysis, rows: u32) -> Self {
+    pub fn new(analysis: Analysis, rows: u32, room_bytes: u64) -> Self {
         Self {
             analysis,
             lengths: vec![0; rows as usize],
             runs: Vec::new(),
-            text_bytes: 0,
+            room_bytes: Some(room_bytes),
             table: HashMap::default(),
         }
     }
 
     pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str>) {
         let mut length = 0;
-        let elements = elements.into_iter().inspect(|text| self.text_bytes += text.len());
-        self.analysis.tokenize(elements, |token, position| {
+        if self.room_bytes.is_none() {
+            return;
+        }
+        let analysis = self.analysis;
+        analysis.tokenize(elements, |token, position| {
             length += 1;
             // No query asks for a longer one, and every prefix that one can ask for is kept.
             let is_cut = token.len() > MAX_GIVEN_TOKEN_BYTES && self.analysis.is_pre_tokenized();
@@ -99,21 +120,27 @@ impl Inverter {
                 return sightings.add(row, position);
             }
             if self.table.len() == MAX_TABLE_TERMS {
-                self.runs.push(to_run(&mut self.table));
+                self.end_run();
             }
-            self.table.entry(token.into()).or_default().add(row, position);
+            if self.room_bytes.is_some() {
+                self.table.entry(token.into()).or_default().add(row, position);
+            }
         });
         self.lengths[row as usize] = length.max(1);
     }
 
-    /// Whether so few of its words repeat that the finished index would be several times the text.
-    pub fn outgrows_its_text(&self) -> bool {
-        self.runs.len() * MAX_TABLE_TERMS * FINISHED_TERM_BYTES > SPARE_BYTES + self.text_bytes
+    fn end_run(&mut self) {
+        let run = to_run(&mut self.table);
+        self.room_bytes = self.room_bytes.and_then(|room| room.checked_sub(run.len() as u64));
+        self.runs.push(run);
     }
 
-    pub fn finish(self) -> Result<Inverted, Damaged> {
-        let Self { analysis, lengths, mut runs, mut table, .. } = self;
-        runs.push(to_run(&mut table));
+    /// `None` if the runs and the [`COPIES`] of the index do not fit its room.
+    pub fn finish(mut self) -> Result<Option<Inverted>, Damaged> {
+        self.end_run();
+        let Self { analysis, lengths, runs, table, room_bytes } = self;
+        let Some(room_bytes) = room_bytes else { return Ok(None) };
+        drop(table);
         let mut unread = Vec::from_iter(runs.iter().map(Vec::as_slice));
         let mut next = BinaryHeap::new();
         for (run, rest) in unread.iter_mut().enumerate() {
@@ -130,12 +157,16 @@ impl Inverter {
                 writer.end_list(&mut lists);
                 terms.push(Key::Bytes(term));
                 starts.push(u32::try_from(lists.len()).map_err(Damaged::new)?);
+                let bytes = term_bytes(&terms) + lists.len() + writer.positions.len();
+                if COPIES * bytes as u64 > room_bytes {
+                    return Ok(None);
+                }
             }
         }
         let (lists, positions) = (lists.finish(), writer.positions.finish());
         let (rows, totals) = (lengths.len() as u32, Totals::of(lengths.iter().copied()));
         let lengths = Lengths::new(&lengths);
-        Ok(Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions })
+        Ok(Some(Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions }))
     }
 }
 
@@ -221,14 +252,15 @@ mod tests {
         let word = |row: usize, at: usize| {
             if at.is_multiple_of(7) { 0 } else { (row * 31 + at * 13) % 450 }
         };
-        let mut inverter = Inverter::new(TextOptions::parse("true", None).unwrap().analysis(), 9);
+        let mut inverter =
+            Inverter::new(TextOptions::parse("true", None).unwrap().analysis(), 9, u64::MAX);
         for row in 0..9 {
             let words = Vec::from_iter((0..300).map(|at| format!("w{}", word(row, at))));
             inverter.add(row as u32, [words.join(" ").as_str()]);
             assert!(inverter.table.len() <= MAX_TABLE_TERMS);
         }
         assert!(inverter.runs.len() > 9, "runs end within rows");
-        let index = inverter.finish().unwrap();
+        let index = inverter.finish().unwrap().unwrap();
         for number in 0..450 {
             let term =
                 index.terms.view().find(Key::Bytes(format!("w{number}").as_bytes())).unwrap();

@@ -3,7 +3,8 @@
 //! An attribute has one if it had `full_text_search` when its segment or chunk was made, and the
 //! index records how the text was analysed. That setting can change at any time, so a query that
 //! finds no index of the analysis that it needs reads the rows instead, until a merge builds one.
-//! Chunks and folds rely on that: they leave out an index that would take far more memory than its text.
+//! Chunks, folds and merges all rely on that: they leave out an index that outgrows the memory which was
+//! set aside for it. The merge that then builds it is forecast for the worst text that there can be.
 
 mod cursor;
 mod extent;
@@ -26,7 +27,7 @@ use freshet_model::{AttributeId, Document, Schema};
 
 pub(crate) use self::cursor::Cursor;
 pub(crate) use self::extent::Extent;
-use self::invert::Inverter;
+use self::invert::{COPIES, Inverter};
 pub(crate) use self::lengths::{Lengths, RUN_ROWS, Totals};
 pub(crate) use self::list::{Ceiling, GROUP_POSTINGS, List, Posting};
 pub(crate) use self::matching::matching;
@@ -44,6 +45,30 @@ const ALWAYS_INDEXED: usize = 16;
 const EMPTY_INDEX_BYTES: usize = 256;
 /// Rows times text indexes in a fold, which cannot be split. It leaves further indexes to a merge, which can.
 const MAX_FOLDED_LENGTHS: usize = 16 << 20;
+
+/// What indexing takes for each byte of a text in which no word repeats, and of any ordinary one.
+const MOST_ROOM_PER_BYTE: u64 = 40;
+const USUAL_ROOM_PER_BYTE: u64 = 4;
+/// Room for a large vocabulary, which even a short text may have.
+const VOCABULARY_BYTES: u64 = 32 << 20;
+/// Each string counts for this much more than its length, since it may well be a term of its own.
+const BYTES_PER_STRING: u64 = 16;
+
+/// The size of the text that `documents` have in the attributes that pass `counts`.
+pub fn text_bytes(documents: &[Document], counts: impl Fn(AttributeId) -> bool) -> u64 {
+    let values = documents.iter().flat_map(|it| &it.attributes).filter(|(id, _)| counts(*id));
+    values.flat_map(|(_, it)| it.texts()).map(|text| text.len() as u64 + BYTES_PER_STRING).sum()
+}
+
+/// The most memory that a chunk or a fold takes for the indexes of so many [`text_bytes`].
+pub fn text_room_bytes(text_bytes: u64) -> u64 {
+    (text_bytes * MOST_ROOM_PER_BYTE).min(VOCABULARY_BYTES + text_bytes * USUAL_ROOM_PER_BYTE)
+}
+
+/// The [`text_bytes`] of the attributes that `schema` makes searchable.
+pub(crate) fn searchable_bytes(schema: &Schema, documents: &[Document]) -> u64 {
+    text_bytes(documents, |id| schema.attributes[usize::from(id.0)].full_text_search.is_some())
+}
 
 /// The text indexes of a segment's attributes, in ascending order of attribute.
 pub(crate) struct Texts {
@@ -137,9 +162,12 @@ impl Kind for Texts {
         Ok(())
     }
 
-    /// Attributes are inverted one at a time, so the largest counts.
+    /// Attributes are inverted one at a time, so the largest counts. The others are copied when the
+    /// output grows.
     fn merge_bytes(&self, _rows: u32) -> u64 {
-        self.indexes.iter().map(|(_, index)| index.merge_bytes()).fold(0, u64::max)
+        let indexes = self.indexes.iter().map(|(_, index)| index);
+        let beyond_copy = indexes.clone().map(|it| it.merge_bytes() - it.stored_bytes());
+        beyond_copy.fold(0, u64::max) + indexes.map(StoredText::stored_bytes).sum::<u64>()
     }
 
     fn check(&self, reader: &Reader) -> Result<(), ReadError> {
@@ -148,7 +176,7 @@ impl Kind for Texts {
     }
 
     fn tail(schema: &Schema, documents: &[Document]) -> Result<TailTexts, Damaged> {
-        let (mut indexes, mut sizes) = (Vec::new(), None);
+        let (mut indexes, mut sizes, mut room_bytes) = (Vec::new(), None, None);
         for (place, (attribute, analysis)) in searchable(schema).enumerate() {
             if place >= ALWAYS_INDEXED {
                 let sizes = sizes.get_or_insert_with(|| text_sizes(schema, documents));
@@ -156,14 +184,17 @@ impl Kind for Texts {
                     continue;
                 }
             }
-            let mut inverter = Inverter::new(analysis, documents.len() as u32);
+            let room_bytes = room_bytes
+                .get_or_insert_with(|| text_room_bytes(searchable_bytes(schema, documents)));
+            let mut inverter = Inverter::new(analysis, documents.len() as u32, *room_bytes);
             for (document, row) in documents.iter().zip(0..) {
                 if let Some(value) = document.get(attribute) {
                     inverter.add(row, value.texts());
                 }
             }
-            if !inverter.outgrows_its_text() {
-                indexes.push((attribute, TailText::new(inverter.finish()?)));
+            if let Some(index) = inverter.finish()? {
+                *room_bytes -= COPIES * index.bytes();
+                indexes.push((attribute, TailText::new(index)));
             }
         }
         Ok(TailTexts(indexes))
@@ -188,7 +219,7 @@ impl Builder for TextsBuilder<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged> {
-        let NewRows { schema, stored, populated, .. } = self.rows;
+        let NewRows { schema, stored, populated, mut text_room_bytes, .. } = self.rows;
         let (mut indexes, mut rows) = (Vec::new(), Vec::new());
         let wanted = searchable(schema).filter(|(id, _)| populated.contains(id));
         for (attribute, analysis) in wanted.take(self.limit) {
@@ -196,13 +227,17 @@ impl Builder for TextsBuilder<'_> {
                 rows.extend(row_numbers.iter().copied().zip(stored));
                 rows.sort_unstable_by_key(|(row, _)| *row);
             }
-            let mut inverter = Inverter::new(analysis, rows.len() as u32);
+            let mut inverter = Inverter::new(analysis, rows.len() as u32, text_room_bytes);
             for &(row, stored) in &rows {
                 if let Some(cell) = stored.cell(attribute)? {
                     inverter.add(row, cell.texts()?);
                 }
             }
-            let index = StoredText::write(&inverter.finish()?, writer)?;
+            let Some(index) = inverter.finish()? else { continue };
+            text_room_bytes -= COPIES * index.bytes();
+            // Growing a page at a time would copy this index too. The margin is for headers and lengths.
+            writer.reserve(index.bytes() as usize / 32 * 33 + rows.len() * size_of::<u32>());
+            let index = StoredText::write(&index, writer)?;
             let dictionary = cover(index.dictionary.pages.iter().copied());
             if !dictionary.is_empty() {
                 prefetches.push(Prefetch { benefit: Benefit::SavesRequest, range: dictionary });

@@ -113,10 +113,13 @@ impl StoredText {
         self.dictionary.pages.iter().chain(pages).copied()
     }
 
+    pub(super) fn stored_bytes(&self) -> u64 {
+        self.blocks().map(|block| u64::from(block.payload_bytes)).sum()
+    }
+
     pub(super) fn merge_bytes(&self) -> u64 {
-        let stored: u64 = self.blocks().map(|block| u64::from(block.payload_bytes)).sum();
         u64::from(self.dictionary.end().ordinal).min(MAX_TABLE_TERMS as u64) * MERGE_BYTES_PER_TERM
-            + stored * MERGE_BYTES_PER_BYTE
+            + self.stored_bytes() * MERGE_BYTES_PER_BYTE
     }
 
     fn streams(&self) -> [&Stream; 3] {

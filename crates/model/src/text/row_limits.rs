@@ -1,0 +1,66 @@
+//! Refuses a row whose text no indexer could be relied on to index, under whatever options it gets later.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use freshet_governor::{Scratch, spend};
+
+use super::{Analysis, Tokenizer};
+use crate::request::limits::{MAX_ROW_TEXT_BYTES, MAX_ROW_WORDS};
+use crate::{Document, Error};
+
+/// Many different words take four bytes each at least, so a shorter text cannot have too many.
+const UNCOUNTED_BYTES: usize = 4 * MAX_ROW_WORDS;
+/// Hashes are collected up to this many, and then their repeats are removed.
+const MAX_HASHES: usize = MAX_ROW_WORDS * 3 / 2;
+/// A word that is still in a table of this many recent ones is not collected again, which spares most sorting.
+const RECENT_HASHES: usize = 1 << 16;
+const SORTING_NANOS_PER_HASH: u64 = 30;
+
+/// Checks a row against [`MAX_ROW_TEXT_BYTES`] and [`MAX_ROW_WORDS`].
+pub fn check_row_text(row: &Document) -> Result<(), Error> {
+    let bytes: usize = row.attributes.iter().flat_map(|(_, it)| it.texts()).map(str::len).sum();
+    // Other options only drop words, or make them alike.
+    let tokenizers = [Tokenizer::WordV4, Tokenizer::Legal, Tokenizer::Whitespace];
+    let (limit, what) = if bytes > MAX_ROW_TEXT_BYTES {
+        (MAX_ROW_TEXT_BYTES, "bytes")
+    } else if bytes > UNCOUNTED_BYTES && tokenizers.into_iter().any(|it| has_too_many(row, it)) {
+        (MAX_ROW_WORDS, "different words")
+    } else {
+        return Ok(());
+    };
+    Err(Error::TooLarge(format!("the strings of one row have more than {limit} {what}: split it")))
+}
+
+/// A word counts once for each attribute that has it, since each has an index of its own.
+fn has_too_many(row: &Document, tokenizer: Tokenizer) -> bool {
+    let analysis = Analysis {
+        tokenizer,
+        max_token_length: None,
+        case_sensitive: true,
+        stop_words: None,
+        stemming: None,
+        ascii_folding: false,
+    };
+    let _memory = Scratch::of((MAX_HASHES * size_of::<u64>()) as u64);
+    let (mut hashes, mut is_over) = (Vec::with_capacity(MAX_HASHES), false);
+    let are_too_many = |hashes: &mut Vec<u64>| {
+        spend(hashes.len() as u64 * SORTING_NANOS_PER_HASH);
+        hashes.sort_unstable();
+        hashes.dedup();
+        hashes.len() > MAX_ROW_WORDS
+    };
+    let mut recent = vec![0; RECENT_HASHES];
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    for (attribute, value) in &row.attributes {
+        analysis.tokenize(value.texts(), |word, _| {
+            let hash = hasher.hash_one((attribute.0, word));
+            let is_recent =
+                std::mem::replace(&mut recent[hash as usize % RECENT_HASHES], hash) == hash;
+            if !is_over && !is_recent {
+                hashes.push(hash);
+                is_over = hashes.len() == MAX_HASHES && are_too_many(&mut hashes);
+            }
+        });
+    }
+    is_over || are_too_many(&mut hashes)
+}
