@@ -139,22 +139,19 @@ fn an_entry_of_one_wide_row_is_charged_for_its_columns() {
 }
 
 #[test]
-#[should_panic(expected = "known bug distinct_words_outgrow_a_fold")]
 fn a_fold_of_words_that_never_repeat_keeps_to_its_forecast() {
     let mut table = table(vec![attribute(ScalarType::String, false, false)]);
     let setting = TextOptions::parse("true", None).unwrap().to_setting();
     change_attributes(&mut table, |it| it.full_text_search = Some(setting.clone()));
     let words = Vec::from_iter((0..500_000).map(|it| format!("{it:x}"))).join(" ");
     let changes = vec![Changes { upserts: vec![document(0, [text(&words)])], deletes: vec![] }];
+    // An indexer reserves three times a fold's input, and the room for its text.
+    let text_bytes = text_bytes(&changes[0].upserts, |_| true);
+    let forecast = 3 * words.len() as u64 + text_room_bytes(text_bytes);
     let taken = allocation_counter::measure(|| {
         fold(ObjectId(u128::MAX), &table.schema, changes, false).unwrap();
     });
-    // An indexer reserves three times a fold's input.
-    let (taken, forecast) = (taken.bytes_max, 3 * words.len() as u64);
-    assert!(
-        taken < 3 * forecast,
-        "known bug distinct_words_outgrow_a_fold: {taken} for {forecast}"
-    );
+    assert!(taken.bytes_max < forecast * 5 / 4, "{} for {forecast}", taken.bytes_max);
 }
 
 fn distinct_words(numbers: std::ops::Range<u64>) -> String {
