@@ -3,6 +3,8 @@
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use super::site::{MIB, NAME, Site};
 use crate::fixture::{settled, until_true};
@@ -64,12 +66,27 @@ async fn a_node_stops_being_short_of_memory_once_that_is_freed() {
     }
     // A smaller node has to take that backlog over, and its allocator would keep it for an hour.
     node.kill().await;
-    node.set_variable("FRESHET_MEMORY", "200MiB");
+    node.set_variable("FRESHET_MEMORY", "304MiB");
     node.set_variable("MIMALLOC_PURGE_DELAY", 3_600_000);
     node.start().await.unwrap();
     settled(async || site.client.metadata(NAME).await).await.ok().unwrap();
     let is_short = async || site.gauge("freshet_short_of_memory").await;
-    until_true("it is short of memory", async || is_short().await == Some(1.0)).await;
+    // No takeover leaves a node short by itself, so writes that are still arriving take the rest.
+    let (start, mut uploads) =
+        (format!("POST /v2/namespaces/{NAME} HTTP/1.1\r\nhost: node"), Vec::new());
+    let headers =
+        format!("authorization: Bearer {}\r\ncontent-length: 1000000", site.cluster.api_key());
+    let unfinished = format!("{start}\r\n{headers}\r\n\r\n{}", " ".repeat(999_999));
+    until_true("it is short of memory", async || {
+        for _ in 0..4 {
+            let mut upload = TcpStream::connect(node.url().replace("http://", "")).await.unwrap();
+            let _ = upload.write_all(unfinished.as_bytes()).await;
+            uploads.push(upload);
+        }
+        is_short().await == Some(1.0)
+    })
+    .await;
+    drop(uploads);
     site.start_indexer().await;
     site.await_index(NAME).await;
     until_true("it has room again", async || is_short().await == Some(0.0)).await;
@@ -111,7 +128,6 @@ async fn a_node_takes_over_no_more_backlogs_at_once_than_it_has_memory_for() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug takeover_of_many_backlogs")]
 async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one() {
     let site = Site::start(&["--cache-memory=16MiB"]).await;
     site.stop_indexer().await;
@@ -124,9 +140,24 @@ async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one()
     node.kill().await;
     node.set_variable("FRESHET_MEMORY", "200MiB");
     node.start().await.unwrap();
-    settled(async || site.client.metadata(NAME).await).await;
+    let refusal = async || Some(site.client.metadata(NAME).await.ok()?.body);
+    let names_the_limit = |body: &[u8]| String::from_utf8_lossy(body).contains("--memory");
+    until_true("it says why", async || refusal().await.is_some_and(|it| names_the_limit(&it)))
+        .await;
     let peak = node.usage().unwrap().peak_resident_bytes;
-    assert!(peak <= 200 * MIB as u64, "known bug takeover_of_many_backlogs: {} MiB", peak >> 20);
+    assert!(peak <= 200 * MIB as u64, "it has taken {} MiB", peak >> 20);
+    site.check_bystander().await;
+    node.set_variable("FRESHET_MEMORY", "1GiB");
+    node.restart().await.unwrap();
+    let count = json!({"aggregate_by": {"rows": ["Count"]}});
+    let answer = settled(async || site.client.query(NAME, &count).await).await;
+    assert_eq!(answer.ok().unwrap()["aggregations"]["rows"], 24);
+
+    node.kill().await;
+    node.set_variable("FRESHET_MEMORY", "200MiB");
+    node.start().await.unwrap();
+    let path = format!("/v2/namespaces/{NAME}");
+    settled(async || site.client.send("DELETE", &path, String::new()).await).await.ok().unwrap();
 }
 
 #[tokio::test]
