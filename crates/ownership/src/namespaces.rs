@@ -367,10 +367,12 @@ impl Namespaces {
         list::list(&context.host, &context.bucket, prefix, after, limit).await
     }
 
-    /// The replicas that are pinned among the open namespaces for which `counts` holds.
-    pub fn pinned_replicas(&self, counts: impl Fn(&Name) -> bool) -> usize {
+    /// Each open namespace for which `counts` holds, with the replicas that are pinned.
+    pub fn pins(&self, counts: impl Fn(&Name) -> bool) -> Vec<(Name, usize)> {
         let counted = self.registry.all_serving().into_iter().filter(|owned| counts(owned.name()));
-        counted.map(|owned| owned.owner.tenure().pinned_replicas()).sum()
+        counted
+            .map(|owned| (owned.name().clone(), owned.owner.tenure().pinned_replicas()))
+            .collect()
     }
 
     /// The open namespaces. This is for operators, and is not proved fresh.

@@ -117,6 +117,7 @@ impl Node {
                 admission,
                 limits,
                 running: Running::default(),
+                new_pins: Default::default(),
             }),
             keys: settings.keys,
             usage: Usage::default(),

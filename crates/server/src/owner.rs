@@ -1,7 +1,8 @@
 //! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_api as api;
@@ -14,6 +15,7 @@ use freshet_model::{CopyRequest, Error, Name, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use crate::admission::{Admission, too_many_queries};
 use crate::endpoint::Operation;
@@ -39,7 +41,11 @@ pub(crate) struct Owner {
     pub(crate) admission: Arc<Admission>,
     pub(crate) limits: Limits,
     pub(crate) running: Running,
+    pub(crate) new_pins: NewPins,
 }
+
+/// The pins that have been allowed and may not be saved yet. Each lasts until its request drops it.
+pub(crate) type NewPins = Mutex<Vec<Weak<(Name, u16)>>>;
 
 /// A request, and where it stands in this process.
 struct Work<'a> {
@@ -282,7 +288,9 @@ impl Owner {
                 }
                 let identity = self.identity(work).await;
                 self.check_writable(work)?;
-                if !is_admin && !self.may_pin(work, update.pinned_replicas.unwrap_or(0)) {
+                let pin =
+                    Arc::new((work.request.name.clone(), update.pinned_replicas.unwrap_or(0)));
+                if !is_admin && !self.may_pin(work, &pin) {
                     let advice = "unpin some namespaces, or pin fewer replicas";
                     let refusal =
                         exceeded("pinned replicas for each node", MAX_PINS as u64, advice);
@@ -377,12 +385,32 @@ impl Owner {
         Box::pin(work.share.scope(self.host.compute(lane, parse))).await
     }
 
-    /// Counts the pins of all the namespaces here that the key reaches, whoever made them.
-    fn may_pin(&self, work: &Work<'_>, replicas: u16) -> bool {
-        let Request { name, grant, .. } = work.request;
+    /// Counts the pins of all the namespaces here that the key reaches, whoever made them. If it allows
+    /// `pin`, that counts too from now on, so that requests which come together cannot all pass.
+    fn may_pin(&self, work: &Work<'_>, pin: &Arc<(Name, u16)>) -> bool {
+        let ((name, replicas), grant) = (&**pin, &work.request.grant);
+        if *replicas == 0 {
+            return true;
+        }
         let is_reached = |other: &Name| grant.as_ref().is_some_and(|grant| grant.covers(other));
-        let others = self.namespaces.pinned_replicas(|other| other != name && is_reached(other));
-        replicas == 0 || others + usize::from(replicas) <= MAX_PINS
+        let counts = |other: &Name| other != name && is_reached(other);
+        let mut new_pins = self.new_pins.lock();
+        new_pins.retain(|pin| pin.strong_count() > 0);
+        // These are taken first, since one that ends meanwhile is saved by then.
+        let unsaved = new_pins.iter().filter_map(Weak::upgrade).filter(|pin| counts(&pin.0));
+        let mut most = BTreeMap::<Name, usize>::new();
+        for (other, replicas) in unsaved.map(|pin| (*pin).clone()) {
+            let known = most.entry(other).or_default();
+            *known = usize::from(replicas).max(*known);
+        }
+        let mut others = 0;
+        for (other, saved) in self.namespaces.pins(counts) {
+            others += saved.max(most.remove(&other).unwrap_or(0));
+        }
+        others += most.values().sum::<usize>();
+        let is_allowed = others + usize::from(*replicas) <= MAX_PINS;
+        new_pins.extend(is_allowed.then(|| Arc::downgrade(pin)));
+        is_allowed
     }
 
     /// A write held across a pause may have been resent elsewhere since, and then overwritten.

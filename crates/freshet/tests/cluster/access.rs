@@ -112,6 +112,20 @@ async fn a_key_can_pin_only_so_much_on_each_node() {
 }
 
 #[tokio::test]
+async fn pins_that_come_together_keep_to_the_limit() {
+    let tenants = Tenants::start().await;
+    let acme = tenants.client(0, &tenants.mint("acme --access write --prefix acme-").await);
+    let names = Vec::from_iter((0..12).map(|number| format!("acme-{number}")));
+    tenants.create(&Vec::from_iter(names.iter().map(String::as_str))).await;
+    let body = json!({"pinning": {"replicas": 200}}).to_string();
+    let pin =
+        async |name| send(&acme, "PATCH", &format!("/v1/namespaces/{name}/metadata"), &body).await;
+    let replies = futures::future::join_all(names.iter().map(pin)).await;
+    let pinned = replies.iter().filter(|reply| reply.status == 200).count();
+    assert!((1..=2).contains(&pinned), "two nodes allowed {pinned}");
+}
+
+#[tokio::test]
 async fn each_endpoint_answers_each_kind_of_key_as_it_should() {
     let tenants = Tenants::start().await;
     let writer = tenants.mint("acme --access write --prefix acme-").await;

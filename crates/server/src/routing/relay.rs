@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service};
 use freshet_host::{Host, Instant, Lane, planted, planted_cost};
+use freshet_model::Error;
 use parking_lot::Mutex;
 
 use super::peers::{Link, Peers};
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
 use crate::limits::sized;
+use crate::net::refusal_of;
 
 /// A round trip that takes longer has met a lost packet, a full queue or a cut.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);
@@ -80,6 +82,12 @@ impl Relay {
             Err(error) => error,
         };
         tracing::debug!(request = request.id, %error, "forwarding failed");
+        // Nothing is wrong with the link or the peer. But a change whose reply was discarded may be applied.
+        let may_be_applied =
+            request.operation.changes_state() && matches!(error, CallError::NoReply(_));
+        if let Some(refusal) = refusal_of(&error).filter(|_| !may_be_applied) {
+            return Error::from(refusal).into();
+        }
         self.use_link(&mut self.peers.lock(), to).is_bad = true;
         // Clients are not told the transport's reasons, which name addresses inside the cluster.
         match error {

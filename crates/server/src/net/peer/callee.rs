@@ -103,7 +103,10 @@ impl Link {
                     metrics::counter!("freshet_peer_late_calls_total").increment(1);
                     self.send(Kind::Declined, call, Bytes::new());
                 }
-                Kind::Call(service) => self.start(service, message),
+                Kind::Call(service) => match frame.refusal {
+                    Some(reason) => self.send(Kind::Declined, call, reason.into()),
+                    None => self.start(service, message),
+                },
                 Kind::Unknown => {
                     self.send(Kind::Declined, call, Bytes::from_static(NEWER_CALL.as_bytes()));
                 }

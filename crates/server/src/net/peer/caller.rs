@@ -196,7 +196,9 @@ impl Link {
             let Some(waiter) = state.waiting.remove(&message.call) else { continue };
             drop(state);
             let _ = waiter.send(match message.kind {
-                Kind::Reply => Ok(message.body),
+                Kind::Reply => {
+                    frame.refusal.map_or(Ok(message.body), |it| Err(CallError::NoReply(it)))
+                }
                 Kind::Declined => Err(declined(&message.body)),
                 Kind::Unknown => {
                     Err(CallError::NoReply("the reply was written by a newer version".into()))

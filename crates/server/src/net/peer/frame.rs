@@ -20,6 +20,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::arriving::Arriving;
+
 const HEADER_BYTES: usize = 39;
 const CHECKSUM_BYTES: usize = 4;
 /// The most in one frame, and about the most in one write.
@@ -174,13 +176,15 @@ pub(super) struct Frame {
     pub(super) call: CallId,
     /// The message that this frame completes.
     pub(super) message: Option<Message>,
+    /// Set if that message's body was discarded, for want of memory.
+    pub(super) refusal: Option<String>,
 }
 
 /// Puts messages together again.
 pub(super) struct Inbox<R> {
     io: R,
     buffer: BytesMut,
-    unfinished: HashMap<CallId, Vec<u8>>,
+    unfinished: HashMap<CallId, Arriving>,
     /// The other end may be a build that sends no checksums. A starting process asks those whether
     /// they are alive, and nothing else.
     may_be_older: bool,
@@ -214,13 +218,17 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
         self.check(start, length)?;
         // A cancellation ends an unfinished message here too, as if it were its last frame.
         let mut body = self.unfinished.remove(&call).unwrap_or_default();
-        body.extend_from_slice(&self.buffer[start..][..length]);
-        self.buffer.advance(start + length);
-        if !last {
+        let (bytes, mut frame) =
+            (&self.buffer[start..][..length], Frame { stamp, call, message: None, refusal: None });
+        if last {
+            let body = body.finish(bytes).map_err(|reason| frame.refusal = Some(reason));
+            frame.message = Some(Message { kind, call, to, body: body.unwrap_or_default().into() });
+        } else {
+            body.push(bytes);
             self.unfinished.insert(call, body);
-            return Ok(Frame { stamp, call, message: None });
         }
-        Ok(Frame { stamp, call, message: Some(Message { kind, call, to, body: body.into() }) })
+        self.buffer.advance(start + length);
+        Ok(frame)
     }
 
     /// Checks the frame at the front of the buffer, whose bytes begin at `start`.
@@ -279,7 +287,7 @@ mod tests {
             let mut replies = [&ping[..], &frame("amount: 1000"), &[0; 2 * FRAME_BYTES]].concat();
             replies[bit / 8] ^= 1 << (bit % 8);
             let mut inbox = Inbox::of_replies(&replies[..]);
-            if let Ok(Frame { stamp, call, message }) = inbox.next().await {
+            if let Ok(Frame { stamp, call, message, .. }) = inbox.next().await {
                 assert_eq!((stamp, call, message.unwrap().body.len()), (2, CallId(1), 0));
                 assert!(inbox.next().await.is_err(), "bit {bit}");
             }
