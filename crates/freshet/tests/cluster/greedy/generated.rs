@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::site::{MIB, Site};
+use super::site::{MIB, NAME, Site};
 use crate::fixture::pause;
 
 /// A request that takes longer has its client hang up, and must then stop.
@@ -170,4 +170,74 @@ async fn no_request_at_the_limits_is_deadly_beside_many_bare_rows() {
 #[tokio::test]
 async fn no_request_at_the_limits_is_deadly_beside_many_small_rows() {
     meet_every_query(3).await;
+}
+
+impl Dice {
+    /// Rows that come to nearly all of the 64 MiB which a node of 1 GiB takes in one write.
+    fn heavy_rows(&mut self, shape: usize) -> Vec<Value> {
+        let (bytes, first) = (self.up_to(62 * MIB), self.0.random_range(0..1 << 20));
+        let word = |number: usize| format!("{:06x}", first + number);
+        let words =
+            |row: usize, count: usize| Vec::from_iter((row * count..(row + 1) * count).map(word));
+        let rows = |row_bytes: usize, row: &dyn Fn(usize) -> Value| {
+            Vec::from_iter((0..bytes / row_bytes).map(row))
+        };
+        let wide = |id: usize| {
+            let values =
+                (0..1000).map(|it| (format!("a{it}"), words(id * 1000 + it, 9).join(" ").into()));
+            Value::from_iter(values.chain([("id".into(), Value::from(id))]))
+        };
+        match shape {
+            0 => rows(1064, &|id| json!({"id": id, "text": words(id, 150).join(" ")})),
+            1 => rows(40 * 1001, &|id| json!({"id": id, "tags": words(id, 1000)})),
+            _ => rows(66_100, &wide),
+        }
+    }
+}
+
+/// All its strings are made searchable afterwards, and then it is replayed and indexed.
+async fn outlive_a_heavy_write(shape: usize) {
+    let seed = std::env::var("GREEDY_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let (site, mut dice) =
+        (Site::start(&[]).await, Dice(StdRng::seed_from_u64(seed * 4 + shape as u64)));
+    let mut rows = dice.heavy_rows(shape);
+    let searchable = |(name, value): (&String, &Value)| {
+        let type_name = if value.is_array() { "[]string" } else { "string" };
+        (name.clone(), json!({"type": type_name, "full_text_search": true}))
+    };
+    let attributes = rows[0].as_object().unwrap().iter().filter(|(name, _)| *name != "id");
+    let schema = Value::from_iter(attributes.map(searchable));
+    site.stop_indexer().await;
+    // The memory for one request may be the lower limit. On an idle node, that is never a reason to retry.
+    loop {
+        match site.attack("", json!({"upsert_rows": rows}), 1).await[0] {
+            200 => break,
+            413 => rows.truncate(rows.len() * 7 / 8),
+            // A busy machine may run out of time, and the write may then still be applied.
+            503 => break site.load(NAME, &json!({"upsert_rows": rows[..1]})).await,
+            status => panic!("{status}"),
+        }
+    }
+    site.load(NAME, &json!({"schema": schema})).await;
+    site.cluster.node(0).kill().await;
+    site.cluster.node(0).start().await.unwrap();
+    site.check_bystander().await;
+    site.start_indexer().await;
+    site.await_index(NAME).await;
+    site.check_bystander().await;
+}
+
+#[tokio::test]
+async fn no_write_at_the_limits_is_deadly_if_its_words_never_repeat() {
+    outlive_a_heavy_write(0).await;
+}
+
+#[tokio::test]
+async fn no_write_at_the_limits_is_deadly_if_its_elements_never_repeat() {
+    outlive_a_heavy_write(1).await;
+}
+
+#[tokio::test]
+async fn no_write_at_the_limits_is_deadly_if_its_rows_are_wide() {
+    outlive_a_heavy_write(2).await;
 }

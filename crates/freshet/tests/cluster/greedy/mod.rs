@@ -5,6 +5,8 @@
 
 mod generated;
 mod lasting;
+mod ordinary;
+mod peers;
 mod site;
 
 use std::time::Duration;
@@ -203,4 +205,36 @@ async fn a_score_is_charged_for_each_of_its_terms_in_each_entry_of_the_tail() {
     let words = Vec::from_iter((0..2000).map(|number| format!("{number:x}"))).join(" ");
     let query = json!({"top_k": 1, "rank_by": ["Sum", vec![json!(["text", "BM25", words]); 255]]});
     assert_answered(site.attack("/query", query, 1).await, &[413, 429]);
+}
+
+#[tokio::test]
+async fn words_that_never_repeat_are_indexed_or_refused() {
+    let site = Site::start(&[]).await;
+    let schema = json!({"text": {"type": "string", "full_text_search": true}});
+    let row = |id: usize, words: usize| {
+        let words = Vec::from_iter((id * words..(id + 1) * words).map(|it| format!("{it:x}")));
+        json!({"id": id, "text": words.join(" ")})
+    };
+    let write = json!({"schema": schema, "upsert_rows": [row(0, 2_200_000)]});
+    assert_answered(site.attack("", write, 1).await, &[413]);
+    let rows = Vec::from_iter((0..8).map(|id| row(id, 1_150_000)));
+    site.load(NAME, &json!({"schema": schema, "upsert_rows": rows})).await;
+    site.await_index(NAME).await;
+    let query = json!({"top_k": 9, "filters": ["text", "ContainsAllTokens", "7fffff"]});
+    let answer = site.watched(settled(async || site.client.query(NAME, &query).await)).await;
+    assert_eq!(answer.ok().unwrap()["rows"], json!([{"id": 7}]));
+}
+
+#[tokio::test]
+async fn a_large_node_takes_no_write_that_its_small_indexer_could_not_fold() {
+    let site = Site::start(&[]).await;
+    site.cluster.indexer(0).set_variable("FRESHET_MEMORY", "512MiB");
+    site.cluster.indexer(0).restart().await.unwrap();
+    site.cluster.node(0).set_variable("FRESHET_MEMORY", "4GiB");
+    site.cluster.node(0).restart().await.unwrap();
+    let rows = Vec::from_iter((0..2).map(|id| json!({"id": id, "pages": vec![0; 1_000_000]})));
+    let body = json!({"upsert_rows": rows}).to_string();
+    let reply = settled(async || Ok(site.send("", &body).await)).await;
+    assert_eq!(reply.status, 413);
+    assert!(String::from_utf8_lossy(&reply.body).contains("indexer's --memory"));
 }
