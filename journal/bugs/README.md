@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 140: 4 open, 10 partly fixed, 124 fixed, 2 refuted.
+There are 141: 4 open, 10 partly fixed, 125 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -99,6 +99,7 @@ There are 140: 4 open, 10 partly fixed, 124 fixed, 2 refuted.
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
+| [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
 | [innocent_resend_refused](innocent_resend_refused.md) | fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |

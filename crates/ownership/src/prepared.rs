@@ -84,7 +84,7 @@ impl<T> Prepared<T> {
     /// Notes that the owner has swapped `saved` in.
     pub fn confirm(&self, name: &Name, saved: SavedHead) {
         if let Some(waiting) = self.waiting.lock().get_mut(name)
-            && waiting.head == saved.head
+            && is_same(&waiting.head, &saved.head)
         {
             waiting.tag = Some(saved.tag);
         }
@@ -105,14 +105,14 @@ impl<T> Prepared<T> {
     /// Whether the head that was `found` is the one that a replica is waiting for.
     pub fn is_shown_by(&self, name: &Name, found: Option<&SavedHead>) -> bool {
         let all = self.waiting.lock();
-        all.get(name).zip(found).is_some_and(|(waiting, found)| waiting.head == found.head)
+        all.get(name).zip(found).is_some_and(|(waiting, found)| is_same(&waiting.head, &found.head))
     }
 
     /// The replica and its head, if the owner or the head that was `found` has confirmed the swap.
     pub fn take_confirmed(&self, name: &Name, found: Option<&SavedHead>) -> Option<(T, SavedHead)> {
         let mut all = self.waiting.lock();
         let waiting = all.get(name)?;
-        let mut awaited = found.filter(|saved| saved.head == waiting.head);
+        let mut awaited = found.filter(|saved| is_same(&waiting.head, &saved.head));
         if planted("adopt-by-revision") {
             awaited = found.filter(|saved| saved.head.revision == waiting.head.revision);
         }
@@ -128,6 +128,11 @@ impl<T> Prepared<T> {
     pub fn expire(&self, now: Instant) {
         self.waiting.lock().retain(|_, waiting| waiting.until > now);
     }
+}
+
+/// A head that was read from the bucket also has what its floor said, which is no part of it.
+fn is_same(prepared: &Head, found: &Head) -> bool {
+    *prepared == Head { stored: prepared.stored, ..found.clone() }
 }
 
 #[cfg(test)]
@@ -161,6 +166,14 @@ mod tests {
         assert!(!is_promoted(prepared, None) && !is_promoted(prepared, Some(&saved(7, 99))));
         prepared.confirm(&name(), saved(7, token));
         assert!(is_promoted(prepared, None) && !is_promoted(prepared, Some(&saved(7, token))));
+    }
+
+    #[test]
+    fn a_successor_knows_its_head_whatever_the_floor_says() {
+        let prepared = &Prepared::default();
+        let mut found = saved(7, prepare(prepared, 7, 1).unwrap());
+        found.head.stored = Some(found.head.position);
+        assert!(prepared.is_shown_by(&name(), Some(&found)) && is_promoted(prepared, Some(&found)));
     }
 
     #[test]
