@@ -25,4 +25,4 @@ Merges after such a change of schema are split into more shares.
 
 ## Attempts to break it
 
-Its script passes on a release build. A fold of [words that never repeat](distinct_words_outgrow_a_fold.md) still kills an indexer.
+Its script passes on a release build. A fold of [words that never repeat](distinct_words_outgrow_a_fold.md) still killed an indexer.

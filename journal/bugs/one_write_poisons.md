@@ -37,4 +37,4 @@ enough either, since an entry is replayed under a later schema.
 
 Its script passes on a release build. So does its case `first`. On a node and an indexer of 1 GiB, 24 MiB of combining marks, 57 MB that NFKC lengthens elevenfold in 70 strings, and switching such text to `legal` all stayed under 400 MiB. The last two were not indexed within a minute on a very busy machine, and were not watched for longer.
 About 190 queries on rare attributes, nulls, empty arrays and texts that a chunk does not index got the same answers as from `2dae3d4`, from the tail and from segments. A fold that leaves text indexes out was not compared.
-Words that never repeat spare the node but [kill the indexer](distinct_words_outgrow_a_fold.md).
+Words that never repeat spared the node but [killed the indexer](distinct_words_outgrow_a_fold.md).

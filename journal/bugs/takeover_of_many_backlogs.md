@@ -1,33 +1,33 @@
 # A node that inherited many full backlogs at once died each time that it started
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `a_node_takes_over_no_more_backlogs_at_once_than_it_has_memory_for` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_load_gives_way_only_if_waiting_can_bring_it_memory` in `crates/governor/src/tests.rs`
-- **Left:** A replay is not charged as it is read. So a node can still pass its memory when many full backlogs fall to it in the same second, or one that a far larger node took. `a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one` is expected to fail.
+- **Test:** `a_node_takes_over_no_more_backlogs_at_once_than_it_has_memory_for` and `a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_load_gives_way_only_if_waiting_can_bring_it_memory` in `crates/governor/src/tests.rs`
 
 ## How it showed
 
-Twelve namespaces, each with 56 MB unindexed, fell to one node of 1 GiB. It passed its memory 16 times in 160 s and answered nothing, even once there was an indexer. The case does not pass yet: on a very busy machine the node still died once.
-It then served seven of them with no indexer, and all twelve once there was one.
+Twelve namespaces, each with 56 MB unindexed, fell to one node of 1 GiB. It passed its memory 16 times in 160 s and answered nothing, even once there was an indexer. A node of 200 MiB also passed its memory with one backlog of 192 MiB.
 
 ## Cause
 
-A node that is short of memory begins no further opening. But all twelve had begun before it was, and a backlog is charged only once it has been replayed.
+A node that is short of memory begins no further opening. But all twelve had begun before it was, and a backlog was charged only once it had been replayed.
 
 ## Fix
 
-A claim gives up its replay if memory has become tight, or is short, while another replay is under way. It also does so if memory is tight and the backlogs' pool is overfull, or short and over an eighth of the pool is held.
-That ends as a failure of the bucket does, and the next request or sweep tries again.
-A replay on its own goes on, so that a node can still open a backlog that a larger one took.
+A replay goes in steps: downloading an entry, decoding it, and building its chunk. Each begins only if it fits beside the process's resident memory, and beside the most that the other steps under way can take.
+
+- If it does not fit, and other replays or backlogs will give memory back, the claim ends as a failure of the bucket does. The next request or sweep tries again. A claim also gives way if memory becomes tight while another is under way.
+- If there is nothing to wait for, the node seals the log unread and sets the namespace aside, with an error that names `--memory`. It can be deleted, and is tried again ever less often.
 
 ## Cost
 
-Namespaces that do not fit get 503s until others have been indexed, and their logs may be read more than once. This goes by resident memory, which is measured every 50 ms, so it is not a strict bound.
+Namespaces that do not fit get 503s until others have been indexed, and their logs may be read more than once. A backlog that is too large for its new owner is neither served nor indexed until that node has more memory, or no weight.
+Large entries are decoded one at a time on a small node. As with a damaged namespace, deleting one that is set aside forgets the receipts in its unread log.
 
 ## What failed
 
-Giving way only once memory is short left too little room: the node died twice. Why it still dies once was not established. A replay looks at memory only when it is woken, and the chunks that it has queued are built meanwhile.
+At first a replay only gave way when memory was tight, which is measured every 50 ms. The chunks that it had queued were built meanwhile, and on a very busy machine the node still died once.
 
 ## Attempts to break it
 
-This was only read, and nothing was found beyond what is left above. Replays that give way to each other leave the last one running, and each is counted out exactly once.
+Only by its author so far. Twelve backlogs of 55 MB fell to a node of 1 GiB at once. It peaked at 0.88 GiB, served six with no indexer, and all twelve once there was one. An entry shows its decoded size only once it is decoded. So one entry of very small values, from a far larger node, runs alone but can still take more than its step was expected to.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_request_whose_parts_together_can_never_fit_is_too_large` in `crates/freshet/tests/cluster/large_rows.rs`
+- **Test:** `a_request_whose_parts_together_can_never_fit_is_too_large` in `crates/freshet/tests/cluster/large_rows.rs`; `no_write_at_the_limits_is_deadly_if_its_words_never_repeat` in `crates/freshet/tests/cluster/greedy/generated.rs`
 
 ## How it showed
 
@@ -23,3 +23,5 @@ Eight bytes in each reservation and each call.
 ## Attempts to break it
 
 Its script passes on a release build. On a node of 1 GiB, writes of eight sizes from 40 to 200 MB, plain and gzipped, sent directly and through a router, each got a 200 or a 413 at the first attempt.
+
+A generated write of 62 MB, in rows of 1 KB, later got 155 429s in a row from an idle node of 1 GiB. For a write that reads no rows, the copies that go into the log were still reserved apart from the rest of its request. They now count with it.
