@@ -11,6 +11,7 @@
 //! [`net`] puts a node or an indexer on a real port.
 
 mod admission;
+mod arriving;
 mod console;
 mod endpoint;
 mod forward;
@@ -29,6 +30,7 @@ mod routing;
 mod running;
 mod status;
 
+pub use arriving::limit_arriving_messages;
 pub use indexer::IndexerNode;
 pub use keys::{Access, Grant, KeyError, Keys, Quotas, Scope};
 pub use limits::Limits;

@@ -138,7 +138,7 @@ impl NodeArguments {
         let cache_bytes = self.cache_memory.unwrap_or(default_cache_bytes(memory_bytes) / nodes);
         let budget = Budget::new(memory_bytes, cache_bytes, self.backlog_limit);
         allocator::suit(cache_bytes);
-        freshet_server::net::limit_arriving_messages(budget.request_bytes);
+        freshet_server::limit_arriving_messages(budget.request_bytes);
         let cache = Cache::start(host.clone(), bucket.clone(), cache_bytes, self.open_disk()).await;
         cache.preload().await;
         let transport = Arc::new(Peers::new(host.clone(), threads.clone()));

@@ -13,6 +13,7 @@ pub mod limits;
 mod literal;
 mod pattern;
 mod query;
+mod row_text;
 mod schema_change;
 mod score;
 mod table;
@@ -29,6 +30,7 @@ pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest, Subquery,
 };
+pub use row_text::check_row_text;
 pub use score::ScoreRequest;
 pub use table::{ColumnIndex, Table};
 pub use text::{Keywords, NearPhrase, Reach, TokenRequest};

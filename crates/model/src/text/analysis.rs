@@ -131,6 +131,18 @@ impl Analysis {
         self.tokenizer == Tokenizer::PreTokenizedArray
     }
 
+    /// The analysis that keeps every word which `tokenizer` finds, just as it is.
+    pub(crate) fn unfiltered(tokenizer: Tokenizer) -> Self {
+        Self {
+            tokenizer,
+            max_token_length: None,
+            case_sensitive: true,
+            stop_words: None,
+            stemming: None,
+            ascii_folding: false,
+        }
+    }
+
     /// The same, except that no token is dropped for its length.
     pub(crate) fn with_any_length(self) -> Self {
         Self { max_token_length: None, ..self }

@@ -13,7 +13,6 @@ mod matching;
 mod options;
 mod pattern;
 mod proximity;
-mod row_limits;
 
 pub use self::analysis::{Analysis, Language, Position, Tokenizer};
 pub use self::fragments::Fragmenting;
@@ -22,7 +21,6 @@ pub use self::matching::{TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};
 pub use self::pattern::{Fuzzy, Pattern};
 pub use self::proximity::{MAX_OPERANDS, Phrase, Proximity};
-pub use self::row_limits::check_row_text;
 
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
-use freshet_model::text::check_row_text;
+use freshet_model::request::check_row_text;
 use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
 use freshet_search::{Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};

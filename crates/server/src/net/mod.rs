@@ -15,8 +15,7 @@ mod tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use listener::Server;
-pub(crate) use peer::refusal_of;
-pub use peer::{Peers, limit_arriving_messages};
+pub use peer::Peers;
 pub use site::ServerSettings;
 pub use threads::NetworkThreads;
 pub use tls::{Tls, TlsError};

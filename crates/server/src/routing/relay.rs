@@ -12,9 +12,9 @@ use freshet_model::Error;
 use parking_lot::Mutex;
 
 use super::peers::{Link, Peers};
+use crate::arriving::refusal_of;
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
 use crate::limits::sized;
-use crate::net::refusal_of;
 
 /// A round trip that takes longer has met a lost packet, a full queue or a cut.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-use super::arriving::Arriving;
+use crate::arriving::Arriving;
 
 const HEADER_BYTES: usize = 39;
 const CHECKSUM_BYTES: usize = 4;

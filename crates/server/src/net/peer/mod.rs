@@ -7,7 +7,6 @@
 //! A call runs at most once. `NotDelivered` is reported only if its last byte was never written
 //! or the callee declined it. Dropping a call cancels it at the callee.
 
-mod arriving;
 mod callee;
 mod caller;
 mod frame;
@@ -15,8 +14,6 @@ mod handshake;
 #[cfg(test)]
 pub(super) mod tests;
 
-pub use arriving::limit_arriving_messages;
-pub(crate) use arriving::refusal_of;
 pub(super) use callee::{Called, accept};
 pub use caller::Peers;
 #[cfg(test)]

@@ -27,7 +27,7 @@ pub fn limit_arriving_messages(bytes: u64) {
 
 /// What has come of one message.
 #[derive(Default)]
-pub(super) struct Arriving {
+pub(crate) struct Arriving {
     bytes: Vec<u8>,
     held_bytes: u64,
     /// It goes on counting once the message is refused.
@@ -37,7 +37,7 @@ pub(super) struct Arriving {
 
 impl Arriving {
     /// Adds a frame that is not the last.
-    pub(super) fn push(&mut self, frame: &[u8]) {
+    pub(crate) fn push(&mut self, frame: &[u8]) {
         let (more, limit_bytes) = (frame.len() as u64, LIMIT_BYTES.load(Relaxed));
         self.size_bytes += more;
         if self.is_refused {
@@ -54,7 +54,7 @@ impl Arriving {
     }
 
     /// The whole message, or why it was discarded.
-    pub(super) fn finish(mut self, last_frame: &[u8]) -> Result<Vec<u8>, String> {
+    pub(crate) fn finish(mut self, last_frame: &[u8]) -> Result<Vec<u8>, String> {
         let limit_bytes = LIMIT_BYTES.load(Relaxed);
         if self.is_refused {
             let is_too_large = self.size_bytes > limit_bytes;

@@ -4,8 +4,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use freshet_governor::{Scratch, spend};
 
-use super::{Analysis, Tokenizer};
-use crate::request::limits::{MAX_ROW_TEXT_BYTES, MAX_ROW_WORDS};
+use super::limits::{MAX_ROW_TEXT_BYTES, MAX_ROW_WORDS};
+use crate::text::{Analysis, Tokenizer};
 use crate::{Document, Error};
 
 /// Many different words take four bytes each at least, so a shorter text cannot have too many.
@@ -33,14 +33,7 @@ pub fn check_row_text(row: &Document) -> Result<(), Error> {
 
 /// A word counts once for each attribute that has it, since each has an index of its own.
 fn has_too_many(row: &Document, tokenizer: Tokenizer) -> bool {
-    let analysis = Analysis {
-        tokenizer,
-        max_token_length: None,
-        case_sensitive: true,
-        stop_words: None,
-        stemming: None,
-        ascii_folding: false,
-    };
+    let analysis = Analysis::unfiltered(tokenizer);
     let _memory = Scratch::of((MAX_HASHES * size_of::<u64>()) as u64);
     let (mut hashes, mut is_over) = (Vec::with_capacity(MAX_HASHES), false);
     let are_too_many = |hashes: &mut Vec<u64>| {
