@@ -18,6 +18,7 @@ A query gets a 429 once it has waited 2 s for a turn to read records or blocks, 
 
 Once a wait has run out, its line knows its pace, and refuses on arrival each query that would wait for over half of its limit. Each short wait doubles the number that it takes, so refusals end with the overload.
 In the test, from the fifth second of an overload, all 703 refusals of queries for records came at once, as did 938 of 1,313 for blocks. None did before.
+On a real node whose link was cut to 2 MB/s, 102 of 2,041 refusals came after about 2 s or more. The others came at once, or after a wait for a proof.
 
 ## Cost
 
