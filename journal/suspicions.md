@@ -29,4 +29,4 @@ window, and another way to tell a narrow link from a distant bucket. That was no
 | A key's limit on pins is overshot | 20 pins at once | Reproduced, and [fixed](bugs/pins_pass_their_limit.md) |
 | A key's limit on namespaces is overshot | 40 first writes at once, with `max_namespaces = 3` | 29 were taken, and in another run 39. The next got a 403. [That is documented](../docs/access.md#limits-for-one-key), and was left: namespaces have different owners, so an exact count would need one more object to agree on |
 | Two deadly jobs each kill an indexer every 20 s | Only reading, since no deadly job is known. `a_pause_grows_long_only_if_indexers_die_with_the_job_and_live_without_it` has the case of a job that kills while something else does too | True, and left. To each namespace, the other's kills look like an outage, after which [indexing must resume soon](bugs/set_aside_outlasts_fault.md). Lining the tries up in time fails on paper, once two pauses differ in length |
-| Unrelated deaths set a sound namespace aside | Only reading | True if a new process dies in every opening for five minutes. Nothing is lost, and it is tried again at a random time, about five minutes later. Left, since a process that dies cannot say why |
+| Unrelated deaths set a sound namespace aside | A long crash loop in the simulation | Reproduced: see [its file](bugs/crash_loop_sets_aside.md) |
