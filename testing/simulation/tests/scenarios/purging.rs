@@ -80,8 +80,11 @@ fn an_indexer_that_uploads_an_hour_late_and_dies_leaves_nothing() {
 #[test]
 fn the_output_of_an_abandoned_copy_is_collected() {
     tell(purge_soon, async |client| {
-        client.perform("origin", upsert(client, 0..20, 0)).await;
-        // The only job of a copy is to fold its source's tail, which the source has yet to do itself.
+        let written = client.try_once(0, "origin", upsert(client, 0..20, 0), CALM_PATIENCE).await;
+        assert!(matches!(written, Attempt::Answered(_)), "{written:?}");
+        // The only job of a copy is to fold its source's tail, which the source is kept from doing itself.
+        let source = Place::Process(client.fleet.holders("origin")[0]);
+        let _no_fold = client.fleet.world.cut(source, Place::Process(INDEXER));
         let copy = Operation::Copy("origin".into(), Default::default());
         tokio::join!(
             client.try_once(0, NAME, copy, ms(5_000)),
