@@ -16,15 +16,17 @@ The limit is old. But a search now reads [the codes of every matching row](start
 ## Fix
 
 A query counts its *steps*: each round of reads that it begins, and each search that it ends. Once it is overdue, its router [asks for that count](../../crates/server/src/routing/overtime.rs) every second.
-It gives up at once if there has been no step, or the bucket is unreachable. Otherwise it waits while there is a step every 25 s, for five minutes at most. A page now takes [one search](paging.md).
+It gives up at once if there has been no step, or the bucket is unreachable. Otherwise it waits while there is a step every 45 s, for five minutes at most. A page now takes [one search](paging.md).
 
 One warm search that computes for 12 s takes no step, and is still cut off, as is a query whose router cannot reach its node directly. The official SDKs give up after 60 s unless they are told otherwise.
 
 ## Cost
 
-A query whose reads stall is held for up to 38 s, where it was 12. Peers have one more message, and each query takes a lock twice.
+A query whose reads stall is held for up to 58 s, where it was 12. Peers have one more message, and each query takes a lock twice.
 
 ## Attempts to break it
+
+At first a step had 25 s. In the test, the first query after the link has slowed takes 36 to 37 s for reads that need 20, most likely because they are taken to hang and are sent again. So it was cut off under three seeds in ten.
 
 Its author sent 8 or 16 `kNN` searches in one request to real processes with 8 MiB of cache, on a bucket of 300 to 400 ms. Four were answered, after 28 to 55 s, through the owner and through another node.
 Two got a 503 that spoke of freshness, soon after the rows were loaded, and the next request succeeded. Each had run for longer than `--grace`, so most likely a merge's inputs had been collected under it.

@@ -13,8 +13,9 @@ use crate::forward::{Message, Steps, Wire};
 
 /// How often it asks, and how long it waits to be told.
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
-/// A step may be the reading of a window of 48 MiB, which takes this long at 2 MB/s.
-const MAX_STEP: Duration = Duration::from_secs(25);
+/// A step may be the reading of a window of 48 MiB, which takes 25 s at 2 MB/s. If the link has only
+/// just become that slow, it can take nearly twice as long.
+const MAX_STEP: Duration = Duration::from_secs(45);
 /// So many askings in a row may go unanswered once the query is known to advance. Its node's link may
 /// be full of the very blocks that it reads, or it may be sending the reply.
 const MAX_SILENCES: u32 = 4;
