@@ -195,6 +195,15 @@ switched on in d630b89, in one run of 180 s each. The same program passed with n
 
 A run of a few minutes has only some hundreds of probes, so it is a weak test of them beside the simulation.
 
+## Late attempts
+
+[The check from outside](promise-checks.md) found lost data with clients that this run lacked, so it now has them too. In a *story*, a client changes one row of a new namespace, another undoes that,
+and only then does one of the first client's attempts arrive. Either the first attempt was held back past its resend, or its reply was lost and the resend is late. Half of the stories use keys, and half the SDKs' counts.
+
+One minute on the nodes of `2dae3d4`, with a later emulator, told 44 stories and failed 16. The ten that were printed had a lost reply, or a resend that found no namespace. That build already stopped the other late attempts.
+
+A run must tell each of the three kinds of story, or it fails. That needs no luck: 16 runs of one minute, on three later builds and a machine with five times more work than cores, all passed, and each told at least five of each kind.
+
 ## What was wrong with the checker
 
 - **The late window had a hole.** An abandoned write had to end by the acknowledgment of the next write sent after the

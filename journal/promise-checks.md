@@ -56,6 +56,11 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `2ccaaba` | fourth | starved | 404908 | 47 | 72,329 | 25,383 | 9,037 | 21,960 | 58 | W7, D2 | L7 (1) |
 | `2ccaaba` | fourth | keys | 464646 | 7 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
 | `2ccaaba` | fourth | keys --lease 1s | 278703 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `2ccaaba` | fourth | long --lease 1s | 84592 | 9 | 64,863 | 22,414 | 85,170 | 11,836 | 54 | B11, B14, W7, L7, L9, D2 | W4 (10) |
+| `707c8d5` | fourth | storm | 322174 | 91 | 71,808 | 18,334 | 5,341 | 17,822 | 53 | B11, B14, W7, L9, L10, L11, D2 | L7 (97) |
+| `707c8d5` | fourth | default | 741268 | 50 | 72,897 | 20,052 | 8,703 | 12,266 | 58 | D1, D3, D4 | none |
+| `6b21140` | fourth | starved --lease 1s | 346424 | 49 | 66,324 | 17,128 | 7,334 | 17,392 | 58 | B14, W7, D2 | none |
+| `1c6e50c` | fourth | long --seconds 380 | 303936 | 8 | 51,146 | 13,439 | 81,109 | 12,269 | 55 | B11, B14, W7, L7, L9, D2 | none |
 
 <!-- end of runs -->
 
@@ -72,6 +77,8 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | Unfinished, in `starved` 222850 | An export failed amid faults, which the check allows. Its output now ends with lines that are not JSON, and those stopped the exporting client, so the reason was not recorded. All other clients finished, and every promise that was tried held. It has not been run again. |
 | B6, at `2ccaaba` | A node was cut off from its clients. A client with no header hung up and resent through another, and its first attempt landed seconds later, when the link came back. That is the open bug [plain_resend](bugs/plain_resend.md). |
 | L7, in `starved` 404908 | One search was refused during a stop, on nodes that had no capacity to spare. See [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). |
+| W4, in `long --lease 1s` 84592 | Two late resends were given up as deadly, five times each, over a minute after their calls had got a 200. No node had died: some had been evicted in a partition. That was [innocent_resend_refused](bugs/innocent_resend_refused.md) too. |
+| L7, in `storm` 322174 | As in 586320, on a build from before that fix. |
 
 ## What the first version reports now
 
