@@ -12,12 +12,12 @@ use tokio::time::sleep;
 
 use super::{Fault, Strike};
 use crate::workload::Workload;
-use crate::world::{Weather, ms};
+use crate::world::{Obstruction, Phase, Step, Weather, ms};
 
 /// Longer than any request of the earlier faults can stay on its way.
 const CALM_BEFORE: Duration = ms(20_000);
 
-const FAULTS: [Fault; 17] = [
+const FAULTS: [Fault; 21] = [
     Fault::Crash,
     Fault::CrashAll,
     Fault::Stop,
@@ -35,6 +35,10 @@ const FAULTS: [Fault; 17] = [
     Fault::OnlyRoster,
     Fault::OnlyRoster,
     Fault::BreakLinks,
+    Fault::ObstructAll,
+    Fault::ObstructAll,
+    Fault::ObstructAll,
+    Fault::ObstructAll,
 ];
 
 /// How one fault is spread over the time.
@@ -120,6 +124,22 @@ impl Strike {
         world.storage.set_weather(weather);
         self.linger().await;
         world.storage.set_weather(fair);
+    }
+
+    /// Takeovers or jobs then fail again and again, though no process dies.
+    pub(super) async fn obstruct_all(&self) {
+        let (world, dice) = (self.world(), &self.world().dice);
+        let of_takeovers = dice.pick(&[Step::Seal, Step::LogRead]);
+        let of_any =
+            dice.pick(&[Step::Claim, Step::Publish, Step::Upload, Step::Download, Step::Floor]);
+        let (step, phase) =
+            (dice.pick(&[of_takeovers, of_any]), dice.pick(&[Phase::Before, Phase::After]));
+        let obstruction =
+            |sender| Obstruction { sender, steps: vec![step], key: None, phase, fails: true };
+        let _obstructed =
+            Vec::from_iter(self.fleet.addresses().map(|it| world.obstruct(obstruction(it))));
+        self.at_owner().evict_victim();
+        self.linger().await;
     }
 
     /// Connections between the victim and most of its peers fail at once.

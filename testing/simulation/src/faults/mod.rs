@@ -75,11 +75,13 @@ pub(crate) enum Fault {
     DeafenIntoAmbush,
     /// An owner is evicted, and neither it nor a follower can read the roster to learn that.
     Mislead,
-    /// The bucket misbehaves for everyone. This and the next two come only as [`long`] faults.
+    /// The bucket misbehaves for everyone. This and the next three come only as [`long`] faults.
     BadWeather,
     /// The bucket refuses one process everything but its reads of the roster.
     OnlyRoster,
     BreakLinks,
+    /// An owner is evicted, and every process's requests of one kind fail, as when a prefix is throttled.
+    ObstructAll,
 }
 
 impl Fault {
@@ -229,6 +231,7 @@ impl Strike {
                 let _refused = world.refuse_all_but_the_roster(victim);
                 self.linger().await;
             }
+            Fault::ObstructAll => self.obstruct_all().await,
             Fault::BreakLinks => self.break_links().await,
             Fault::Ambush
             | Fault::DeposeIntoAmbush
