@@ -21,7 +21,7 @@ over 1 KiB of each token of a `pre_tokenized_array`, which is enough to tell it 
 ## Cost
 
 Filters and orderings on such an attribute read the rows of those segments. A query's token may be at most 1 KiB. No format changes. A segment that an
-earlier build wrote keeps its large directory until it is merged, and until then needs a node with the memory that it needed before.
+earlier build wrote keeps its large directory until it is merged, and until then needs a node with the memory that it needed before. A smaller one [sets it aside](old_directories_fill_memory.md).
 
 ## Attempts to break it
 

@@ -180,6 +180,7 @@ impl Live {
         purpose: Purpose,
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
+        check_directories_fit(context, &segments)?;
         let mut loader = Loader::new(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
             Snapshot::open(schema.clone(), opened, reader)
@@ -196,6 +197,7 @@ impl Live {
         purpose: Purpose,
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
+        check_directories_fit(context, &segments)?;
         let mut loader = Loader::new(context, name);
         let (opened, checkpoint) =
             futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);
@@ -237,6 +239,21 @@ impl Live {
         });
         Ok(Self { snapshot: appended.await?, created_at, updated_at: written_at.max(created_at) })
     }
+}
+
+/// Earlier builds could write directories as large as the rows, and opening one takes twice its size.
+/// This refuses only what would pass `--memory` beside a full cache. By default, the cache and the
+/// requests each have a quarter of that.
+fn check_directories_fit(context: &Context, segments: &[SegmentInfo]) -> Result<(), Error> {
+    let bytes: u64 = segments.iter().map(|it| u64::from(it.directory.payload_bytes)).sum();
+    if bytes / 3 <= context.settings.request_memory_bytes / 2 {
+        return Ok(());
+    }
+    Err(Error::SetAside(format!(
+        "the namespace is set aside, because opening it needs a node with a --memory of about \
+         {} MiB. It can be deleted meanwhile",
+        (3 * bytes).div_ceil(1 << 20)
+    )))
 }
 
 impl TailEntry {

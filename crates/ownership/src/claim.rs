@@ -332,6 +332,11 @@ async fn swap_and_load(
                 node's --memory. It needs a larger node until they are indexed, and can be deleted meanwhile";
             Ok((tag, State::damaged(head, Error::SetAside(reason.into()))))
         }
+        Err(error @ Error::SetAside(_)) => {
+            tracing::error!(namespace = %name, %error, "a namespace is set aside");
+            metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
+            Ok((tag, State::damaged(head, error)))
+        }
         // It is still owned, so that it can be deleted.
         Err(error @ Error::Damaged(_)) => {
             tracing::error!(namespace = %name, %error, "a namespace is damaged");

@@ -23,6 +23,19 @@ use crate::tenure::Tenure;
 const MAX_SHARE_ATTEMPTS: u64 = 3;
 const SHARE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(3));
 
+/// An indexer's slack covers directories up to this size. Earlier builds could write far larger ones.
+const UNCHARGED_DIRECTORY_BYTES: u64 = 16 << 20;
+
+/// What each job of a merge takes to open all its inputs: their directories, as read and as decoded.
+fn opening_bytes(directory_bytes: u64) -> u64 {
+    2 * directory_bytes.saturating_sub(UNCHARGED_DIRECTORY_BYTES)
+}
+
+/// What that leaves for a job's rows. Some is always left, or the jobs would be countless.
+fn limit_for_rows(limit_bytes: u64, opening_bytes: u64) -> u64 {
+    limit_bytes.saturating_sub(opening_bytes).max(limit_bytes / 8)
+}
+
 /// The most memory that one job of a merge may take, so that any of the cluster's indexers can run it.
 pub(crate) fn merge_limit_bytes(tenure: &Tenure) -> u64 {
     let memory_bytes = tenure.context.cluster.view().indexer_memory_bytes();
@@ -37,7 +50,9 @@ pub(super) struct Merge {
     family: Option<u64>,
     /// The snapshot and the inputs' place in it, if they have tombstones that may still be needed.
     tombstones: Option<(Snapshot, Range<usize>)>,
+    /// For the rows of one job, beside its `opening_bytes`.
     limit_bytes: u64,
+    opening_bytes: u64,
     timeout_factor: u32,
     /// A purge waits for it.
     pub is_urgent: bool,
@@ -58,13 +73,27 @@ impl Merge {
         let has_tombstones = |(it, _): (&Arc<Segment>, _)| it.info().tombstones > 0;
         let has_any = snapshot.segments().take(run.end).skip(run.start).any(has_tombstones);
         let tombstones = (keep_tombstones && has_any).then(|| (snapshot.clone(), run.clone()));
+        let inputs = snapshot.segments().take(run.end).skip(run.start);
+        let directories = inputs.map(|(it, _)| u64::from(it.info().directory.payload_bytes));
+        let opening_bytes = opening_bytes(directories.sum());
+        let limit_bytes = limit_for_rows(limit_bytes, opening_bytes);
         let (schema, whole) = (snapshot.schema().clone(), Arc::new(snapshot.merge_of(run)));
-        Self { schema, whole, family, tombstones, limit_bytes, timeout_factor, is_urgent: false }
+        Self {
+            schema,
+            whole,
+            family,
+            tombstones,
+            limit_bytes,
+            opening_bytes,
+            timeout_factor,
+            is_urgent: false,
+        }
     }
 
     /// If it fails after this long, a job may have run out of time.
     pub fn time_limit(&self) -> Duration {
-        job::time_limit(self.whole.memory_bytes(0).min(self.limit_bytes), self.timeout_factor)
+        let rows_bytes = self.whole.memory_bytes(0).min(self.limit_bytes);
+        job::time_limit(rows_bytes + self.opening_bytes, self.timeout_factor)
     }
 
     /// How long one of its jobs may take on an indexer that keeps up.
@@ -117,6 +146,7 @@ impl Merge {
         Work {
             family,
             needless_tombstones,
+            memory_bytes: work.memory_bytes + self.opening_bytes,
             is_urgent: self.is_urgent,
             timeout_factor: self.timeout_factor,
             ..work
@@ -140,4 +170,17 @@ async fn build_share(
         tenure.context.host.sleep(backoff.next_pause()).await;
     }
     attempt(last_turn).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_directories_come_out_of_what_a_job_has_for_its_rows() {
+        let rows_mib = |directory_mib: u64| {
+            limit_for_rows(512 << 20, opening_bytes(directory_mib << 20)) >> 20
+        };
+        assert_eq!([0, 16, 116, 1_000].map(rows_mib), [512, 512, 312, 64]);
+    }
 }

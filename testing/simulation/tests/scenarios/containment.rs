@@ -80,6 +80,24 @@ fn a_namespace_that_is_set_aside_can_be_deleted_and_its_name_used_again() {
     });
 }
 
+/// Tiny memory stands in for the directories of gigabytes that earlier builds could write.
+#[test]
+fn a_namespace_whose_directories_do_not_fit_is_set_aside_and_can_be_deleted() {
+    tell(
+        |plan| plan.settings.request_memory_bytes = 100,
+        async |client| {
+            create(client).await;
+            client.await_index(NAME).await;
+            client.fleet.replace_all().await;
+            sleep(ms(10_000)).await;
+            let read = client.try_once(0, NAME, READ, CALM_PATIENCE).await;
+            assert_eq!(read, Attempt::Refused(503));
+            succeed(client, 0, Operation::Delete).await;
+            succeed(client, 1, upsert(client, 0..3, 1)).await;
+        },
+    );
+}
+
 #[test]
 fn a_namespace_that_is_deadly_from_its_first_write_is_set_aside_and_can_be_deleted() {
     tell(without_indexers, async |client| {
