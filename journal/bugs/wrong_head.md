@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file
+- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file
 - **Left:** A head that goes back together with its floor is believed until a sweep or the census has listed the namespace, within about an hour. The newer segments are kept, and it then gives errors. If they are lost too, or there are none, as after a change of settings, nothing can notice an old head whose floor is old or lost. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
 
 ## How it showed
@@ -39,3 +39,5 @@ Each name that was ever claimed has one more small object. A namespace and its b
 ## Attempts to break it
 
 The head of a namespace of the same name [in another cluster](head_of_another_cluster.md) was believed. By reading, a backup that is made as the guide says, with every process stopped, cannot hold a floor that is newer than its head.
+
+With [two damaged objects at once](../first-cases.md#variations), an older head beside a lost floor was still believed if all that was newer was a later owner's log. The listing now counts a log of a later epoch too.

@@ -34,6 +34,12 @@ pub async fn check_none_is_newer(
     // The furthest of each epoch speaks for the others.
     let mut suspects = BTreeMap::<Epoch, (Position, Part)>::new();
     for part in listed.iter().filter_map(|object| Part::parse(name, &object.key)) {
+        // An epoch's log is written only once a head has claimed that epoch.
+        if let Part::Log(Position { epoch, .. }) = part
+            && epoch > head.epoch
+        {
+            suspects.entry(epoch).or_insert((epoch.start(), part));
+        }
         let (Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id)) = part else {
             continue;
         };

@@ -264,6 +264,24 @@ fn an_older_head_whose_floor_is_lost_is_damage() {
 }
 
 #[test]
+fn an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log() {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        rig.kill_all_and_let_requests_land().await;
+        let older = rig.objects()[HEAD].clone();
+        rig.restart_node().await;
+        rig.write(NAME, &[5], &[2]).await;
+        let expected = rig.rows(NAME).await;
+        rig.kill_all_and_let_requests_land().await;
+        let exact = rig.objects();
+        rig.replace(HEAD, Some(older));
+        rig.replace(FLOOR, None);
+        rig.restart_node().await;
+        notice_and_repair(rig, &exact, expected, Duration::ZERO).await;
+    });
+}
+
+#[test]
 fn verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected() {
     for has_new_owner in [false, true] {
         tell_afresh(async |rig| {
