@@ -73,6 +73,25 @@ fn an_abandoned_attempt_to_lift_a_hold_does_not_lift_the_next() {
     );
 }
 
+/// Its reply describes the namespace, and a receipt keeps no description.
+#[test]
+#[should_panic(expected = "known bug resent_update_describes_the_present")]
+fn a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted() {
+    tell(
+        |_| {},
+        async |client| {
+            client.insist(1_001, "held", &upsert(client, [0], 0)).await;
+            for (key, change) in [(1_002, HOLD), (1_003, LIFT), (1_004, Operation::Delete)] {
+                assert_eq!(client.insist(key, "held", &change).await.0, Answer::Yes);
+            }
+            let resent = client.attempt(0, "held", &HOLD, Some(1_002), ms(30_000)).await;
+            assert_eq!(client.insist(1_005, "held", &READ).await.0, Answer::Absent);
+            let is_repeated = resent == Attempt::Answered(Answer::Yes);
+            assert!(is_repeated, "known bug resent_update_describes_the_present");
+        },
+    );
+}
+
 #[test]
 fn a_damaged_namespace_is_held_too_and_can_be_deleted_once_that_is_lifted() {
     tell(
