@@ -70,7 +70,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Availability | Without a lease, an overloaded node's queries wait up to 0.2 s longer. An SDK's repeat of a write waits up to 20 s for room before its 429. An overloaded link refuses some cold queries that would just have been answered | [bursts_stay_overloaded](bugs/bursts_stay_overloaded.md), [repeat_told_unknown](bugs/repeat_told_unknown.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |
 | Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |
-| Format | Heads record their claims and their unfinished copies. Entries, floors and object ids carry a claim's stamp. Each name has an empty object under `names/` | [head_of_another_cluster](bugs/head_of_another_cluster.md), [source_deleted_during_copy](bugs/source_deleted_during_copy.md), [missing_head](bugs/missing_head.md) |
+| Format | Heads record their claims and their unfinished copies. Entries, floors and object ids carry a claim's stamp. Each name has a tiny object under `names/` | [head_of_another_cluster](bugs/head_of_another_cluster.md), [source_deleted_during_copy](bugs/source_deleted_during_copy.md), [missing_head](bugs/missing_head.md) |
 | Format | Receipts have new kinds, which hold the request's hash or an encrypted answer | [reused_key](bugs/reused_key.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
 | Format | Vectors have a new rotation, and `legal` text indexes a new version. Affected segments are slow until they are rewritten | [rotation](bugs/rotation.md), [small_promises](bugs/small_promises.md) |
 | Protocol | Each frame between peers has a checksum. Attempts, jobs, assignments and copies have new fields, and there are new messages | [flipped_peer_frame](bugs/flipped_peer_frame.md), [mixed_leases](bugs/mixed_leases.md), [replicated_roster](bugs/replicated_roster.md), [deadly_request](bugs/deadly_request.md) |

@@ -18,7 +18,7 @@ An absent head was taken for a name that had never been claimed. Epochs then res
 A missing head whose [floor](wrong_head.md) exists is damage, even if that floor cannot be read. Where there is neither, a sweep lists one key of the namespace before it claims, and if there is one, leaves a floor, so that requests fail too.
 Namespaces that an earlier build wrote have no floor, so in an upgraded cluster requests make that listing as well.
 
-A first claim also leaves an empty object under `names/`, which is read beside the head. If only that is there, the request makes the listing, and gets the error. The list call lists those objects too.
+A first claim also leaves a tiny object under `names/`, which is read beside the head. If only that is there, the request makes the listing, and gets the error. The list call lists those objects too.
 Putting the exact head back is still a whole repair.
 
 If all three are lost, the census leads a sweep to the objects. Should a write have started the name anew by then, the old objects' ids [show another claim](wrong_head.md), so they are kept and the namespace is reported as damaged.

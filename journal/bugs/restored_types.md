@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_head_is_read_whatever_type_a_restore_has_given_it` in `crates/freshet/tests/cluster/gateway.rs`
+- **Test:** `a_head_is_read_whatever_type_a_restore_has_given_it` in `crates/freshet/tests/cluster/gateway.rs`; `every_object_whose_key_ends_in_a_users_name_is_an_envelope` in `testing/simulation/tests/scenarios/damage/heads.rs`
 
 ## How it showed
 
@@ -28,3 +28,4 @@ Nothing else was tried.
 
 Floors, whose keys also end in a user's name, are envelopes too. Its test fails with the fix taken out.
 On a release build from before these attempts, the case that first showed it passes.
+It failed again on `1c6e50c`: the new object under `names/`, from the fix of [missing_head](missing_head.md), was empty. That is now an envelope too.

@@ -3,16 +3,26 @@
 //! A missing head looks like a name that was never used, and an old one like the latest. Whoever
 //! claimed either would answer wrongly, and would then collect the newer objects as orphans. So the
 //! head is held against its [floor](crate::floor). Where there is neither, only a listing can tell.
-//! That is slow, so the first claim also leaves an empty object, which says that one is worth making.
+//! That is slow, so the first claim also leaves a tiny object, which says that one is worth making.
 
-use bytes::Bytes;
 use freshet_bucket::Bucket;
+use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
+use serde::{Deserialize, Serialize};
 
 use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable};
 use crate::floor::Floor;
 use crate::head::{Head, SavedHead};
 use crate::paths;
+
+/// Only its existence counts. But its key ends in a user's name, from which a restore may guess the type
+/// of a web page, and only an envelope is then taken for an object.
+#[derive(Serialize, Deserialize)]
+struct UsedName {}
+
+impl Stored for UsedName {
+    const MAGIC: [u8; 4] = *b"FRUN";
+}
 
 /// The head, or `None` if there is no floor either. One that is lost or old is damage.
 /// Its `stored` is what the floor knows of the log, if anything.
@@ -44,7 +54,7 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
 
 /// Notes that the name is in use. Call it before its first floor can be written.
 pub async fn note_used(bucket: &Bucket, name: &Name) -> Result<(), Error> {
-    bucket.put(&paths::used_name(name), Bytes::new()).await.map_err(unreachable)
+    bucket.put(&paths::used_name(name), envelope::encode(&UsedName {})).await.map_err(unreachable)
 }
 
 /// Whether that was done, and so whether a missing head is suspect.

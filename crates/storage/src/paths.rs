@@ -10,7 +10,7 @@ use crate::position::{Epoch, Position, Slot};
 pub const HEADS: &str = freshet_cluster::HEADS_PREFIX;
 /// Holds every floor.
 pub const FLOORS: &str = "floors/";
-/// Holds an empty object for every name that has been claimed.
+/// Holds a tiny object for every name that has been claimed.
 pub const NAMES: &str = "names/";
 /// Holds every [`Part`] of every namespace.
 pub const NAMESPACES: &str = "namespaces/";

@@ -18,6 +18,20 @@ async fn fold_twice(rig: &Rig) -> Objects {
     older
 }
 
+/// A restore may give those the type of a web page, and only an envelope is then believed.
+#[test]
+fn every_object_whose_key_ends_in_a_users_name_is_an_envelope() {
+    tell_afresh(async |rig| {
+        rig.write(NAME, &[1], &[]).await;
+        let named =
+            Vec::from_iter(rig.objects().into_iter().filter(|(key, _)| key.ends_with(NAME)));
+        assert!(named.iter().any(|(key, _)| key == USED));
+        for (key, body) in named {
+            assert!(matches!(body[..], [b'F', b'R', _, _, _, 0, ..]), "{key} is no envelope");
+        }
+    });
+}
+
 #[test]
 fn a_missing_head_is_damage() {
     tell_afresh(async |rig| {
