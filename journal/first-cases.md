@@ -12,14 +12,18 @@ Where the lease could matter, a case ran both with the default and with `--lease
 |---|--:|--:|---|
 | `2ccaaba` | 198 | 192 | `plain_resend` twice; the case of every damage four times |
 | `707c8d5` | 198 | 194 | `plain_resend` twice; the case of every damage once; `keyed_writes_after_a_stop` |
+| `1c6e50c` | 197 | 192 | `plain_resend` twice; the case of every damage twice; `restored_types` |
 
 That covers every bug that has a case, in each of its forms, and the further cases for damaged seals, foreign heads, late and repeated requests, purged copies, flaky indexers and withdrawals.
 `lost_roster`, `late_purge_after_a_storm` and `small_errors` have none. `entry_over_4_gib` passes because its write is refused.
 
 - **[plain_resend](bugs/plain_resend.md)** must fail with the default settings, as its file explains.
+- **[restored_types](bugs/restored_types.md)** had been broken again by a later fix. It was mended, and passes on a development build.
 - **Every kind of damage to every object** opens 673 namespaces at once after a crash, and allows ten seconds. On `2ccaaba`, five such runs shared the ten cores with other cases, and four failed with 503s ("still opening", "cannot prove that it is fresh") and 429s.
   Two of those were run again with only each other and one more case, and passed. Opening such a set alone took 4 to 7 s, and 6 to 11 s of CPU, so the margin is small. On `707c8d5` one run of five failed: 58 repaired namespaces were still opening.
+  On `1c6e50c` one failed with the same 503s. Another proved nothing: its node was evicted while the namespaces were being written, and a connection broke. No run gave a wrong answer.
 - **[keyed_writes_after_a_stop](bugs/keyed_writes_after_a_stop.md)** proved nothing on `707c8d5`, because some of its 4,000 writes a second failed before the stop. It does not say with which status.
+  It was left out of the run on `1c6e50c`. A copy that prints such failures ran on a development build of that commit instead, and had none, but its slowest write took 18.8 s.
 
 On `2ccaaba`, fifteen runs of the searches for new bugs passed too: a lying store, reused caches, large copies, late requests in four more forms, changing leases, cut links, flipped replies, odd JSON, and random vector searches and large namespaces.
 The random queries failed, because their model still has the old rules for conditions, scores and dropped words. They were run again with those rules mended, as below.
@@ -42,6 +46,7 @@ Each ran once, on `2ccaaba` unless it says otherwise.
 | Eight extreme namespaces that `2dae3d4` wrote, on a node and an indexer of 1 GiB | Seven were read, branched, exported and deleted. One found [old_directories_fill_memory](bugs/old_directories_fill_memory.md) |
 | Random queries against brute force, on namespaces that `2dae3d4` wrote | Of 4,354, one differed, in a highlight's marks. Three orders differed within rounding |
 | The same on `1d58d14`, with no upgrade | Of 12,524, one differed in [a highlight's marks](bugs/dropped_word_at_edge.md#attempts-to-break-it), and one because a score stops at 1e300. Eleven multi-queries that rank by an attribute came in another order. In 8,770 more queries the parts of each such query were checked alone: their scores agreed to seven digits, or stopped at 1e300 |
+| 2,950 random writes on `1c6e50c`, mostly three at once | All took effect in some order, but for a refusal that the model lacks. In an earlier run one such three fitted no order. Too little of it was printed to say why |
 | 69 odd files for `freshet import` | Each was refused, or stored as documented |
 | Eleven ways to remove a value, indexed or not and with a follower or not, and then a purge | No object and no cache file held it once the purge said that it was done |
 | One node of three is refused one kind of object, twice, once writes waited for the floor | No write was lost, and service came back within 2 s of each end. If only the log, the floors or reads of pulses are refused, the node keeps its namespaces and their writes fail meanwhile. For the log, `2dae3d4` does the same |
