@@ -61,6 +61,9 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `707c8d5` | fourth | default | 741268 | 50 | 72,897 | 20,052 | 8,703 | 12,266 | 58 | D1, D3, D4 | none |
 | `6b21140` | fourth | starved --lease 1s | 346424 | 49 | 66,324 | 17,128 | 7,334 | 17,392 | 58 | B14, W7, D2 | none |
 | `1c6e50c` | fourth | long --seconds 380 | 303936 | 8 | 51,146 | 13,439 | 81,109 | 12,269 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `1c6e50c` | fourth | tight --lease 1s --seconds 240 | 516431 | 28 | 45,317 | 12,985 | 6,172 | 6,594 | 57 | B14, W7, L11, D2 | none |
+| `1c6e50c` | fourth | tight-lease0 --seconds 150 | 807144 | 26 | 26,409 | 7,040 | 6,527 | 5,206 | 56 | B14, W7, L7, L11, D2 | none |
+| `2dae3d4` | fourth | default --seconds 30 --lease 1s --faults stop | 31098 | 3 | 13,026 | 5,798 | 88 | 498 | 31 | B1, B10, B11, B14, W7, L9, L10, L11, D1, D3, D4 | B3 (7), B5 (10), B7 (8), W2 (6), W4 (9), Q1 (157), Q2 (79), Q3 (104), Q4 (12), Q5 (44), Q6 (38), Q7 (15), Q8 (31), Q9 (39), Q10 (37), Q11 (126), Q12 (54), N6 (2), F1 (1) |
 
 <!-- end of runs -->
 
@@ -149,4 +152,5 @@ A third person, who had written none of the product, rebuilt the check from the 
 The others were accepted. One is weak: with a fault every few seconds, any five minutes have two failures, so an SDK's resend may be given up after any one failure during its call.
 That is still stricter than the first version, which allowed any 503 amid faults. A client that runs out of patience keeps the first version's excuses, since nothing has decided its key.
 
-The fourth version caught all 58 of the doctored records for which run 290898 had material. Nobody else has reviewed it, and its author also made the two fixes that the first version led to.
+The fourth version caught all 58 of the doctored records for which run 290898 had material. It was also run on `2dae3d4`, where its resends broke B5 and N6.
+That build accepts the batches that now get a 400, so W2 broke, and the model parted from the data: the other ids in that row, but for B7, follow from that. Nobody else has reviewed the fourth version, and its author also made the two fixes that the first version led to.
