@@ -21,7 +21,7 @@ That covers every bug that has a case, in each of its forms, and the further cas
 - **[restored_types](bugs/restored_types.md)** had been broken again by a later fix. It was mended, and passes on a development build.
 - **Every kind of damage to every object** opens 673 namespaces at once after a crash, and allows ten seconds. On `2ccaaba`, five such runs shared the ten cores with other cases, and four failed with 503s ("still opening", "cannot prove that it is fresh") and 429s.
   Two of those were run again with only each other and one more case, and passed. Opening such a set alone took 4 to 7 s, and 6 to 11 s of CPU, so the margin is small. On `707c8d5` one run of five failed: 58 repaired namespaces were still opening.
-  On `1c6e50c` one failed with the same 503s. Another proved nothing: its node was evicted while the namespaces were being written, and a connection broke. No run gave a wrong answer.
+  On `1c6e50c` one failed with the same 503s. Another proved nothing: its node was evicted while the namespaces were being written, and a connection broke. Both passed when run again without the other cases. No run gave a wrong answer.
 - **[keyed_writes_after_a_stop](bugs/keyed_writes_after_a_stop.md)** proved nothing on `707c8d5`, because some of its 4,000 writes a second failed before the stop. It does not say with which status.
   It was left out of the run on `1c6e50c`. A copy that prints such failures ran on a development build of that commit instead, and had none, but its slowest write took 18.8 s.
 
@@ -40,7 +40,7 @@ Each ran once, on `2ccaaba` unless it says otherwise.
 | Ten more ways to spoil a key file | The removed key was refused each time. After a read that never returns, no key of the file works until a restart |
 | 17 wrong replies to a PUT, for six kinds of object, on the first to third PUT | All 306 namespaces stayed whole |
 | Six kinds of damage to a floor; every kind of damage beside three replicas | No wrong answer |
-| Every kind of damage, with a second damaged object | Five of 333 cases went wrong. Each had a lost or old head beside a lost or damaged floor: see [missing_head](bugs/missing_head.md) and [wrong_head](bugs/wrong_head.md). After the fixes in `1c6e50c` three did, all with an old head, and no sound object was deleted |
+| Every kind of damage, with a second damaged object | Five of 333 cases went wrong. Each had a lost or old head beside a lost or damaged floor: see [missing_head](bugs/missing_head.md) and [wrong_head](bugs/wrong_head.md). After the fixes in `1c6e50c` three did, all with an old head, and no sound object was deleted. With a later epoch's log counted too, one is left: a lost change of `read_only`, which leaves no object to show it |
 | Every kind of damage to what `2dae3d4` wrote, once each namespace has been opened | 11 of 366 went wrong: an entry or receipts of another namespace are believed, since those of that build do not say whose they are |
 | The same, before any is opened | 34 of 300, since there is no floor yet either |
 | Eight extreme namespaces that `2dae3d4` wrote, on a node and an indexer of 1 GiB | Seven were read, branched, exported and deleted. One found [old_directories_fill_memory](bugs/old_directories_fill_memory.md) |
