@@ -94,10 +94,39 @@ impl Worth {
     /// Itself, or the nearer bound if it is beyond [`MAX_SCORE`] in either direction.
     pub fn clamped(self) -> Self {
         let bounded = self.to_f64().clamp(-MAX_SCORE, MAX_SCORE);
-        if bounded == self.to_f64() { self } else { bounded.into() }
+        if bounded == self.to_f64() {
+            self
+        } else {
+            Self::new(bounded.into(), self.is_long, 0.0.into())
+        }
     }
 
     fn new(value: Number, is_long: bool, lean: Number) -> Self {
-        Self { value: if is_long { value } else { value.to_f64().into() }, is_long, lean }
+        // Adding zero turns -0 into +0, so that scores order as their bits do.
+        let value = if is_long { value.plus(0.0.into()) } else { (value.to_f64() + 0.0).into() };
+        Self { value, is_long, lean }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn long(value: f64) -> Worth {
+        Number::from(value).into()
+    }
+
+    #[test]
+    fn a_long_value_that_underflows_is_no_negative_zero() {
+        for integer in [-(1 << 60), -(1 << 60) - 1, i64::MIN + 1] {
+            let worth = Worth::from(Number::of_integer(integer.into()));
+            assert_eq!(worth.times(1e-300).times(1e-300).to_f64().to_bits(), 0);
+        }
+    }
+
+    #[test]
+    fn a_value_beyond_the_greatest_score_stays_above_other_long_ones_under_a_curve() {
+        let saturate = Curve { decays: false, midpoint: 1.0, exponent: 1.0 };
+        assert!(long(f64::MAX).clamped().under(saturate) > long(1e20).under(saturate));
     }
 }
