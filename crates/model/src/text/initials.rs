@@ -76,8 +76,8 @@ fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
     let next_word = skip_gap(after, b" ");
     let is_word = letter.starts_with(['A', 'a', 'I', 'i']);
     let may_begin_sentence = if end == 1 {
-        let is_named = follows_number(before) || is_capitalised(next_word);
-        !is_cited_pair(text, letter) && (is_word || !is_named)
+        // The next word's case is no evidence: a search in another case must get the same tokens.
+        !is_cited_pair(text, letter) && (is_word || !follows_number(before))
     } else {
         is_word
     };
@@ -89,13 +89,6 @@ fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
 fn is_cited_pair(first: &str, second: &str) -> bool {
     let pair = [first.as_bytes()[0], second.as_bytes()[0]];
     CITED_PAIRS.iter().any(|cited| cited.as_bytes().eq_ignore_ascii_case(&pair))
-}
-
-/// As the name is in `J. P Morgan`. The verb after a party's letter is not.
-fn is_capitalised(word: &str) -> bool {
-    let mut characters = word.chars();
-    characters.next().is_some_and(char::is_uppercase)
-        && characters.next().is_some_and(char::is_lowercase)
 }
 
 /// Whether the first letter of `text` stands between the parties to a case, as in `Smith v. U. S.`.

@@ -139,18 +139,27 @@ fn the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their
 }
 
 #[test]
-fn two_spaced_initials_of_a_jurisdiction_or_a_name_need_no_last_period() {
+fn two_spaced_initials_of_a_jurisdiction_need_no_last_period() {
     for (expected, spellings) in [
         ("0:the 1:ny 2:courts", "the N. Y courts|the n. y courts|THE N. Y COURTS|the N.Y. courts"),
         ("0:dc 1:circuit", "D. C circuit|D. C. Circuit"),
         ("0:98 1:ri 2:at 3:113", "98 R. I at 113|98 R.I. at 113"),
         ("0:the 1:va 2:hospital", "the V. A hospital|the VA hospital"),
-        ("0:jp 1:morgan", "J. P Morgan|J.P. Morgan"),
         ("0:exhibit 1:b 2:a 3:party", "Exhibit B. A Party"),
         ("0:roe 1:v 2:a 3:company", "Roe v. A company|ROE V. A COMPANY"),
     ] {
         spellings.split('|').for_each(|text| assert_eq!(tokens(LEGAL, text), expected, "{text}"));
     }
+}
+
+#[test]
+fn the_case_of_the_next_word_does_not_decide_whether_two_letters_are_joined() {
+    for text in ["J. P Morgan", "A sold to B. C Corp sued", "the N. Y Courts"] {
+        for other in [text.to_lowercase(), text.to_uppercase()] {
+            assert_eq!(tokens(LEGAL, text), tokens(LEGAL, &other), "{other}");
+        }
+    }
+    assert_eq!(tokens(LEGAL, "to B. C Corp sued"), "0:to 1:b 2:c 3:corp 4:sued");
 }
 
 #[test]
