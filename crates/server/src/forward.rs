@@ -75,8 +75,8 @@ pub(crate) enum Message {
     Report,
     /// Answered with what the witness has [`Recalled`].
     Note(Note),
-    /// Answered with the [`Steps`] of the query that has this id.
-    Steps { request: u64 },
+    /// Answered with the [`Steps`] of the query that has this id, here or at the `onward` node.
+    Steps { request: u64, onward: Option<Incarnation> },
 }
 
 /// How far a query has come.

@@ -27,7 +27,7 @@ use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
 use crate::meters::{self, Meter};
 use crate::owner::{Owner, compress};
 use crate::reply::Reply;
-use crate::routing::{Arrival, Router};
+use crate::routing::{Arrival, Router, Way};
 use crate::running::Running;
 use crate::status::{self, Report, Traffic};
 use crate::{gzip, identity, listing};
@@ -327,7 +327,11 @@ impl Node {
             Message::Request { request, attempt, onward } => (request, attempt, onward),
             Message::Probe => return Some(Bytes::new()),
             Message::Note(note) => return Some(self.0.router.suspects.witness(note).encode()),
-            Message::Steps { request } => {
+            Message::Steps { request, onward: Some(to) } => {
+                let taken = Box::pin(self.0.router.relay.steps(request, Way::to(to))).await;
+                return Some(Steps { taken }.encode());
+            }
+            Message::Steps { request, onward: None } => {
                 return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
             }
             Message::Report => return Some(self.report(now).encode()),
@@ -342,7 +346,7 @@ impl Node {
                 let is_trusted = attempt.trusts_clocks && self.cluster().has_lease();
                 let holders = [attempt.holders[0], Some(me).filter(|_| !is_trusted)];
                 let attempt = Attempt { holders, ..attempt };
-                Box::pin(self.0.router.relay.send(&request, attempt, to, None, now)).await
+                Box::pin(self.0.router.relay.send(&request, attempt, Way::to(to), now)).await
             }
             None if !attempt.trusts_clocks && self.cluster().has_lease() => {
                 Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await

@@ -33,6 +33,7 @@ use self::peers::{Choice, Here, Peers};
 pub(crate) use self::progress::Arrival;
 use self::progress::{Next, Progress};
 use self::relay::Relay;
+pub(crate) use self::relay::Way;
 use self::routes::{Route, Routes};
 use self::suspects::{Suspects, Verdict};
 use crate::admission::{Refusals, too_many_queries};
@@ -372,18 +373,20 @@ impl Router {
         if planted("claim-while-evicted") && view.me.is_none() {
             is_local = true;
         }
-        let mut sending = pin!(if is_local {
-            Either::Left(self.owner.attempt(request, attempt, progress.received).boxed())
-        } else {
-            let held_since = if planted("route-after-pause") { now } else { progress.connected };
-            Either::Right(self.relay.deliver(request, attempt, target.node, held_since))
+        let way = (!is_local).then(|| self.relay.way_to(target.node));
+        let held_since = if planted("route-after-pause") { now } else { progress.connected };
+        let mut sending = pin!(match way {
+            None => Either::Left(self.owner.attempt(request, attempt, progress.received).boxed()),
+            Some(way) => Either::Right(self.relay.send(request, attempt, way, held_since)),
         });
-        if let Ok(outcome) = host.until(limit, &mut sending).await {
+        let first_asking =
+            Self::first_asking(now, limit).filter(|_| request.operation == Operation::Query);
+        if let Ok(outcome) = host.until(first_asking.unwrap_or(limit), &mut sending).await {
             return outcome;
         }
-        if request.operation == Operation::Query
+        if first_asking.is_some()
             && let Either::Left((outcome, _)) =
-                select(sending, self.overtime(request.id, target.node).boxed()).await
+                select(sending, self.overtime(request.id, way, limit).boxed()).await
         {
             return outcome;
         }

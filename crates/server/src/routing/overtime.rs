@@ -1,15 +1,16 @@
 //! Waiting past its deadline for a query that is still advancing.
 //!
 //! A search of a large namespace that is not cached can take any time, and a resend would only begin
-//! again. So once a query is overdue, the router keeps asking its node how many steps it has taken.
-//! A query that has taken none, as under an owner that hangs, is given up at once.
+//! again. So from just before a query is overdue, the router keeps asking its node how many steps it has
+//! taken. A query that has taken none, as under an owner that hangs, gets no overtime. One whose reads
+//! fall silent ends by itself, since the bucket's client gives those up.
 
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Service};
+use freshet_host::Instant;
 
 use super::Router;
-use crate::forward::{Message, Steps, Wire};
+use super::relay::Way;
 
 /// How often it asks, and how long it waits to be told.
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,16 +22,31 @@ const MAX_STEP: Duration = Duration::from_secs(45);
 const MAX_SILENCES: u32 = 4;
 /// However well it advances.
 const MAX_OVERTIME: Duration = Duration::from_secs(300);
+/// The bucket's client gives up a silent read after 5 s, so an attempt that has lasted longer than this
+/// has got some bytes. A younger one may be the repeat of one that got none.
+const MIN_ATTEMPT: Duration = Duration::from_secs(6);
 
 impl Router {
-    /// Ends when the overdue `request` at `node` is no longer worth waiting for.
-    pub(super) async fn overtime(&self, request: u64, node: Incarnation) {
+    /// When to begin asking about an attempt that is `sent` now, if it may go on past its `limit`.
+    pub(super) fn first_asking(sent: Instant, limit: Instant) -> Option<Instant> {
+        (sent + MIN_ATTEMPT <= limit).then(|| sent + (limit - sent - ASKING_INTERVAL))
+    }
+
+    /// Ends when `request` is past its `limit`, and no longer worth waiting for. It runs here, or else
+    /// is asked about by the `way` that it went, since its reply must come back by that.
+    pub(super) async fn overtime(&self, request: u64, way: Option<Way>, limit: Instant) {
+        self.watch(request, way).await;
+        self.owner.host.sleep_until(limit).await;
+    }
+
+    /// Ends when it has stopped advancing.
+    async fn watch(&self, request: u64, way: Option<Way>) {
         let (host, cluster) = (&self.owner.host, &self.owner.cluster);
         let began = host.now();
         let (mut steps, mut last_step, mut silences) = (0, began, 0);
         while !cluster.is_in_outage() {
             let next = host.now() + ASKING_INTERVAL;
-            match host.until(next, self.steps_at(node, request)).await.ok().flatten() {
+            match host.until(next, self.steps_of(request, way)).await.ok().flatten() {
                 // A query that has been started again counts from 0.
                 Some(taken) if taken != steps && taken > 0 => {
                     (steps, last_step, silences) = (taken, host.now(), 0)
@@ -46,12 +62,10 @@ impl Router {
         }
     }
 
-    async fn steps_at(&self, node: Incarnation, request: u64) -> Option<u32> {
-        let cluster = &self.owner.cluster;
-        if cluster.view().me == Some(node) {
-            return self.owner.running.steps_of(request);
+    async fn steps_of(&self, request: u64, way: Option<Way>) -> Option<u32> {
+        match way {
+            Some(way) => self.relay.steps(request, way).await,
+            None => self.owner.running.steps_of(request),
         }
-        let reply = cluster.call(node, Service::Forward, Message::Steps { request }.encode()).await;
-        Steps::decode(&reply.ok()?).ok()?.taken
     }
 }

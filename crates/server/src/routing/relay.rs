@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::peers::{Link, Peers};
 use crate::arriving::refusal_of;
-use crate::forward::{Attempt, Message, Outcome, Request, Wire};
+use crate::forward::{Attempt, Message, Outcome, Request, Steps, Wire};
 use crate::limits::sized;
 
 /// A round trip that takes longer has met a lost packet, a full queue or a cut.
@@ -24,6 +24,20 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SLOW_PINGS: u32 = 3;
 /// Copying a byte takes about this many times less than parsing one.
 const COPYING_IS_FASTER: usize = 32;
+
+/// The node to call, and the one that it is to pass the message on to, if any.
+#[derive(Clone, Copy)]
+pub(crate) struct Way {
+    to: Incarnation,
+    onward: Option<Incarnation>,
+}
+
+impl Way {
+    /// With no detour.
+    pub(crate) fn to(to: Incarnation) -> Self {
+        Self { to, onward: None }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Relay {
@@ -37,24 +51,22 @@ impl Relay {
         Self { host, cluster, peers }
     }
 
-    pub(super) async fn deliver(
-        &self,
-        request: &Request,
-        attempt: Attempt,
-        to: Incarnation,
-        held_since: Instant,
-    ) -> Outcome {
-        let (node, onward) = self.detour(to).map_or((to, None), |through| (through, Some(to)));
-        self.send(request, attempt, node, onward, held_since).await
+    pub(super) fn way_to(&self, to: Incarnation) -> Way {
+        self.detour(to).map_or(Way::to(to), |through| Way { to: through, onward: Some(to) })
     }
 
-    /// One call to `to`, which is to pass the request on to `onward`, if any.
+    /// How far the query has come that was sent this `way`, unless that cannot be learned.
+    pub(crate) async fn steps(&self, request: u64, Way { to, onward }: Way) -> Option<u32> {
+        let message = Message::Steps { request, onward }.encode();
+        Steps::decode(&self.cluster.call(to, Service::Forward, message).await.ok()?).ok()?.taken
+    }
+
+    /// Makes one call.
     pub(crate) async fn send(
         &self,
         request: &Request,
         attempt: Attempt,
-        to: Incarnation,
-        onward: Option<Incarnation>,
+        Way { to, onward }: Way,
         held_since: Instant,
     ) -> Outcome {
         if planted_cost("greet-before-forwarding") {

@@ -15,6 +15,7 @@ mod given_up;
 mod health;
 mod keys;
 mod links;
+mod long_queries;
 
 mod lookups;
 mod moves;
