@@ -42,3 +42,6 @@ These are the changes since `2dae3d4`.
 | The promise check: a request that two nodes died with is given up | Such a 503 breaks W4 unless two failures of nodes fell near it | As strict as the first version, by reading, which allowed any 503 amid faults. It is looser than the second. It counts failures of any node, orderly stops included, and not only of those that held the request. So it does not show that an innocent request is never given up |
 | The promise check: a purge waits for receipts that hold ids | Purges on request of `model-*` get 570 s, and not 240 s | A looser limit on time, which follows from the new wait for receipts. D2 names no time. By reading, a purge must still end and leave nothing, and the deadline of D1 is unchanged. But the bucket is searched only once all have ended, so another purge that said too soon that it was done has 330 s more to go unnoticed |
 | wait until a node that was paused takes writes again | An evicted node now refuses changes until it has rejoined. The next test's first attempt, which nothing resends, once came 3 ms too soon. Only the fixture changed | As strict, by reading: the added write goes to another namespace after the assertions, which are the same, and it fails the test if the node still refuses after 20 retries |
+| drop the tests of signs and corrections, which no longer exist | Six tests went with their mechanisms. Others run once, and not twice. Walks are counted by the codes that they score | As strict, by reading: the remaining limits are the same, and garbage in the codes is still tested. The fixtures no longer write signs or corrections, so segments that have them [were also searched by hand](recall-on-new-data.md) |
+| import the Parquet file of all types with --lossy | The import has that flag | As strict, by reading: the expected rows are the same, and another test requires the refusal without it |
+| Join the spaced initials of a jurisdiction or a name without their last period (not marked as a change of a test) | The expected failure has `B. C courts`, where it had `N. Y courts` | As strict, by reading: the old example is now asserted by a test that passes, and the new one shows what is left |

@@ -66,7 +66,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
 | Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
-| Availability | A query whose reads stall is held for up to 58 s, where it was 12. One that advances is held for up to five minutes more | [long_cold_query](bugs/long_cold_query.md) |
+| Availability | A query whose reads only trickle is held for up to 58 s, where it was 12. One that advances is held for up to five minutes more | [long_cold_query](bugs/long_cold_query.md) |
 | Availability | Without a lease, an overloaded node's queries wait up to 0.2 s longer. An SDK's repeat of a write waits up to 20 s for room before its 429. An overloaded link refuses some cold queries that would just have been answered | [bursts_stay_overloaded](bugs/bursts_stay_overloaded.md), [repeat_told_unknown](bugs/repeat_told_unknown.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |
 | Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |

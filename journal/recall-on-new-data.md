@@ -52,3 +52,33 @@ These ran on a release build without that fix, but for the last, on a machine wi
 The fix of [paging](bugs/paging.md) changed which rows a search returns, so its author tried five of the harder kinds again, with 40 queries for each figure. They were narrow cones of 512 and of 127 dimensions with stored queries
 far outside them, near copies, norms from 0.001 to 1,000, and noise that is searched by its own rows. With no filter, and under filters of 30% and 3%, the lowest recall at top 1, 10 or 100 was .995.
 A node with 8 MiB of cache gave the very same top 100 as the warm one, for all of eight queries of each kind. The last kind reported 0.999 after 201 audits, and had 0.999. `a_follower_finds_a_rare_name` now tests a follower.
+
+Someone who had not written that fix then ran seventeen kinds on a release build of `1c6e50c`. The first eleven are smaller versions of kinds above. The last six are new, and aim at the standing:
+codes of very unequal error side by side, distances near the limits of rounding, and ties. Each cell is of 30 queries, or 10 when uncached, against brute force in 64 bits.
+
+| Rows | First queries | Uncached | Follower | Beside writes | Filter of 30% | Filter of 3% | Fused |
+|---|---|---|---|---|---|---|---|
+| 10,000 × 512 in a narrow cone; queries far outside it, and stored | 1 / 1 / .997 | 1 / 1 / .999 | 1 / 1 / .997 | 1 / 1 / .998 | 1 / 1 / .998 | 1 / 1 / .997 | 1 / 1 / .997 |
+| 50,000 × 127, likewise | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / .998 | 1 / 1 / .999 | 1 / 1 / .998 | 1 / 1 / 1 |
+| 6,000 × 1,023 of noise, beside one near row | 1 / 1 / .999 | 1 / 1 / .998 | 1 / 1 / .999 | 1 / 1 / .999 | 1 / .997 / .999 | 1 / 1 / 1 | 1 / 1 / .999 |
+| 5,000 × 2,049 of noise, `f16` | 1 / 1 / .999 | 1 / 1 / .998 | 1 / 1 / .999 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / .999 |
+| 10,000 × 511, copies of 100 with jitter from 0.001 to 0.1 | 1 / 1 / 1 | 1 / 1 / .999 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 15,000 × 255, norms from 0.001 to 1,000; Euclidean | 1 / 1 / .998 | 1 / 1 / .999 | 1 / 1 / .998 | 1 / 1 / .999 | 1 / 1 / .999 | 1 / 1 / 1 | 1 / 1 / .998 |
+| 15,000 × 257 on six shells, queries near the origin; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 6,000 × 1,025 with six entries each | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 30,000 × 65 in three tight and distant clumps, `f16`; Euclidean | 1 / 1 / .999 | 1 / 1 / .999 | 1 / 1 / .999 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / .999 |
+| 40,000 × 15, cubes of noise | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 8,000 × 513, alike only in the last 24 | 1 / 1 / .998 | 1 / 1 / 1 | 1 / 1 / .998 | 1 / 1 / .999 | 1 / 1 / .999 | 1 / 1 / 1 | 1 / 1 / .998 |
+| 16,000 × 256, half in a tiny ball and half in a halo around it; far queries; Euclidean | 1 / .987 / .997 | 1 / .990 / .998 | 1 / .987 / .997 | 1 / 1 / .998 | 1 / .997 / .998 | 1 / 1 / 1 | 1 / .987 / .997 |
+| 20,000 × 129, copies of 40 with jitter from 0.000001 to 0.0001; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / .997 / 1 | 1 / 1 / 1 |
+| 30,000 × 63 of zeros and ones, so with many ties; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 15,000 × 128 of noise times 1e-18; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 40,000 × 31, one entry 300 times the others; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / .997 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 40,000 × 3 of noise | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+
+- All of it was run again on segments that `2dae3d4` had written. The lowest figure was .990.
+- The namespaces are small, so the node with 8 MiB of cache came to hold the codes of about half of them, though not their rows. Beside writes, a client kept writing random tenths of the rows again, with an indexer at work.
+- Followers counted 58 to 89 of each 90 queries, but only 2 for the second kind on new segments.
+- For each kind and each build's segments, 100 rows were sought by their own vectors, before the writes and beside them. Each search returned that row or an equal one. Tails of 3,000 rows with no indexer had a recall of 1.
+- Five pages of unequal sizes made up one search of 100, and four under `limit.per` made up one of 70. That held for ten queries of each kind, on the owner and with the pages taking turns between owner and follower.
+- The reported recall was not measured again.

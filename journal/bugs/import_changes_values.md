@@ -19,3 +19,8 @@ The import stops at either, in any format, and names the row and the column. The
 ## Cost
 
 Many files that pandas or Spark wrote need `--lossy`. The elements of a vector are still rounded to its declared precision.
+
+## Attempts to break it
+
+Someone else exported a namespace, imported the file without `--lossy`, and exported that. The two files were the same. The rows had times from the years 1 to 9999, alone and in arrays, a string that looks like a fine time,
+an empty array, and long integers and floats. The refusals were only read.

@@ -15,14 +15,14 @@ The limit is old. But a search now reads [the codes of every matching row](start
 
 ## Fix
 
-A query counts its *steps*: each round of reads that it begins, and each search that it ends. Once it is overdue, its router [asks for that count](../../crates/server/src/routing/overtime.rs) every second.
-It gives up at once if there has been no step, or the bucket is unreachable. Otherwise it waits while there is a step every 45 s, for five minutes at most. A page now takes [one search](paging.md).
+A query counts its *steps*: each round of reads that it begins, and each search that it ends. From a second before it is overdue, its router [asks for that count](../../crates/server/src/routing/overtime.rs) every second.
+It gives up on time if there has been no step, the attempt is under 6 s old, or the bucket is unreachable. Otherwise it waits while there is a step every 45 s, for five minutes at most. A page now takes [one search](paging.md).
 
-One warm search that computes for 12 s takes no step, and is still cut off, as is a query whose router cannot reach its node directly. The official SDKs give up after 60 s unless they are told otherwise.
+One warm search that computes for 12 s takes no step, and is still cut off. The official SDKs give up after 60 s unless they are told otherwise.
 
 ## Cost
 
-A query whose reads stall is held for up to 58 s, where it was 12. Peers have one more message, and each query takes a lock twice.
+A query that advances [is held for longer than was promised](long_queries_are_held.md). One whose reads only trickle can wait 58 s for its 503. Peers have one more message, and each query takes a lock twice.
 
 ## Attempts to break it
 
@@ -32,3 +32,7 @@ Its author sent 8 or 16 `kNN` searches in one request to real processes with 8 M
 Two got a 503 that spoke of freshness, soon after the rows were loaded, and the next request succeeded. Each had run for longer than `--grace`, so most likely a merge's inputs had been collected under it.
 A query that long can fail once for each merge, unless `--grace` is raised. It now gets a new proof after its deadline, and so says that it outlasted its snapshot.
 So does a query that is started again on a slower lane, which was found by reading. Neither of those two changes has a test.
+
+Someone else staged stalls in the simulation, and found [three mistakes in the overtime](overtime_misjudged.md). On real processes, a node that got SIGTERM during a query of minutes ended in good order after 115 s, and cut that query off.
+Meanwhile another node took a write to its namespace. A namespace that was deleted under such a query lost its segments after 5.7 s, with a `--grace` of 5 s, and the query got a 503 a second later.
+By reading, a query's reads put nothing on the cache disk, and its memory stays charged to its key.

@@ -22,3 +22,10 @@ Only `$dist` is rounded. Scores that have no such value are plain floats, and ti
 ## Cost
 
 A ranking by long values takes 24 more bytes for each row of each segment that has one. Two rows can show one `$dist` and not be in order of id.
+
+## Attempts to break it
+
+Someone else sent a real node over 8,000 random expressions, with weights and midpoints from 1e-300 to 1e300, over floats and integers at their limits. Each was asked at several depths, of a segment and of a tail, and inside a fused query.
+None caused a panic or a `$dist` that is not a number. One of them, and one of four orders that were checked against exact fractions, showed [long_scores_at_extremes](long_scores_at_extremes.md).
+Two more differ from exact fractions only among rows that show one `$dist`, and were left. Distances of 0 and 1 tie under a midpoint of 1e30, as they do in floats.
+And where a steep `Decay` underflows to 0, nulls come before long values. Making those tie was tried and dropped, since it lost the order of the long values.

@@ -44,3 +44,10 @@ that were in the bucket. For real questions a query then read 46 MB where it rea
 ## Attempts to break it
 
 Its author compared four pages of unequal sizes, from a node that had cached nothing, with one warm search of another process. They agreed for all of 60 queries, at 128 and at 768 dimensions.
+
+Someone else ran [seventeen kinds of data](../recall-on-new-data.md#after-signs-and-corrections-were-removed) on real processes, on new segments and on those of `2dae3d4`. The lowest recall was .987.
+No pages differed from one search: with ties, under `limit.per`, or when they took turns between an owner and a follower. Fused queries were checked for recall, and not page by page.
+
+Two plain fixes for what is left were thought through, and not built: to let the effort decide only what is measured first, and to cut pages by the standing at a fixed effort. Either keeps a raised effort from changing
+any answer, and so from raising the recall. If a raise brings a row into the first page, a client that got that page before the raise needs the row on a later one, and a client that got it after must not have it there.
+Both send the same request for the second page. Only a cursor that carries the effort could tell them apart, and the API has none.
