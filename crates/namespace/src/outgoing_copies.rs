@@ -19,7 +19,7 @@ use freshet_storage::paths;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{MutexGuard, Notify, oneshot};
 
 use crate::collect::Collector;
 use crate::context::Context;
@@ -38,7 +38,10 @@ const RECORD_TIMES_PER_COLLECTION: u32 = 12;
 
 /// The pause between looks at the destinations, and the limit for one.
 const REVIEW_STEP: Duration = Duration::from_secs(2);
-const CONCURRENT_READS: usize = 64;
+const CONCURRENT_READS: usize = 128;
+
+/// The pause between a copy's looks for room in the record.
+const ROOM_STEP: Duration = Duration::from_millis(250);
 
 /// The copy for which a description is wanted.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -55,6 +58,9 @@ pub(crate) struct OutgoingCopies {
     tenure: Arc<Tenure>,
     collector: Arc<Collector>,
     ledger: Mutex<Ledger>,
+    /// Ends the pause before the next review. If each copy that waits made its own, a burst would
+    /// read every destination's head hundreds of times.
+    room_is_wanted: Notify,
 }
 
 #[derive(Default)]
@@ -69,7 +75,8 @@ struct Ledger {
 
 impl OutgoingCopies {
     pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, head: &Head) -> Arc<Self> {
-        let outgoing = Arc::new(Self { tenure, collector, ledger: Mutex::default() });
+        let (ledger, room_is_wanted) = Default::default();
+        let outgoing = Arc::new(Self { tenure, collector, ledger, room_is_wanted });
         outgoing.follow(&head.copies);
         outgoing
     }
@@ -110,13 +117,7 @@ impl OutgoingCopies {
     ) -> Result<Description, Error> {
         let tenure @ Tenure { context, name, .. } = &*self.tenure;
         // Under the head's lock no swap is under way, and the state is in line with the head.
-        let lock = || context.host.until(deadline, tenure.head.lock());
-        let mut saved = lock().await.map_err(|_| head_is_busy())?;
-        if saved.head.copies.is_full() {
-            drop(saved);
-            self.review().await?;
-            saved = lock().await.map_err(|_| head_is_busy())?;
-        }
+        let mut saved = self.lock_with_room(asker, deadline).await?;
         let state = tenure.look(deadline, State::clone).await?;
         let exists = state.documents.existing()?.is_some();
         let description = match self.choose_spare(&saved.head.copies, asker, exists) {
@@ -133,6 +134,31 @@ impl OutgoingCopies {
         // Held before the proof, which may take long enough for a merge to be published and collected.
         context.holds.extend(name, &description.parts(), context.host.now());
         Ok(description)
+    }
+
+    /// Locks the head once it has room for the copy, or that needs none, or time is running out.
+    async fn lock_with_room(
+        &self,
+        asker: &Asker,
+        deadline: Instant,
+    ) -> Result<MutexGuard<'_, SavedHead>, Error> {
+        let Tenure { context, head, replica, .. } = &*self.tenure;
+        loop {
+            let saved = context.host.until(deadline, head.lock()).await;
+            let saved = saved.map_err(|_| head_is_busy())?;
+            let (copies, exists) = (&saved.head.copies, saved.head.contents.is_some());
+            let lacks_room = exists
+                && copies.is_full()
+                && asker.copy.as_ref().is_some_and(|copy| !copies.is_running(copy))
+                && self.choose_spare(copies, asker, exists).is_none();
+            if !lacks_room || context.host.now() + 4 * ROOM_STEP >= deadline {
+                return Ok(saved);
+            }
+            drop(saved);
+            replica.read(|_| ())?;
+            self.room_is_wanted.notify_one();
+            context.host.sleep(ROOM_STEP).await;
+        }
     }
 
     /// Only a key shows that a request is not for a new namespace of the same name. One that shows no
@@ -183,7 +209,8 @@ impl OutgoingCopies {
 
     async fn review_until_none_is_left(self: Arc<Self>) {
         loop {
-            self.tenure.context.host.sleep(REVIEW_STEP).await;
+            let host = &self.tenure.context.host;
+            let _ = host.timeout(REVIEW_STEP, self.room_is_wanted.notified()).await;
             let saved = self.tenure.head.lock().await;
             if saved.head.copies.is_empty() || !self.tenure.replica.is_serving() {
                 self.ledger.lock().is_reviewed = false;

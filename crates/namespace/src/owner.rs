@@ -199,7 +199,8 @@ impl Owner {
         self.outgoing_copies.renew(copy);
     }
 
-    /// Identifies a copy into this namespace. `None` if that has documents, so that it will be refused.
+    /// Identifies a copy into this namespace. `None` if that has documents or is read-only, so that it
+    /// will be refused.
     pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
         // The id is stored, which the key's own hash must not be.
         let key = match identity {
@@ -207,6 +208,7 @@ impl Owner {
             Identity::Anonymous | Identity::Numbered { .. } => None,
         };
         let if_empty = |state: &State| {
+            state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;
             live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(state.generation)
         };

@@ -14,8 +14,8 @@ use crate::age::Age;
 use crate::paths::Part;
 use crate::position::Generation;
 
-/// These bound the size of a head. At either limit a further copy is refused until one has ended.
-const MAX_COPIES: usize = 256;
+/// These bound the size of a head. At either limit a further copy waits until one has ended.
+const MAX_COPIES: usize = 1024;
 const MAX_SPARES: usize = 8;
 
 /// What all the attempts at one copy have in common.

@@ -265,3 +265,54 @@ fn a_deleted_source_is_purged_in_time_if_nobody_comes_back_for_its_copy() {
         assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Absent);
     });
 }
+
+#[test]
+fn copies_that_are_refused_keep_no_deleted_source_from_being_purged() {
+    tell(adjust, async |client| {
+        create(client).await;
+        let call = async |method: &str, path: &str, body| {
+            super::keys::send(client, 0, http::Request::builder().method(method).uri(path), body)
+                .await
+        };
+        let (path, metadata) = ("/v2/namespaces/held", "/v1/namespaces/held/metadata");
+        assert_eq!(call("POST", path, serde_json::json!({"upsert_rows": [{"id": 1}]})).await, 200);
+        assert_eq!(call("POST", path, serde_json::json!({"deletes": [1]})).await, 200);
+        assert_eq!(call("PATCH", metadata, serde_json::json!({"read_only": true})).await, 200);
+        let copy = || call("POST", path, serde_json::json!({"copy_from_namespace": NAME}));
+        assert_eq!(copy().await, 400);
+        client.perform(NAME, Operation::Delete).await;
+        let world = &client.fleet.world;
+        let deadline =
+            world.now() + freshet_simulation::purge_deadline(&client.fleet.plan.settings);
+        while world.now() < deadline {
+            assert!(matches!(copy().await, 400 | 404));
+            sleep(ms(10_000)).await;
+        }
+        assert_eq!(with_mark(client, "", b""), [""; 0]);
+    });
+}
+
+/// They are more than the source's head can record at once.
+#[test]
+fn a_burst_of_branches_of_one_source_all_succeed_and_share_the_looks_at_their_heads() {
+    const BRANCHES: usize = 1_200;
+    let told = world::run(0, async |world| {
+        let client = &Client::new(Fleet::launch(&world, Plan::default()));
+        client.fleet.settle().await;
+        create(client).await;
+        client.await_index(NAME).await;
+        world.storage.take_requests();
+        let branch = |number: usize| {
+            let request = http::Request::post(format!("/v2/namespaces/branch-{number}"));
+            let body = serde_json::json!({"branch_from_namespace": NAME});
+            super::keys::send(client, number % 3, request, body)
+        };
+        let statuses = join_all((0..BRANCHES).map(branch)).await;
+        assert_eq!(statuses.iter().filter(|status| **status != 200).count(), 0);
+        let sent = world.storage.take_requests();
+        let reads = sent.iter().filter(|it| it.verb == Verb::Get && it.key.starts_with("heads/"));
+        let reads = reads.count();
+        assert!(reads < 20 * BRANCHES, "{reads} reads of heads");
+    });
+    told.unwrap();
+}
