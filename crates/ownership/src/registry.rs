@@ -393,7 +393,8 @@ impl Registry {
     async fn check_without_floor(&self, name: &Name, head: &Head) -> Result<(), Error> {
         let Context { host, bucket, .. } = &*self.context;
         let listed = list_all(bucket, &paths::prefix(name)).await?;
-        let checked = check_none_is_newer(host, bucket, name, head, &listed).await;
+        let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
+        let checked = check_none_is_newer(host, bucket, name, (head, &listed), is_replayed).await;
         checked.inspect_err(|error| report_damage(name, error))
     }
 

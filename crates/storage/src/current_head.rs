@@ -36,6 +36,10 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
         // It may have been saved since it was read. By now it must be there.
         _ => SavedHead::read(bucket, name).await?.ok_or_else(|| missing(&paths::head(name)))?,
     };
+    if floor.is_some_and(|floor| floor.revision == Floor::HIGHEST.revision) {
+        let reason = "a node has found a head here that rules out one of the namespace's objects";
+        return Err(damaged(&paths::head(name), reason));
+    }
     if !is_current(&saved) {
         return Err(damaged(&paths::head(name), "it is not the latest head that was saved"));
     }

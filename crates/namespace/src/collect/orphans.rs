@@ -36,7 +36,7 @@ impl Collector {
         let tail: BTreeSet<Position> =
             replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
         self.ensure_marker().await?;
-        self.check_head(&saved, &listed).await?;
+        self.check_head(&saved, &listed, &tail).await?;
         let orphan = |key: &str| {
             Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
         };
@@ -72,11 +72,18 @@ impl Collector {
 
     /// Fails if what was `listed` shows that we began from an old head. Our answers lack acknowledged
     /// writes then, so the tenure ends, and the floor is made to refuse this head from now on.
-    async fn check_head(&self, saved: &SavedHead, listed: &[Listed]) -> Result<(), Error> {
-        let Tenure { context, name, .. } = &*self.tenure;
+    async fn check_head(
+        &self,
+        saved: &SavedHead,
+        listed: &[Listed],
+        tail: &BTreeSet<Position>,
+    ) -> Result<(), Error> {
+        let Tenure { context, name, epoch, .. } = &*self.tenure;
         let head = self.tenure.revise(saved);
-        let checked =
-            check_none_is_newer(&context.host, &context.bucket, name, &head, listed).await;
+        let ours = epoch.start()..head.confirmed_end();
+        let is_replayed = |position| tail.contains(&position) || ours.contains(&position);
+        let (host, bucket) = (&context.host, &context.bucket);
+        let checked = check_none_is_newer(host, bucket, name, (&head, listed), is_replayed).await;
         if let Err(error @ Error::Damaged(_)) = &checked {
             // An owner that has been replaced cannot judge what its successors have made.
             self.check_seals().await?;

@@ -21,12 +21,15 @@ use crate::floor::Floor;
 use crate::head::Head;
 use crate::list::list_all;
 use crate::log::SEAL_BYTES;
-use crate::newer_objects::check_none_is_newer;
+use crate::newer_objects::{find_newer, parse_listing, rules_out};
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
 use crate::receipts::read_receipts;
 
 /// Each round reads only what is new, so a second or third is nearly always the last.
 const MAX_ROUNDS: usize = 32;
+
+/// Each takes a round trip to find. Any further ones are named once these have been moved.
+const MAX_RULED_OUT: usize = 256;
 
 /// What was found of one namespace.
 #[derive(Clone, Debug, Default)]
@@ -107,11 +110,8 @@ impl Verifier<'_> {
         let (mut head, mut known_sound) = (self.read_head(name).await?, BTreeSet::new());
         for _ in 0..MAX_ROUNDS {
             let listed = list_all(self.bucket, &paths::prefix(name)).await?;
-            let sizes =
-                listed.iter().filter_map(|it| Some((Part::parse(name, &it.key)?, it.bytes)));
-            let (sound, faults) = Default::default();
-            let mut round =
-                Round { verifier: self, name, head: &head, sizes: sizes.collect(), sound, faults };
+            let (sizes, (sound, faults)) = (parse_listing(name, &listed), Default::default());
+            let mut round = Round { verifier: self, name, head: &head, sizes, sound, faults };
             // The log goes first, since it is collected soonest.
             let open_end = round.check_log().await?;
             let after_log = self.read_head(name).await?;
@@ -122,7 +122,7 @@ impl Verifier<'_> {
             if !outrun && round.faults.keys().all(|part| latest.needs(*part)) {
                 // A lost entry may be all that is wrong, and that has been found already.
                 if round.faults.is_empty() {
-                    check_none_is_newer(self.host, self.bucket, name, &latest, &listed).await?;
+                    round.check_none_is_newer(&latest).await?;
                 }
                 return Ok(round.conclude(listed));
             }
@@ -158,6 +158,20 @@ impl Round<'_> {
             self.note(Part::Checkpoint(id), read.map(drop))?;
         }
         self.check_segments().await
+    }
+
+    /// Names each object that the `latest` head rules out, since a repair must move them all.
+    async fn check_none_is_newer(&mut self, latest: &Head) -> Result<(), Error> {
+        let (Verifier { host, bucket, .. }, name) = (self.verifier, self.name);
+        let mut parts = self.sizes.clone();
+        parts.retain(|part, _| !self.sound.contains(part));
+        while self.faults.len() < MAX_RULED_OUT
+            && let Some(part) = find_newer(host, bucket, name, latest, &parts).await?
+        {
+            parts.remove(&part);
+            self.note(part, Err(rules_out(name, part)))?;
+        }
+        Ok(())
     }
 
     /// Records how the check of `part` went. Any error but damage ends the round.

@@ -196,6 +196,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
+    /// Fails its listings, so that it sweeps nothing, likewise.
+    pub fn refuse_listings(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::List];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
     /// Fails its reads and swaps of floors, likewise.
     pub fn refuse_floors(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Floor];

@@ -3,6 +3,8 @@
 //! Each case must give the right answer, or an error that `verify` sees too. It must harm no other
 //! object and no other namespace, and both of the guide's repairs must work.
 
+use freshet_cluster::ROSTER_FLOOR_KEY;
+
 use super::*;
 
 /// Has the same history as `NAME`, so that its objects fit the same places.
@@ -117,6 +119,8 @@ fn harms(sound: &Sound, key: &str) -> Vec<(&'static str, Option<Bytes>)> {
     if let Some(last) = body.len().checked_sub(1) {
         bodies.extend([0, last / 2, last].map(|length| ("cut", body.slice(..length))));
         bodies.extend([20, last / 2, last - 8].map(|place| ("flipped", flipped(body, place))));
+    } else {
+        bodies.push(("filled", "not empty".into()));
     }
     let bodies = bodies.into_iter().filter(|(_, other)| other != body);
     bodies.map(|(harm, body)| (harm, Some(body))).chain([("lost", None)]).collect()
@@ -225,4 +229,22 @@ fn nor_to_one_that_was_deleted_and_written_again() {
 #[test]
 fn nor_to_one_that_is_deleted() {
     try_all(Shape::Deleted, &["heads", "receipts"]);
+}
+
+/// No process starts on a damaged roster, so that is left to the tests of real processes.
+#[test]
+fn no_damage_to_the_rosters_floor_fails_a_request() {
+    let sound = tell_afresh(async |rig| build(rig, Shape::Sealed).await);
+    for (harm, body) in harms(&sound, ROSTER_FLOOR_KEY) {
+        let mut objects = sound.objects.clone();
+        objects.remove(ROSTER_FLOOR_KEY);
+        objects.extend(body.map(|body| (ROSTER_FLOOR_KEY.into(), body)));
+        let told = tell_from(1, &objects, async |rig| {
+            assert_eq!([rig.rows(NAME).await, rig.rows(TWIN).await], sound.rows);
+            assert_eq!(rig.try_write(NAME, &[EXTRA], &[], None).await, 200);
+            rig.restart_node().await;
+            assert_eq!(old_rows(rig, true).await, sound.rows[0]);
+        });
+        told.unwrap_or_else(|reason| panic!("{harm}: {reason}"));
+    }
 }

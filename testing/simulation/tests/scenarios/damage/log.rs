@@ -104,7 +104,7 @@ fn another_namespaces_entry_or_seal_is_damage() {
 }
 
 /// What another cluster has in this slot of a namespace of the same name.
-fn entry_of_another_cluster(key: &str) -> Option<Bytes> {
+pub(super) fn entry_of_another_cluster(key: &str) -> Option<Bytes> {
     let told = tell_from(7, &Objects::new(), async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 10..12).await;
@@ -187,6 +187,39 @@ fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_
         client.check();
     });
     told.unwrap();
+}
+
+#[test]
+fn a_follower_answers_nothing_from_another_clusters_entry() {
+    let key = slot(NAME, 1, 1);
+    let other = entry_of_another_cluster(&key);
+    for is_owner_gone in [false, true] {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            plan.indexers = 0;
+            let client = Client::new(Fleet::launch(&world, plan));
+            let fleet = &client.fleet;
+            fleet.settle().await;
+            let (owner, follower) = create(&client).await;
+            fleet.follow(follower, NAME, owner);
+            sleep(ms(2_000)).await;
+            let _no_takeover = [0, 1, 2].map(|node| world.refuse_roster_swaps(node));
+            let unfed = world.sever(Place::Process(owner), Place::Process(follower));
+            succeed(&client, owner, remove(1)).await;
+            world.storage.overwrite(&key, other.clone());
+            // The feed has only the latest entries, so it may have to read this one either way.
+            let _gone = is_owner_gone.then(|| world.sever(Place::Process(owner), Place::Processes));
+            let attempt = client.try_follower(follower, NAME, READ, ms(3_000)).await;
+            assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+            drop(unfed);
+            for _ in 0..5 {
+                client.try_follower(follower, NAME, READ, ms(3_000)).await;
+                sleep(ms(500)).await;
+            }
+            client.check();
+        });
+        told.unwrap();
+    }
 }
 
 /// An owner is replaced without hearing of it, and the bucket loses its successor's seal. Says whether

@@ -5,6 +5,7 @@ mod every_object;
 mod heads;
 mod leftovers;
 mod log;
+mod ruled_out;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,0 +1,186 @@
+//! Heads that the namespace's own objects show to be old, the guide's repair, and sound namespaces that
+//! must not be taken for such.
+
+use freshet_storage::claims::MAX_CLAIMS;
+
+use super::*;
+
+const HEAD: &str = "heads/tenant";
+const FLOOR: &str = "floors/tenant";
+
+/// A second owner has logged writes that no segment has, and the head is the first owner's again.
+/// Gives the objects as they were under each, and the true rows.
+async fn go_back_one_owner(rig: &Rig) -> (Objects, Objects, Rows) {
+    rig.write(NAME, &[1, 2, 3], &[]).await;
+    rig.index(NAME).await;
+    rig.kill_indexer();
+    let older = rig.objects();
+    rig.restart_node().await;
+    rig.append(NAME, 4..7).await;
+    let expected = rig.rows(NAME).await;
+    rig.kill_all_and_let_requests_land().await;
+    let exact = rig.objects();
+    rig.replace(HEAD, Some(older[HEAD].clone()));
+    (older, exact, expected)
+}
+
+/// The guide's steps for a head that rules out an object. Gives the objects that were moved out.
+async fn follow_the_guide(rig: &Rig, exact: &Objects, has_floor: bool) -> Vec<String> {
+    assert!(rig.damage().await.iter().any(|it| it.contains("rules out")));
+    rig.kill_all_and_let_requests_land().await;
+    rig.replace(HEAD, Some(exact[HEAD].clone()));
+    rig.replace(FLOOR, has_floor.then(|| exact[FLOOR].clone()));
+    let mut moved = Vec::new();
+    for _ in 0..3 {
+        let damage = rig.damage().await;
+        let is_named = |key: &String| damage.iter().any(|it| it.contains(key));
+        for key in rig.keys("namespaces/").into_iter().filter(is_named) {
+            rig.replace(&key, None);
+            moved.push(key);
+        }
+    }
+    assert_eq!(rig.damage().await, [""; 0]);
+    rig.restart_node().await;
+    rig.fleet.start(NODE + 1);
+    moved
+}
+
+/// The namespace has the `expected` rows, and goes on working through the epochs that the wrong head used.
+async fn check_repaired(rig: &Rig, expected: Rows) {
+    let mut expected = expected.unwrap();
+    for id in 100..104 {
+        assert_eq!(rig.rows(NAME).await.as_ref(), Ok(&expected));
+        rig.write(NAME, &[id], &[]).await;
+        expected.as_array_mut().unwrap().push(json!({"id": id, "tenant": NAME}));
+        sleep(SWEEPING_TIME).await;
+        rig.restart_node().await;
+    }
+    assert_eq!((rig.rows(NAME).await, rig.damage().await), (Ok(expected), vec![]));
+}
+
+#[test]
+fn a_later_owners_entries_rule_out_a_head_whose_floor_is_lost() {
+    tell_afresh(async |rig| {
+        let (_, exact, expected) = go_back_one_owner(rig).await;
+        rig.replace(FLOOR, None);
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, Err(500));
+        assert_eq!(follow_the_guide(rig, &exact, false).await, [""; 0]);
+        check_repaired(rig, expected).await;
+    });
+}
+
+#[test]
+fn a_later_owners_entries_are_not_collected_under_a_head_that_went_back_with_its_floor() {
+    for is_released_first in [true, false] {
+        tell_afresh(async |rig| {
+            let (older, exact, expected) = go_back_one_owner(rig).await;
+            rig.replace(FLOOR, Some(older[FLOOR].clone()));
+            if is_released_first {
+                let _unswept = rig.world.refuse_listings(NODE);
+                rig.restart_node().await;
+                rig.rows(NAME).await.unwrap();
+                rig.fleet.stop(NODE).await;
+            }
+            rig.restart_node().await;
+            rig.rows(NAME).await.ok();
+            sleep(SWEEPING_TIME).await;
+            assert!((0..3).all(|place| rig.world.storage.read(&slot(NAME, 2, place)).is_some()));
+            assert_eq!(rig.rows(NAME).await, Err(500));
+            follow_the_guide(rig, &exact, true).await;
+            check_repaired(rig, expected).await;
+        });
+    }
+}
+
+/// Entries and seals that stayed would damage the epochs that the true head has yet to begin.
+#[test]
+fn the_guides_repair_removes_all_that_was_written_on_top_of_a_wrong_head() {
+    for (owners, has_floor) in [(1, true), (1, false), (3, true), (3, false)] {
+        tell_afresh(async |rig| {
+            rig.write(NAME, &[1, 2, 3], &[]).await;
+            rig.index(NAME).await;
+            let older = rig.objects();
+            rig.write(NAME, &[4], &[1]).await;
+            rig.index(NAME).await;
+            let expected = rig.rows(NAME).await;
+            rig.kill_all_and_let_requests_land().await;
+            let exact = rig.objects();
+            for (key, body) in older.into_iter().filter(|(key, _)| key.contains(NAME)) {
+                rig.replace(&key, Some(body));
+            }
+            let unswept = rig.world.refuse_listings(NODE);
+            for _ in 0..owners {
+                rig.restart_node().await;
+                rig.append(NAME, 50..55).await;
+            }
+            drop(unswept);
+            rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            assert_eq!(rig.rows(NAME).await, Err(500));
+            let moved = follow_the_guide(rig, &exact, has_floor).await;
+            assert!(moved.iter().all(|key| !exact.contains_key(key)), "{moved:?}");
+            check_repaired(rig, expected).await;
+        });
+    }
+}
+
+/// Each owner's objects land again after every later claim, as uploads that were held up would.
+#[test]
+fn late_objects_of_any_earlier_owner_rule_out_nothing() {
+    tell_afresh(async |rig| {
+        let mut all = Objects::new();
+        for id in 0..MAX_CLAIMS as u64 + 4 {
+            rig.write(NAME, &[id], &[]).await;
+            all.extend(rig.objects());
+            match id % 6 {
+                0 | 3 => rig.index(NAME).await,
+                1 => assert_eq!(rig.delete(NAME).await, 200),
+                4 => rig.fleet.stop(NODE).await,
+                _ => {}
+            }
+            all.extend(rig.objects());
+            rig.restart_node().await;
+            if id % 5 == 0 {
+                rig.replace(FLOOR, None);
+            }
+            for (key, body) in all.iter().filter(|(key, _)| key.starts_with("namespaces/")) {
+                if rig.world.storage.read(key).is_none() {
+                    rig.replace(key, Some(body.clone()));
+                }
+            }
+            assert_eq!(rig.damage().await, [""; 0]);
+            sleep(ms(5_000)).await;
+        }
+        assert!(rig.rows(NAME).await.is_ok());
+    });
+}
+
+/// Neither repair may be taken for a head that has gone back.
+#[test]
+fn either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor() {
+    let key = slot(NAME, 1, 1);
+    let other = super::log::entry_of_another_cluster(&key);
+    for (is_deleted, is_reopened) in [(true, true), (true, false), (false, true)] {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..2).await;
+            let (mut expected, exact) = (rig.rows(NAME).await, rig.replace(&key, other.clone()));
+            rig.replace(FLOOR, None);
+            if is_reopened {
+                rig.restart_node().await;
+                assert_eq!(rig.rows(NAME).await, Err(500));
+            }
+            if is_deleted {
+                assert_eq!(rig.delete(NAME).await, 200);
+                rig.write(NAME, &[7], &[]).await;
+                expected = Ok(json!([{"id": 7, "tenant": NAME}]));
+                sleep(SWEEPING_TIME).await;
+            } else {
+                rig.replace(&key, exact);
+            }
+            rig.restart_node().await;
+            check_repaired(rig, expected).await;
+        });
+    }
+}
