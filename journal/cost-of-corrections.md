@@ -90,6 +90,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | Each fold of SDK writes stores an object of receipts, whose expiry swaps the head. A keyed or resent refusal takes a PUT | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [late_attempt_without_receipt](bugs/late_attempt_without_receipt.md) |
 | Requests | Two listings every half hour, with two reads for each namespace that has changed, and twice a day for all | [late_put_stays](bugs/late_put_stays.md) |
 | Requests | Opening a namespace makes one more GET, a first claim one more PUT, and the list call a third listing. A copy swaps its source's head twice, which adds a round trip | [missing_head](bugs/missing_head.md), [source_deleted_during_copy](bugs/source_deleted_during_copy.md) |
+| Requests | A listing for orphans reads one more entry for each epoch that has entries which its owner did not replay | [later_entries_collected](bugs/later_entries_collected.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |
 
 ## The monthly price

@@ -29,3 +29,7 @@ Two more requests for each upload of over 8 MiB on Azure.
 Committing an empty list of blocks discards them on Azurite too, but our library cannot make that conditional, so a false 404 could make it empty a live segment.
 
 A note before every part would only narrow what is left, since a process can stop between any two requests. The client library cannot ask for uncommitted blobs, so the request and its reply are changed on their way.
+
+## Attempts to break it
+
+Someone else read the change to listings, and found nothing. It was not run again.

@@ -19,3 +19,7 @@ The oldest node reads all pulses once an hour, and deletes those that have not c
 ## Cost
 
 A listing an hour, and a GET for each process. A process that wakes from a pause of over an hour finds its pulse gone, and acknowledges no write until it has written it again.
+
+## Attempts to break it
+
+Someone else read the fix, and found nothing: a live process whose pulse is deleted writes it again, unless its peers show that it is on another store. It was not run.

@@ -30,4 +30,5 @@ The origin adds 16 bytes to a head and a floor. Another cluster's floor now fail
 
 ## Attempts to break it
 
-The origin was only read, and nobody else has yet attacked the stamps. A head that comes with its own floor is a case of [wrong_head](wrong_head.md). A floor with no origin accepts any head, so a namespace of an earlier build is not taken for damaged, nor is it protected until its next claim.
+The origin was only read. The stamps were attacked in the simulation, and held: a follower that probes answers nothing from another cluster's entry, and both repairs work for such an entry beside a lost floor.
+A follower's check of an entry that it reads in order to catch up was only read. A head that comes with its own floor is a case of [wrong_head](wrong_head.md). A floor with no origin accepts any head, so a namespace of an earlier build is not taken for damaged, nor is it protected until its next claim.

@@ -29,7 +29,7 @@ A record is tied to the destination, its generation and the key, so a finished c
 ## Cost
 
 A copy takes one more round trip, and two swaps of its source's head. While it is recorded, the source's owner reads the destination's head every 2 s. A deleted source whose copy was abandoned stays in the bucket, and open on its owner,
-for up to five minutes more. A source has at most 256 unfinished copies and eight spares, beyond which a further copy gets a 503. Heads have a new field, and so do two messages.
+for up to five minutes more. A source has at most 1,024 unfinished copies and eight spares, beyond which a further copy waits, and then gets a 503. Heads have a new field, and so do two messages.
 
 Without a key, a new request cannot be told from a resend. So one that repeats an unanswered copy in that time, after the source was deleted, gets that copy and not a 404.
 
@@ -44,4 +44,8 @@ On a release build from before these attempts, the case that first showed it pas
 
 The spares in memory were attacked later, on a release build of `0adb3183`. The source was deleted during a copy, and the destination's node was killed. Another key, no header, the other kind of header and another destination each got a 404.
 The true resend got every row, with a key and with a retry count. Once the copy was deleted, a further resend brought nothing back.
-With the record in the head, the case that first showed it passes on a debug build, and 600 copies of one source, a hundred at a time, each got a 200. Nobody else has yet attacked that record.
+With the record in the head, the case that first showed it passes on a debug build, and 600 copies of one source, a hundred at a time, each got a 200.
+
+Someone else then attacked that record. Larger [bursts of branches](bursts_of_copies.md) failed on real processes, and a refused copy could keep a spare for ever. The rest was only read, and nothing was found:
+a spare has every deletion of a row, a purge on request waits for it, and no collector or sweep takes its objects. A copy needs a key that can write to the source, so no key can block its copies or its purge that could not delete it.
+A client that keeps beginning a copy and hanging up still keeps its spare, and `verify` does not read a spare's objects.

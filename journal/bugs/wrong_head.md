@@ -41,3 +41,7 @@ Each name that was ever claimed has one more small object. A namespace and its b
 The head of a namespace of the same name [in another cluster](head_of_another_cluster.md) was believed. By reading, a backup that is made as the guide says, with every process stopped, cannot hold a floor that is newer than its head.
 
 With [two damaged objects at once](../first-cases.md#variations), an older head beside a lost floor was still believed if all that was newer was a later owner's log. The listing now counts a log of a later epoch too.
+
+Someone else attacked the objects that rule a head out, and found that [a later owner's log did not](later_entries_collected.md), and that the guide's repair could not be followed. No false alarm was found.
+On real processes of `1c6e50c`, eight namespaces of `2dae3d4` got 8,000 orphans with random ids, half of them with the new tag, and then 36 owners in turn, most of them killed. One lost its floor twelve times. Every answer was right, and `verify` found no damage.
+In the simulation, every object of 36 owners landed again after each later claim, amid deletions and lost floors, and ruled out nothing. Lost replies to a claim, a listing that races with a takeover, and a deposed owner's late floor were only read, and left to the random faults.

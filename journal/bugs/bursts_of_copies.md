@@ -1,0 +1,33 @@
+# Hundreds of branches of one source took over a minute, and many got a 503
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Test:** `a_burst_of_branches_of_one_source_all_succeed_and_share_the_looks_at_their_heads` and `copies_that_are_refused_keep_no_deleted_source_from_being_purged` in `testing/simulation/tests/scenarios/copy_sources.rs`
+
+## How it showed
+
+It came with the fix to [source_deleted_during_copy](source_deleted_during_copy.md). Three nodes on a busy machine, with a bucket of 100-200 ms, were each sent a third of the branches of one small source, and nothing was resent.
+
+| Branches | At once | `2dae3d4` | `1c6e50c` | With the fix, on a debug build |
+|---|---|---|---|---|
+| 240 | 240 | 1.6 s | 3.3 s | FIX1 |
+| 600 | 600 | 2.8 s | 33.5 s, and 84 got a 503 | FIX2 |
+| 900 | 200 | 4.5 s | 82.1 s, and 108 got a 503 | FIX3 |
+
+By reading, a copy into an empty namespace that is read-only was recorded before it was refused. A client that kept sending it kept a deleted source in the bucket for as long.
+
+## Cause
+
+A source's head had room for 256 copies, and a finished one stays there for about 2 s. Each copy that found the head full read the heads of all the destinations by itself, and then tried only once more.
+
+## Fix
+
+The head has room for 1,024. A copy that finds it full wakes the one task that reviews the record, and waits for room for up to nine seconds. A copy into a read-only namespace is not recorded.
+
+## Cost
+
+During such a burst the source's head is up to four times as large, and its owner reads 128 heads at once, where it read 64.
+
+## Attempts to break it
+
+Nobody but its author has tried.
