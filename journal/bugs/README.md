@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 149: 5 open, 9 partly fixed, 133 fixed, 2 refuted.
+There are 151: 5 open, 9 partly fixed, 135 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -38,6 +38,7 @@ There are 149: 5 open, 9 partly fixed, 133 fixed, 2 refuted.
 | [import_nulls_empty_array](import_nulls_empty_array.md) | fixed | lost data | `freshet import` stored an empty array as null if the row that showed its type was replaced |
 | [import_says_success](import_says_success.md) | fixed | lost data | `freshet import` lost or changed values in five more ways, and reported success |
 | [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
+| [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
@@ -97,6 +98,7 @@ There are 149: 5 open, 9 partly fixed, 133 fixed, 2 refuted.
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
+| [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |

@@ -1,18 +1,18 @@
 # Hundreds of branches of one source took over a minute, and many got a 503
 
 - **Status:** fixed
-- **Harm:** broken promise
+- **Harm:** lost service
 - **Test:** `a_burst_of_branches_of_one_source_all_succeed_and_share_the_looks_at_their_heads` and `copies_that_are_refused_keep_no_deleted_source_from_being_purged` in `testing/simulation/tests/scenarios/copy_sources.rs`
 
 ## How it showed
 
 It came with the fix to [source_deleted_during_copy](source_deleted_during_copy.md). Three nodes on a busy machine, with a bucket of 100-200 ms, were each sent a third of the branches of one small source, and nothing was resent.
 
-| Branches | At once | `2dae3d4` | `1c6e50c` | With the fix, on a debug build |
-|---|---|---|---|---|
-| 240 | 240 | 1.6 s | 3.3 s | FIX1 |
-| 600 | 600 | 2.8 s | 33.5 s, and 84 got a 503 | FIX2 |
-| 900 | 200 | 4.5 s | 82.1 s, and 108 got a 503 | FIX3 |
+| Branches | At once | `2dae3d4` | `1c6e50c` |
+|---|---|---|---|
+| 240 | 240 | 1.6 s | 3.3 s |
+| 600 | 600 | 2.8 s | 33.5 s, and 84 got a 503 |
+| 900 | 200 | 4.5 s | 82.1 s, and 108 got a 503 |
 
 By reading, a copy into an empty namespace that is read-only was recorded before it was refused. A client that kept sending it kept a deleted source in the bucket for as long.
 

@@ -40,4 +40,4 @@ With the head and the floor both lost, a write got a 200 and started the namespa
 A listing at every use of a name with neither was built again, and closed that in the simulation. It is not in this build. A listing takes ten round trips, so it adds one to two seconds
 to every first write and every 404. Three stories about copies and sweeps failed with it, and the tests of real processes were not run with it.
 
-Someone else read the fix, and added an object under `names/` that is not what was written to the tests of every object. Nothing was found.
+Someone else read the fix, and found nothing. The tests of every object damage the one under `names/` too.
