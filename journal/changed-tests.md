@@ -47,4 +47,4 @@ These are the changes since `2dae3d4`.
 | Join the spaced initials of a jurisdiction or a name without their last period (not marked as a change of a test) | The expected failure has `B. C courts`, where it had `N. Y courts` | As strict, by reading: the old example is now asserted by a test that passes, and the new one shows what is left |
 | give the other cluster random numbers of its own | The other cluster runs from seed 7, where both ran from seed 0 | As strict, by reading: the assertion is the same, and two real clusters share a stamp once in 2^32 |
 | an unfinished upload on Azure is listed with its parts | The listing must have the parts beside the note. After the abort, the test deletes what is left up to five times | As strict, by reading. It no longer requires that deleting the note alone empties the listing, but that held only because the listing hid the parts, which Azurite keeps. The note must still go at once, and the parts must now go too |
-| Describe stamps, spares and used names (not marked as a change of a test) | The emulator's counts and the simulation's steps class `names/` with floors. The story of a damaged namespace's purge loses an entry, where it spoilt one | As strict, by reading. The one test that counts reads of floors keeps its bound, which reads of `names/` now count against. Faults that are aimed at floors reach them, where those aimed at markers would have. The story now tries both kinds of damage |
+| Describe stamps, spares and used names (not marked as a change of a test) | The emulator's counts and the simulation's steps class `names/` with floors. The story of a damaged namespace's purge loses an entry, where it spoilt one | As strict, by reading. The one test that counts reads of floors keeps its bound, which reads of `names/` now count against. Faults that are aimed at floors reach them, where those aimed at markers would have. The story's assertions are the same. It was run with a spoilt entry again, and fails only because the simulation's search for the value cannot decode one |

@@ -118,7 +118,9 @@ fn harms(sound: &Sound, key: &str) -> Vec<(&'static str, Option<Bytes>)> {
     bodies.extend(sound.earlier.iter().filter_map(|it| Some(("older", it.get(key)?.clone()))));
     if let Some(last) = body.len().checked_sub(1) {
         bodies.extend([0, last / 2, last].map(|length| ("cut", body.slice(..length))));
-        bodies.extend([20, last / 2, last - 8].map(|place| ("flipped", flipped(body, place))));
+        bodies.extend(
+            [last.min(20), last / 2, last - 8].map(|place| ("flipped", flipped(body, place))),
+        );
     } else {
         bodies.push(("filled", "not empty".into()));
     }

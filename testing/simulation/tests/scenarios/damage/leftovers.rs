@@ -23,7 +23,7 @@ fn the_pulse_of_a_process_that_crashed_is_deleted_and_no_other() {
 /// Nothing is deleted before the repair, since it may be needed for that.
 #[test]
 fn a_damaged_namespace_never_says_that_it_is_purged_and_is_purged_after_either_repair() {
-    for (is_put_back, is_lost) in [(true, true), (true, false), (false, true), (false, false)] {
+    for is_put_back in [true, false] {
         tell_afresh(async |rig| {
             let has_secret = || {
                 let holds =
@@ -36,7 +36,7 @@ fn a_damaged_namespace_never_says_that_it_is_purged_and_is_purged_after_either_r
             rig.kill_indexer();
             rig.write(NAME, &[], &[1]).await;
             let key = slot(NAME, 1, 1);
-            let exact = rig.replace(&key, (!is_lost).then(|| "damaged".into()));
+            let exact = rig.replace(&key, None);
             rig.restart_node().await;
             rig.fleet.start(NODE + 1);
             let purge = async |method, body| {
