@@ -87,11 +87,15 @@ impl FloorKeeper {
     pub async fn note_stored(&self, position: Position) {
         // We hold the sender, so the channel cannot close.
         let _ = self.first_gap.subscribe().wait_for(|gap| *gap == position).await;
-        let applied = position.next();
+        self.note_log_end(position.next());
+        self.first_gap.send_replace(position.next());
+    }
+
+    /// The log is in the bucket up to `applied`, without a gap.
+    pub fn note_log_end(&self, applied: Position) {
         self.wanted.send_modify(|wanted| {
             wanted.floor = wanted.floor.map(|floor| floor.merged(Floor { applied, ..floor }));
         });
-        self.first_gap.send_replace(applied);
     }
 
     /// Waits until the bucket's floor has all that was noted before the call, or a write of it has failed.

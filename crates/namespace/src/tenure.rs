@@ -117,13 +117,15 @@ impl Tenure {
         let now = context.host.now();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
         let floor = FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch);
+        let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
         if state.documents.existing().is_ok() {
             floor.note_head(&saved.head);
+            // An earlier owner may have stored entries that no floor mentions, and we answer their resends.
+            floor.note_log_end(end);
         }
         let mut backlog = Backlog::new(&context.settings, &context.memory, &state.tail, now);
         backlog.set_excess(state.excess_tail_bytes());
-        let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         Self {
             floor,
             claims: saved.head.claims.clone(),
@@ -333,7 +335,7 @@ impl Tenure {
 
     /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
     /// The seal alone shows that only if the bucket has not lost it. Nor would a lease, since a
-    /// successor seals the log before that has run out.
+    /// successor seals the log before that has run out. Likewise, a successor will read a head that is saved.
     pub(crate) async fn prove_unreplaced(&self) -> Result<(), Error> {
         let Context { host, cluster, .. } = &*self.context;
         let prove = || async {
@@ -365,6 +367,17 @@ impl Tenure {
             return Err(unsettled());
         }
         Ok(())
+    }
+
+    /// What an answer needs that changes nothing, but may acknowledge an earlier attempt which was
+    /// saved and never confirmed.
+    pub(crate) async fn prove_and_confirm(&self, deadline: Instant) -> Result<(), Failure> {
+        let confirmed = self.context.cluster.wait_for_bucket(deadline, self.confirm_saved());
+        let confirmed = async {
+            let confirmed = Box::pin(confirmed).await.and_then(Result::ok);
+            confirmed.ok_or_else(|| unavailable(NoProof::TimedOut).into())
+        };
+        futures::try_join!(self.prove(deadline), confirmed).map(drop)
     }
 
     /// When a purge is next due, as a time of day. The caller holds the head's lock.

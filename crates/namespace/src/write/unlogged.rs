@@ -155,7 +155,8 @@ impl Writer {
         self.answer_unchanged(call, identity, answer).await
     }
 
-    /// Swaps the head, which needs no proof: it fails if there is a successor.
+    /// Swaps the head. That fails if there is a successor, unless the bucket has put our head back,
+    /// so the change is then confirmed like an entry.
     async fn apply(
         &self,
         call: &Call,
@@ -179,8 +180,10 @@ impl Writer {
         });
         let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
         swapped.ok_or_else(unsettled)??;
-        match context.host.until(call.deadline, Box::pin(tenure.confirm_saved())).await {
-            Ok(Ok(())) => Ok(outcome),
+        let confirmed =
+            futures::future::try_join(tenure.prove_unreplaced(), tenure.confirm_saved());
+        match context.host.until(call.deadline, Box::pin(confirmed)).await {
+            Ok(Ok(_)) => Ok(outcome),
             _ => Err(unsettled().into()),
         }
     }

@@ -212,7 +212,12 @@ impl Writer {
             let outcome = self.submit(call, identity, Content::Unchanged(answer)).await?;
             return Ok(outcome.ok_or_else(no_longer_owner)?);
         }
-        self.tenure.prove(call.deadline).await?;
+        // A client takes either of these to mean that what it asked for has been done.
+        if matches!(answer, Ok(_) | Err(Error::NotFound(_))) {
+            self.tenure.prove_and_confirm(call.deadline).await?;
+        } else {
+            self.tenure.prove(call.deadline).await?;
+        }
         Ok(answer?)
     }
 
@@ -310,7 +315,11 @@ impl Writer {
         let verdict = self.pause(call.deadline).await?.group_commit.judge(identity).await;
         // Writes go on during the proof. Without it, receipts that a successor has collected would
         // pass for damage.
-        self.tenure.prove(call.deadline).await?;
+        if matches!(verdict, Ok(Verdict::Repeat(_))) {
+            self.tenure.prove_and_confirm(call.deadline).await?;
+        } else {
+            self.tenure.prove(call.deadline).await?;
+        }
         match verdict? {
             Verdict::Repeat(answer) => Ok(Some(answer?)),
             Verdict::Apply => Ok(None),

@@ -208,7 +208,13 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
-    /// Lets those take effect, and loses their replies, likewise.
+    /// Fails those of the one floor at `key`, likewise.
+    pub fn refuse_floor(self: &Arc<Self>, sender: usize, key: &str) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::Floor], Some(key.into()));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: true })
+    }
+
+    /// Lets its reads and swaps of floors take effect, and loses their replies, likewise.
     pub fn lose_floor_replies(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Floor];
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::After, fails: true })

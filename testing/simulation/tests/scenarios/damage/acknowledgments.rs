@@ -147,3 +147,83 @@ fn waiting_entries_share_swaps_of_the_floor_and_the_log_stays_pipelined() {
         assert!(puts("/log/") >= 90 && puts(FLOOR) <= 45, "{} swaps", puts(FLOOR));
     });
 }
+
+/// The first attempt saved its head, and could not raise the floor.
+#[test]
+fn a_change_that_finds_itself_made_is_not_acknowledged_ahead_of_the_floor() {
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..1).await;
+        let refused = rig.world.refuse_floors(NODE);
+        assert_eq!(rig.set_read_only(NAME, true).await, 503);
+        drop(refused);
+        assert_eq!(rig.set_read_only(NAME, true).await, 200);
+    });
+}
+
+#[test]
+fn nor_is_the_resend_of_a_copy() {
+    tell_afresh(async |rig| {
+        rig.append("source", 0..1).await;
+        rig.append(NAME, 0..1).await;
+        rig.delete(NAME).await;
+        rig.rows("source").await.unwrap();
+        let (path, copy) = ("/v2/namespaces/tenant", json!({"copy_from_namespace": "source"}));
+        let refused = rig.world.refuse_floor(NODE, FLOOR);
+        for _ in 0..2 {
+            let attempt = rig.call("POST", path, copy.clone(), Some("key"));
+            tokio::time::timeout(ms(8_000), attempt).await.unwrap_err();
+            assert!(rig.rows(NAME).await.is_ok(), "the first attempt saved its head");
+        }
+        drop(refused);
+        assert_eq!(rig.call("POST", path, copy, Some("key")).await.0, 200);
+    });
+}
+
+/// Its first owner stored the entry, and died before it could raise the floor.
+#[test]
+fn the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..1).await;
+        let refused = rig.world.refuse_floors(NODE);
+        let write = || rig.try_write(NAME, &[], &[0], Some("key"));
+        tokio::time::timeout(ms(1_000), write()).await.unwrap_err();
+        rig.kill_all_and_let_requests_land().await;
+        drop(refused);
+        rig.restart_node().await;
+        assert_eq!(write().await, 200);
+        rig.kill_all_and_let_requests_land().await;
+        let (entry, seal) = (slot(NAME, 1, 1), slot(NAME, 1, 2));
+        assert!(rig.replace(&entry, None).is_some() && rig.replace(&seal, None).is_some());
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, Err(500));
+    });
+}
+
+/// Its swap succeeds, and the floor is ahead of it already. Its successor goes on without the change.
+#[test]
+fn a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.indexers, plan.lease) = (0, ms(4_000));
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let (owner, other) = create(&client).await;
+        let _unaware = world.cut(Place::Roster, Place::Process(owner));
+        let _alone = world.sever(Place::Process(owner), Place::Processes);
+        let _kept_out = world.refuse_roster_swaps(owner);
+        world.evict(owner);
+        let (head, seal) = ("heads/tenant", slot(NAME, 1, 1));
+        let older = world.storage.read(head);
+        let deletion = async {
+            world.wait_for(ms(5_000), || world.storage.read(&seal).is_some()).await.unwrap();
+            world.storage.overwrite(head, older.clone());
+            let attempt = client.attempt(owner, NAME, &Operation::Delete, None, ms(5_000)).await;
+            assert_ne!(world.storage.read(head), older, "the swap was saved");
+            attempt
+        };
+        let (attempt, ()) = tokio::join!(deletion, succeed(&client, other, READ));
+        assert!(!is_answered(&attempt), "its successor still returns the rows");
+    });
+    told.unwrap();
+}
