@@ -1,7 +1,5 @@
 //! What the check of the purge deadline excuses, and what it must not.
 
-use freshet_storage::paths::Part;
-
 use super::*;
 use crate::world::{self, Computer, Temper, Weather};
 
@@ -27,13 +25,13 @@ async fn write(workload: &Workload, batch: Batch) {
 fn judge_spare_copy(is_patched: bool, age: Duration, lasts: Duration) -> Result<(), String> {
     tell(Plan::default(), async |workload| {
         let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
-        let body = world.storage.read(&world.storage.named_segments(NAME)[0]).unwrap();
+        let original = world.storage.named_segments(NAME).remove(0);
+        let body = world.storage.read(&original).unwrap();
         if is_patched {
             write(workload, Batch { patches: vec![7], ..workload.empty_batch() }).await;
         }
-        // No sweep takes an object of so late an epoch for an orphan.
-        let id = freshet_storage::position::Epoch(999).object_id(1 << 40);
-        let key = Part::Segment(id).key(&NAME.to_owned().try_into().unwrap());
+        // No sweep touches a key that it does not understand.
+        let key = format!("{original}-spare");
         let (deadline, margin) = (latest_purge_deadline(&fleet.plan), ms(30_000));
         let copy = async {
             sleep(margin + deadline - age).await;

@@ -14,7 +14,7 @@ use freshet_bucket::{
     Bucket, Listed, MemoryStore, Object, Precondition, Progress, Store, StoreError, Tag,
 };
 use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Roster};
-use freshet_format::{ObjectId, envelope};
+use freshet_format::{Block, BlockKey, ObjectId, envelope};
 use freshet_host::Host;
 use freshet_model::Name;
 use freshet_storage::head::Head;
@@ -113,10 +113,25 @@ pub struct Storage {
     downloaded_bytes: Mutex<BTreeMap<usize, usize>>,
     /// Each time that a head was about to be swapped, with the segments that it named.
     past_heads: Mutex<Vec<(Duration, Vec<String>)>>,
-    /// When each segment that was ever uploaded landed, and what it held.
-    uploads: Mutex<BTreeMap<ObjectId, (Duration, Versions)>>,
+    /// Each segment that was ever uploaded, by its key.
+    uploads: Mutex<BTreeMap<String, Upload>>,
     /// What the next read of each key is told, in place of the truth.
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
+}
+
+struct Upload {
+    landed: Duration,
+    /// Only its checksum shows the id of the segment's contents.
+    first_block: Vec<u8>,
+    versions: Versions,
+}
+
+impl Upload {
+    fn of(body: &[u8], landed: Duration) -> Self {
+        let first_block = Block::stored_bytes(body).and_then(|end| body.get(..end));
+        let first_block = first_block.unwrap_or_default().to_vec();
+        Self { landed, first_block, versions: versions::in_segment(body) }
+    }
 }
 
 impl Default for Storage {
@@ -225,26 +240,21 @@ impl Storage {
 
     /// Whether the segment at `key` was uploaded `since` then, and no head has ever named it.
     pub(crate) fn is_unpublished_since(&self, namespace: &str, key: &str, since: Duration) -> bool {
-        let landed = segment_id(key).and_then(|id| Some(self.uploads.lock().get(&id)?.0));
+        let landed = self.uploads.lock().get(key).map(|upload| upload.landed);
         landed >= Some(since) && !self.was_named_since(namespace, key, Duration::ZERO)
     }
 
     /// What the segment with these contents held, even if it has been deleted since.
     pub(crate) fn versions_in(&self, contents: ObjectId) -> Option<Versions> {
-        // An indexer gives the contents the complement of the object's id.
-        self.uploads.lock().get(&ObjectId(!contents.0)).map(|(_, versions)| versions.clone())
+        let (uploads, start) = (self.uploads.lock(), BlockKey { object: contents, offset: 0 });
+        let upload = uploads.values().find(|it| Block::verify(start, &it.first_block).is_ok());
+        upload.map(|upload| upload.versions.clone())
     }
 
     /// The roster at this moment.
     pub fn roster(&self) -> Option<Roster> {
         envelope::decode(&self.read(ROSTER_KEY)?).ok()
     }
-}
-
-fn segment_id(key: &str) -> Option<ObjectId> {
-    let name = Name::new(key.split('/').nth(1)?).ok()?;
-    let Part::Segment(id) = Part::parse(&name, key)? else { return None };
-    Some(id)
 }
 
 impl World {
@@ -396,9 +406,9 @@ impl Store for Connection {
         let apply = async move {
             let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
             world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
-            let upload =
-                segment_id(&key).map(|id| (id, (world.now(), versions::in_segment(&body))));
-            world.storage.uploads.lock().extend(upload);
+            if key.contains("/segments/") {
+                world.storage.uploads.lock().insert(key.clone(), Upload::of(&body, world.now()));
+            }
             let objects = world.storage.objects_for(from);
             let put = objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
