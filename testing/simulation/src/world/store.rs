@@ -117,6 +117,7 @@ pub struct Storage {
     uploads: Mutex<BTreeMap<String, Upload>>,
     /// What the next read of each key is told, in place of the truth.
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
+    throttle: Mutex<Throttle>,
 }
 
 struct Upload {
@@ -134,6 +135,28 @@ impl Upload {
     }
 }
 
+/// A limit on how often one key is written.
+#[derive(Default)]
+struct Throttle {
+    prefix: &'static str,
+    interval: Duration,
+    /// When each key under the prefix last took a write.
+    written: BTreeMap<String, Duration>,
+}
+
+impl Throttle {
+    fn admits(&mut self, key: &str, now: Duration) -> bool {
+        if self.interval.is_zero() || !key.starts_with(self.prefix) {
+            return true;
+        }
+        let is_rested = self.written.get(key).is_none_or(|then| now >= *then + self.interval);
+        if is_rested {
+            self.written.insert(key.to_owned(), now);
+        }
+        is_rested
+    }
+}
+
 impl Default for Storage {
     fn default() -> Self {
         let weather = Mutex::new(Weather::fair(100..=200));
@@ -146,11 +169,18 @@ impl Default for Storage {
             past_heads: Mutex::default(),
             uploads: Mutex::default(),
             lies: Mutex::default(),
+            throttle: Mutex::default(),
         }
     }
 }
 
 impl Storage {
+    /// Lets each key under `prefix` take one write in `interval`, and fails the rest. Processes that
+    /// start under a limit on all keys know of it, as they do on Google's store.
+    pub fn throttle(&self, prefix: &'static str, interval: Duration) {
+        *self.throttle.lock() = Throttle { prefix, interval, written: BTreeMap::new() };
+    }
+
     /// Changes the bucket's conduct from now on.
     pub fn set_weather(&self, weather: Weather) {
         *self.weather.lock() = weather;
@@ -364,6 +394,11 @@ fn failed(reason: &str) -> StoreError {
 
 #[async_trait]
 impl Store for Connection {
+    fn rewrite_interval(&self) -> Duration {
+        let throttle = self.world.storage.throttle.lock();
+        if throttle.prefix.is_empty() { throttle.interval } else { Duration::ZERO }
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -404,6 +439,9 @@ impl Store for Connection {
         let Self { world, address: from } = self.clone();
         world.note(&body);
         let apply = async move {
+            if !world.storage.throttle.lock().admits(&key, world.now()) {
+                return Err(failed("429"));
+            }
             let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
             world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
             if key.contains("/segments/") {

@@ -28,6 +28,7 @@ mod resends;
 mod same_bytes;
 mod spreading;
 mod thorough_purging;
+mod throttled_keys;
 mod traps;
 
 use std::time::Duration;
