@@ -48,3 +48,12 @@ These are the changes since `2dae3d4`.
 | give the other cluster random numbers of its own | The other cluster runs from seed 7, where both ran from seed 0 | As strict, by reading: the assertion is the same, and two real clusters share a stamp once in 2^32 |
 | an unfinished upload on Azure is listed with its parts | The listing must have the parts beside the note. After the abort, the test deletes what is left up to five times | As strict, by reading. It no longer requires that deleting the note alone empties the listing, but that held only because the listing hid the parts, which Azurite keeps. The note must still go at once, and the parts must now go too |
 | Describe stamps, spares and used names (not marked as a change of a test) | The emulator's counts and the simulation's steps class `names/` with floors. The story of a damaged namespace's purge loses an entry, where it spoilt one | As strict, by reading. The one test that counts reads of floors keeps its bound, which reads of `names/` now count against. Faults that are aimed at floors reach them, where those aimed at markers would have. The story's assertions are the same. It was run with a spoilt entry again, and fails only because the simulation's search for the value cannot decode one |
+| allow a write two more round trips beside a paused follower | 500 ms became 900 ms, for two swaps of the floor | Looser than it needed to be, since most writes make one swap. A write now gets 500 ms, and 200 ms for each swap that was sent while it waited |
+| count the reads of the roster's floor apart | Reads of the roster's floor are counted by themselves | As strict, by reading: all other GETs keep their bounds, and the new ones have the same |
+| let a killed node's last requests land before the bucket is compared | The fixture waits a second after its last process is killed | As strict, by reading: nothing runs in that second, and the comparison is the same |
+| keep the source of an abandoned copy from folding its own tail | The source's owner is cut off from the indexer, and its write is not resent | As strict, by reading: only the staging changed |
+| tell a row's versions apart at the purge deadline | Segments and cached files are judged by the versions of their rows. An upload that no head ever names may be excused | Stricter about deleted and overwritten rows, by reading. The new excuse covers only live versions, in an upload that is younger than one deadline and is then deleted. A cached file is now judged by its segment, and not by its own bytes |
+| hold the fault run's backlog to its limit | Twice the limit became the limit | Stricter, by reading |
+| Take three limits and excuses out of the simulation (not marked as a change of a test) | Reads may be rarer, any change may be late, and the backlog's bound is halved | Stricter, by reading. The same seeds now draw other runs |
+| Flood the queue at three times its capacity again, and bound the longest wait (not marked as a change of a test) | A heavier flood, and one more bound | Stricter, by reading: the other assertions are the same |
+| find a cached file's segment by its checksum, and give the spare copy a key that no sweep reads | The check of cached files no longer derives a segment's name from the id of its contents. The planted copy had an id of a far later epoch, which now shows a head to be old | No assertion or limit changed. Not yet checked by anyone but its author |

@@ -39,3 +39,6 @@ three peers look for a new object, and stops if one cannot find it. If they all 
 By reading, late or repeated PUTs and a slow or throttled bucket stop no sound process: a late PUT fails its condition, and only two reads of a lower count stop one.
 A process on a copy that swaps the copy's roster before it stops makes its peers distrust theirs, until they are restarted. They cannot tell which store is the copy.
 The original script passes on a release build.
+
+In the simulation, pulses were unwritable for 200 s under writes, which failed none but one that met a killed node. All pulses were also deleted under writes to 2,000 namespaces. About two seconds' worth of writes failed,
+their namespaces were claimed again, and all later writes succeeded. The original script passes with the reads of the pulse, with and without a lease.

@@ -49,4 +49,4 @@ The original script passed on a release build before clocks were compared. It an
 
 The reading of peers' clocks was then tried for false alarms. On a release build of `0adb3183`, three nodes were restarted in turn under 991 writes, none of them resent by the client. All got a 200 and were there afterwards, and no node took itself for frozen.
 No clock was frozen in that run. By reading, neither a slow nor an overtaken reply can pass for a freeze.
-At first a node read only the two clocks that it pings, which failed if those froze with it. Nobody but its author has yet tried to break the reading of all.
+At first a node read only the two clocks that it pings, which failed if those froze with it. The reading of all was reviewed by someone else, who found no false alarm by reading, and the original script passes with it. No new case was run.

@@ -30,7 +30,7 @@ The case that first showed the bug passes on a development build.
 ## Cost
 
 A write takes two round trips where it took one, and up to three if an earlier swap of the floor is under way. Google's store takes one write a second to a key, so there a write that closely follows another
-waits up to a second more. That was not measured.
+waits about two seconds more, as [simulated below](#attempts-to-break-it).
 
 Measured with one node and no indexer, on an emulated bucket at 100-200 ms and a busy machine, in one run each. Before is a release build of `2ccaaba`, and after is a development build with the fix.
 Requests are those of the whole run, the node's five idle reads a second included.
@@ -51,4 +51,10 @@ reads at most 100 times a second for all its writes and queries. The log takes a
 
 ## Attempts to break it
 
-The first fix raised the floor within a second of the acknowledgment, which left that second open. Nobody but its author has yet tried to break the present one.
+The first fix raised the floor within a second of the acknowledgment, which left that second open.
+
+[Three kinds of resend](unconfirmed_answers.md) were still acknowledged ahead of the floor. By reading, no floor can mention an entry beyond a seal that the bucket has kept, and no late or repeated swap lowers one.
+
+In the simulation, a store that takes one write a second to each key was given 4,000 batches a second to one namespace, and writes to 2,000 namespaces at once. Every write was acknowledged.
+In the first case they took 2.3 s at the median and at most 3.5 s, against 0.43 s and 0.61 s with no such limit. With floors unwritable for 200 s and an owner killed meanwhile,
+queries were answered, and writes were normal when they were next tried, 30 s after the fault. `throttled_keys.rs` keeps smaller cases of both.

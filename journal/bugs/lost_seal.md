@@ -32,4 +32,5 @@ The first fix asked for a proof only if the last one was over two seconds old. T
 
 ## Attempts to break it
 
-None yet by anyone but its author.
+A deletion by a replaced owner [was still acknowledged](unconfirmed_answers.md) if its head was put back. The story with a valid lease was also run on, through a restart of every process. In three variants the namespace
+was served. In the fourth, the successor had written and nothing was indexed, and the lost seal was reported as damage, which it is.

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
-- **Left:** If an old roster is put back under a running cluster, and its floor is lost or goes back too, a node that slept through both that and its own eviction can answer from old state until it hears from a peer. `so_it_does_if_the_rosters_floor_is_gone_too` is expected to fail.
+- **Left:** If an old roster is put back under a running cluster, and its floor is lost, goes back too, or was replaced after an adoption, a node that slept through both that and its own eviction can answer from old state until it hears from a peer. `so_it_does_if_the_rosters_floor_is_gone_too` is expected to fail.
 
 ## How it showed
 
@@ -34,4 +34,10 @@ Each change of the roster takes one more GET and PUT, and each node a GET before
 ## Attempts to break it
 
 Read, and not run: a node that starts on an old roster beside live ones stops swapping it once it has heard of a newer version. The original script passes on a release build, with a paused node too.
-Nobody but its author has yet tried to break the roster's floor.
+
+With the roster's floor, these were run on real processes and gave the right rows: an upgrade from `2dae3d4`, a restore of the whole bucket in place, a restore under a new prefix with `verify` and `adopt`, `adopt --force`
+on an old roster and on a lost one, and a new cluster founded beside a leftover floor. `doctor` passed, and so did rolling restarts that turn the lease on and off.
+In the simulation, a floor that could not be written for 200 s held up only the writes of new owners, and they were normal when tried 30 s later.
+
+By reading, a floor that was written *after* an adoption says nothing to a node from before it. So it counts as lost for a node that sleeps through an adoption, if the earlier roster is then put back.
+To refuse on such a floor was weighed and dropped: one stray floor of another cluster would then stop every node of a sound one.

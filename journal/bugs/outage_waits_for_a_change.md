@@ -21,3 +21,7 @@ which is where an outage refuses them. The status of a purge, and the source of 
 ## Cost
 
 None in health. A read that is waiting when the outage is noticed is refused then, where it might have outlasted a short one.
+
+## Attempts to break it
+
+The script that measures waits in an outage passes on real processes, with and without a lease. By reading, the wait looks at its work once more before it refuses, so a read that is ready is not lost.

@@ -27,3 +27,7 @@ A client that makes up keys in the form of a random UUID, from something that ca
 ## What failed
 
 Trusting any long key was weighed and dropped: a name and a date make a long key too. The test has such a key, and a UUID that was made from a name, and the purge must wait for both.
+
+## Attempts to break it
+
+Only read. No process of `2dae3d4` can meet an encrypted receipt, since the two builds never share a roster. A resend finds its receipt whether or not it was encrypted.
