@@ -156,6 +156,8 @@ pub(crate) async fn take(
             // A node that was frozen, and has not heard of its eviction, must not apply the writes that
             // it held. Had it been frozen after this proof, nobody could have written without a claim.
             let proof = context.cluster.prove(me, context.host.now() + PROOF_LIMIT);
+            // It would hide a claim that rests on an old roster.
+            let proof = async { if planted("old-roster") { Ok(()) } else { proof.await } };
             let found = (&found, expected);
             let mut load =
                 pin!(Some(swap_and_load(context, name, found, (&head, held), purpose, preview)));

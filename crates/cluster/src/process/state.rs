@@ -259,7 +259,10 @@ impl Shared {
     pub(super) fn is_proved(&self, incarnation: Incarnation, asked: Instant) -> bool {
         let mut is_cleared = covers(&self.clearance, incarnation, asked);
         // It would hide a fault in the proof.
-        if planted("lease-from-reply") || planted("stall-extends-lease") {
+        if planted("lease-from-reply")
+            || planted("stall-extends-lease")
+            || planted("proof-at-expiry")
+        {
             is_cleared = true;
         }
         is_cleared && covers(&self.proof, incarnation, asked)

@@ -165,6 +165,10 @@ impl Prober {
     /// Fails if the slot at `end` is empty because the bucket has lost it. If `head` shows that it was
     /// filled, that must have happened since we looked.
     async fn check_end(&self, head: &Head, end: Position) -> Result<(), Error> {
+        // An entry that was collected during a slow probe looks lost, so this would hide that bug.
+        if planted("probe-no-grace") {
+            return Ok(());
+        }
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
         if end < head.stored_end() && !is_filled(&context.bucket, name, end).await? {
             return Err(unavailable("the log ends before the head says that it does"));

@@ -190,6 +190,10 @@ async fn confirm(tenure: &Tenure, position: Position) -> Result<(), Error> {
         return Ok(());
     }
     tenure.floor.note_stored(position).await;
+    // A node's roster stays old only while it cannot read it, and then this proof would hide the bug.
+    if planted("old-roster") {
+        return tenure.confirm_saved().await;
+    }
     futures::try_join!(tenure.prove_unreplaced(), tenure.confirm_saved()).map(drop)
 }
 
