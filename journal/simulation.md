@@ -366,7 +366,7 @@ Such a seed took 2.6 s of CPU on a busy machine, where the mean of all 2,000 fix
     cargo run -p freshet-simulation -- --long-faults --first 2000000 --seeds 500
 
 Those 500 passed, as did the 100 among the fixed seeds. The first version left any number of writes in doubt, and the checker gave no verdict on seed 1002580. A namespace now gets four,
-and further writes go to one whose history is not recorded. [One bug](bugs/crash_loop_sets_aside.md) of this kind is known, and only a staged story reaches it.
+and further writes go to one whose history is not recorded. [One bug](bugs/crash_loop_sets_aside.md) of this kind was found and fixed, and only a staged story reaches it.
 
 The random long faults have yet to show that they can find such a bug. With the fix for [a throttled bucket](bugs/throttled_bucket.md) switched off, all 100 fixed long seeds still passed.
 A fault that fails one kind of request for every process was then added, and the 100 pass with it. Two short runs with it and without that fix were cut off with no failure.

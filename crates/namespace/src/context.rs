@@ -6,7 +6,7 @@ use freshet_bucket::Bucket;
 use freshet_cache::Cache;
 use freshet_cluster::Cluster;
 use freshet_governor::{Governor, Pool};
-use freshet_host::Host;
+use freshet_host::{Host, Instant};
 use freshet_model::Error;
 use freshet_storage::scrub::Scrubber;
 
@@ -41,6 +41,8 @@ pub struct Context {
     pub holds: Holds,
     /// Tells this process from every other. Unlike its incarnation, it outlasts an eviction.
     pub process_id: u64,
+    /// When this process began.
+    pub started: Instant,
     /// Checks the segments that the store has copied.
     pub(crate) scrubber: Scrubber,
     pub(crate) pins: Pins,
@@ -65,6 +67,7 @@ impl Context {
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),
+            started: host.now(),
             scrubber: Scrubber::new(host.clone(), bucket.clone()),
             host,
             bucket,

@@ -279,8 +279,9 @@ impl Owner {
 
     /// Whether the namespace was set aside, and its pause is over.
     pub fn is_due_for_another_try(&self) -> bool {
-        let now = self.tenure.context.host.wall_time();
-        let is_over = |saved: &SavedHead| saved.head.failed_opens.is_pause_over(now);
+        let context = &self.tenure.context;
+        let (now, uptime) = (context.host.wall_time(), context.host.now() - context.started);
+        let is_over = |saved: &SavedHead| saved.head.failed_opens.is_pause_over(now, uptime);
         matches!(self.replica.documents(), Ok(Documents::Damaged(Error::SetAside(_))))
             && self.tenure.head.try_lock().is_ok_and(|saved| is_over(&saved))
     }

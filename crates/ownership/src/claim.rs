@@ -204,7 +204,7 @@ fn count_attempt(context: &Context, found: &Head, head: &mut Head) -> Option<Dur
     if found.contents.is_none() && !found.has_open_log() {
         return None;
     }
-    let time_aside = failed.time_aside(now);
+    let time_aside = failed.time_aside(now, context.host.now() - context.started);
     if time_aside.is_none() && (found.owner.is_some() || !found.failed_opens.is_none()) {
         head.failed_opens = failed.and_another(process, now, |it| context.host.jitter(it));
     }

@@ -8,6 +8,9 @@
 //!
 //! Openings also fail because the bucket or the network does, and that must set nothing aside. So the head
 //! names the processes that tried. One that finds itself there has survived, and starts the count afresh.
+//!
+//! And nodes die of other things. So the first pause is short, and only a process that has itself lived
+//! through a pause tries again. While nodes keep dying without the namespace, its pause does not grow.
 
 use std::time::Duration;
 
@@ -18,6 +21,10 @@ use serde::{Deserialize, Serialize};
 const MAX_FAILING_TIME: Duration = Duration::from_secs(300);
 /// One gap between two failures counts for at most this, since the two clocks may differ.
 const MAX_GAP: Duration = Duration::from_secs(30);
+/// With its random part this stays under a minute, which is how soon service resumes after a fault.
+const FIRST_PAUSE: Duration = Duration::from_secs(45);
+/// A process that has lived this long is in no crash loop. A restart must not begin a long pause anew.
+const MAX_PROBATION: Duration = Duration::from_secs(300);
 const MAX_PAUSE: Duration = Duration::from_secs(6 * 3600);
 /// Placement sends a namespace to a few nodes, so one that has survived soon has its turn again.
 const MAX_PROCESSES: usize = 16;
@@ -49,16 +56,21 @@ impl FailedOpens {
         self.count > 1
     }
 
-    /// For how much longer the namespace is set aside, if it is.
-    pub fn time_aside(&self, now: i64) -> Option<Duration> {
-        let left = Duration::from_millis(self.retry_at.saturating_sub(now).try_into().ok()?);
+    /// For how much longer the namespace is set aside, if it is, for a process that has run for `uptime`.
+    pub fn time_aside(&self, now: i64, uptime: Duration) -> Option<Duration> {
+        let pause = self.pause()?;
+        let since = |time: i64| {
+            self.retry_at.saturating_sub(time).try_into().ok().map(Duration::from_millis)
+        };
         // Any longer, and one of the two clocks was wrong.
-        self.pause().filter(|pause| left <= 2 * *pause).map(|_| left)
+        let left = since(now).filter(|left| *left <= 2 * pause);
+        let probation = since(self.tried_at).map(|length| length.min(MAX_PROBATION));
+        left.max(probation.and_then(|probation| probation.checked_sub(uptime)))
     }
 
     /// Whether the namespace was set aside, and its pause is over.
-    pub fn is_pause_over(&self, now: i64) -> bool {
-        self.pause().is_some() && self.time_aside(now).is_none()
+    pub fn is_pause_over(&self, now: i64, uptime: Duration) -> bool {
+        self.pause().is_some() && self.time_aside(now, uptime).is_none()
     }
 
     /// Those that the running `process` has reason to take for deaths: none, if it made one of them.
@@ -77,27 +89,34 @@ impl FailedOpens {
         let max_gap =
             if self.is_worth_clearing() { self.pause().unwrap_or(MAX_GAP) } else { Duration::ZERO };
         let gap_ms = now.saturating_sub(self.tried_at).clamp(0, max_gap.as_millis() as i64);
+        let most_ms =
+            if self.pause().is_some() { u64::MAX } else { MAX_FAILING_TIME.as_millis() as u64 };
         let next = Self {
             count: self.count.saturating_add(1),
-            failing_ms: self.failing_ms.saturating_add(gap_ms as u64),
+            failing_ms: self.failing_ms.saturating_add(gap_ms as u64).min(most_ms),
             tried_at: now,
             retry_at: 0,
             processes: [&self.processes[forgotten..], &[process]].concat(),
         };
-        let retry_at = |pause| now.saturating_add(jitter(pause).as_millis() as i64);
+        let retry_at = |pause: Duration| {
+            now.saturating_add((pause / 2 + jitter(pause / 2)).as_millis() as i64)
+        };
         Self { retry_at: next.pause().map_or(0, retry_at), ..next }
     }
 
-    /// As long as the failures have lasted, so each pause about doubles the next.
+    /// Longer than the first by all the pauses so far, so each about doubles the next.
     fn pause(&self) -> Option<Duration> {
-        let failing = Duration::from_millis(self.failing_ms);
-        (failing >= MAX_FAILING_TIME).then_some(failing.min(MAX_PAUSE))
+        let paused = Duration::from_millis(self.failing_ms).checked_sub(MAX_FAILING_TIME)?;
+        Some((FIRST_PAUSE + paused).min(MAX_PAUSE))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The uptime of a process that has outlived any probation.
+    const LONG: Duration = MAX_PAUSE;
 
     fn after(seconds: impl IntoIterator<Item = i64>) -> FailedOpens {
         let fail = |failed: FailedOpens, second| {
@@ -108,14 +127,14 @@ mod tests {
 
     #[test]
     fn neither_a_brief_storm_nor_wrong_clocks_set_a_namespace_aside() {
-        assert_eq!(after(0..200).time_aside(200_000), None);
+        assert_eq!(after(0..200).time_aside(200_000, LONG), None);
         assert_eq!(after((0..10).map(|day| day * 86_400)).pause(), None);
     }
 
     #[test]
     fn a_process_that_has_survived_its_own_attempt_does_not_take_the_others_for_deaths() {
         let failed = after(0..=301);
-        assert!(failed.seen_by(999).time_aside(302_000).is_some());
+        assert!(failed.seen_by(999).time_aside(302_000, LONG).is_some());
         assert!(failed.seen_by(295).is_none());
         assert_eq!(failed.processes.len(), MAX_PROCESSES);
     }
@@ -123,10 +142,21 @@ mod tests {
     #[test]
     fn pauses_begin_after_five_minutes_and_double_and_no_clock_makes_them_endless() {
         let seconds_aside = |failed: FailedOpens, second: i64| {
-            failed.time_aside(second * 1000).map(|it| it.as_secs())
+            failed.time_aside(second * 1000, LONG).map(|it| it.as_secs())
         };
         assert_eq!(seconds_aside(after(0..=301), 302), Some(299));
         assert_eq!(seconds_aside(after((0..=301).chain([602])), 602), Some(600));
         assert_eq!([602, -1000].map(|second| seconds_aside(after(0..=301), second)), [None; 2]);
+    }
+
+    #[test]
+    fn a_process_that_was_slow_to_restart_lives_through_a_pause_before_it_tries() {
+        let seconds_aside = |failed: FailedOpens, uptime| {
+            failed.time_aside(1 << 40, Duration::from_secs(uptime)).map(|it| it.as_secs())
+        };
+        assert_eq!([5, 46].map(|uptime| seconds_aside(after(0..=301), uptime)), [Some(40), None]);
+        let for_days = after((0..=301).chain((1..20).map(|day| day * 86_400)));
+        assert_eq!(for_days.pause(), Some(MAX_PAUSE));
+        assert_eq!(seconds_aside(for_days, 5), Some(295));
     }
 }

@@ -165,7 +165,6 @@ fn a_bucket_that_refuses_most_requests_for_long_sets_no_namespace_aside() {
 
 /// The nodes die whether or not they are opening the namespace, and the bucket is too slow for any to finish.
 #[test]
-#[should_panic(expected = "known bug crash_loop_sets_aside")]
 fn a_namespace_is_served_a_minute_after_nodes_have_long_kept_dying_of_something_else() {
     tell(without_indexers, async |client| {
         let (fleet, world) = (&client.fleet, &client.fleet.world);
@@ -180,7 +179,6 @@ fn a_namespace_is_served_a_minute_after_nodes_have_long_kept_dying_of_something_
         sleep(MINUTE).await;
         client.perform("neighbour", upsert(client, 0..3, 0)).await;
         let attempt = client.try_once(0, NAME, READ, CALM_PATIENCE).await;
-        assert_ne!(attempt, Attempt::Refused(503), "known bug crash_loop_sets_aside");
         assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
     });
 }
