@@ -144,9 +144,9 @@ mod tests {
         let seconds_aside = |failed: FailedOpens, second: i64| {
             failed.time_aside(second * 1000, LONG).map(|it| it.as_secs())
         };
-        assert_eq!(seconds_aside(after(0..=301), 302), Some(299));
-        assert_eq!(seconds_aside(after((0..=301).chain([602])), 602), Some(600));
-        assert_eq!([602, -1000].map(|second| seconds_aside(after(0..=301), second)), [None; 2]);
+        assert_eq!(seconds_aside(after(0..=301), 302), Some(44));
+        assert_eq!(seconds_aside(after((0..=301).chain([347])), 347), Some(90));
+        assert_eq!([347, -1000].map(|second| seconds_aside(after(0..=301), second)), [None; 2]);
     }
 
     #[test]
