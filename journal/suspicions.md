@@ -9,24 +9,29 @@ Each of these was suspected after `2dae3d4` and had not been reproduced.
 | A namespace is released before its fold ends, again and again | Six busy namespaces on a simulated node with two places | Reproduced, and [fixed](bugs/released_before_its_fold.md) |
 | Two nodes redirect to each other for 10 s after a handover | A simulated successor that releases the namespace at once | Reproduced, and [fixed](bugs/redirected_in_a_circle.md) |
 | A flood of connections delays another tenant | 6,000 connections with no key to a real node of 1 GiB | Reproduced, and [fixed](bugs/flood_closes_tenants.md) for connections that the tenant already has |
-| A node loses its lease over a link of 2 MB/s | See below | Reproduced. It cost readiness and time, but no member |
+| A node loses its lease over a link of 2 MB/s | See below | Reproduced, and [open](bugs/narrow_link_ends_lease.md) |
 | Merges run out of time on an overloaded machine | Only reading. Large builds [no longer wait for idle cores](bugs/fold_waits_for_idle_cores.md), which starved them, and a merge's limit now [allows for its wait in line](bugs/purge_behind_merges.md). Each timeout doubles the next limit, up to 32 times | Likely fixed by those two. The bulk load was not repeated |
 
 **The narrow link.** A real node with a cache of 48 MiB got 60 cold queries a second, and its link was then cut to 2 MB/s for 30 s. Hardly any of those was answered. Its reads of the roster took 1.0-1.3 s, and it
 found itself slower than its peers, but it was not evicted, and all of ten queries a second to a small cached namespace were answered. Without a lease it stayed ready, and those took 1.0-1.3 s at the median. With `--lease 1s` it was not ready
 from about 12 s on, and they took 0.15-0.2 s. Both were normal within 15 s of the load's end, with the link still narrow.
 
-The window of bytes had grown to 250 MB on the fast link, and stayed there, since only reads that end shrink it. Its least size, 2 MiB, is a second of such a link too. So keeping the lease would take a smaller
-window, and another way to tell a narrow link from a distant bucket. That was not built, since it would risk starving reads whenever the bucket's own delay rises.
-
 ## Memory, limits and deadly jobs
 
 | Suspicion | What was tried | Outcome |
 |---|---|---|
 | Messages between peers are charged to nobody until they are whole | 18 writes of 100 MiB through three routers of 4 GiB to an owner of 1 GiB; replies of 50 and 150 MiB from two owners of 4 GiB through a router of 1 GiB | The writes killed the owner, which is [fixed](bugs/arriving_messages_fill_memory.md). The replies took the router to only 0.33 GiB, but now have the same bound |
-| Receipts that list ids are charged to nobody, and one key can shut others out | They were charged, but only once they existed | [Fixed](bugs/receipts_fill_memory.md): they are reserved first. Inherited receipts can still overfill the pool |
+| Receipts that list ids are charged to nobody, and one key can shut others out | They were charged, but only once they existed | [Fixed](bugs/receipts_fill_memory.md): they are reserved first. Inherited receipts [can still overfill the pool](bugs/inherited_receipts_crowd.md) |
 | The blocks of cold queries are charged to nobody | A node of 1 GiB with no cache disk. Up to 48 queries at once for the rows of a namespace of 1.3 GB, and up to 200 regular expressions over one of 0.5 GB | Not reproduced: its peak was 381 MiB, and the queries got 413, 429 or 503. The machine was overloaded, so few scans got far. By reading, a query that has had its turn may go on to pin more than it was charged |
 | A key's limit on pins is overshot | 20 pins at once | Reproduced, and [fixed](bugs/pins_pass_their_limit.md) |
 | A key's limit on namespaces is overshot | 40 first writes at once, with `max_namespaces = 3` | 29 were taken, and in another run 39. The next got a 403. [That is documented](../docs/access.md#limits-for-one-key), and was left: namespaces have different owners, so an exact count would need one more object to agree on |
-| Two deadly jobs each kill an indexer every 20 s | Only reading, since no deadly job is known. `a_pause_grows_long_only_if_indexers_die_with_the_job_and_live_without_it` has the case of a job that kills while something else does too | True, and left. To each namespace, the other's kills look like an outage, after which [indexing must resume soon](bugs/set_aside_outlasts_fault.md). Lining the tries up in time fails on paper, once two pauses differ in length |
-| Unrelated deaths set a sound namespace aside | A long crash loop in the simulation | Reproduced: see [its file](bugs/crash_loop_sets_aside.md) |
+| Two deadly jobs each kill an indexer every 20 s | A test of the rule alone, since no deadly job is known | True, and [open](bugs/two_deadly_jobs.md) |
+| Unrelated deaths set a sound namespace aside | A long crash loop in the simulation | Reproduced, and [fixed](bugs/crash_loop_sets_aside.md) |
+
+## Limitations that were judged to break no promise
+
+| Limitation | Why |
+|---|---|
+| A damaged namespace is not purged | The deadline counts from the end of the last fault, and the operations guide of `2dae3d4` already said that purging "waits while a namespace is damaged" |
+| Pins that move together pass a key's limit | The limit was always one for each owner, which refuses new pins. Each of those pins was within it when it was made |
+| A node that is too small for a backlog sets it aside | The documents of `2dae3d4` already asked for the same memory on all nodes, for this reason |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 152: 5 open, 9 partly fixed, 136 fixed, 2 refuted.
+There are 156: 8 open, 9 partly fixed, 137 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -17,7 +17,10 @@ There are 152: 5 open, 9 partly fixed, 136 fixed, 2 refuted.
 | [paging](paging.md) | partly fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
-| [crash_loop_sets_aside](crash_loop_sets_aside.md) | open | lost service | Five minutes of nodes dying for another reason can set a sound namespace aside |
+| [two_deadly_jobs](two_deadly_jobs.md) | open | crash or hang | Two jobs that kill indexers are never set aside for long |
+| [inherited_receipts_crowd](inherited_receipts_crowd.md) | open | lost service | Receipts that a node inherits can shut other keys out |
+| [narrow_link_ends_lease](narrow_link_ends_lease.md) | open | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [small_port_fails_handover](small_port_fails_handover.md) | open | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | open | broken promise | The resend of a keyed update of a schema or of settings does not get its first answer |
@@ -103,6 +106,7 @@ There are 152: 5 open, 9 partly fixed, 136 fixed, 2 refuted.
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
+| [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |

@@ -134,3 +134,15 @@ fn a_key_that_overfills_the_pool_of_receipts_shuts_no_modest_key_out() {
     modest.force(2 << 20);
     assert!(modest.check(0).is_err());
 }
+
+/// A new owner forces what it inherits on the pool, since it must keep every receipt.
+#[test]
+#[should_panic(expected = "known bug inherited_receipts_crowd")]
+fn receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool() {
+    let governor = Governor::new(1 << 30, 128 << 20);
+    let [heir, other] = [1, 2].map(|key| governor.reserve(Pool::Receipts, Tenant(key)));
+    other.force(2 << 20);
+    assert!(other.check(0).is_ok());
+    heir.force(65 << 20);
+    assert!(other.check(0).is_ok(), "known bug inherited_receipts_crowd");
+}

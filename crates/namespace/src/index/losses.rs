@@ -112,4 +112,24 @@ mod tests {
         assert_eq!(last_pause(|second, _| second / 3), 20, "they die anyway");
         assert!(last_pause(|second, tries| second / 30 + tries) <= 40, "they die of both");
     }
+
+    #[test]
+    #[should_panic(expected = "known bug two_deadly_jobs")]
+    fn two_jobs_that_each_kill_indexers_are_tried_ever_more_seldom() {
+        let (mut jobs, mut deaths) = ([Losses::default(), Losses::default()], 0);
+        for second in 0..3600 {
+            let now = Instant::after_boot(Duration::from_secs(second));
+            // Each death brings a new indexer. The second namespace's job is first due a little later.
+            for losses in &mut jobs[..if second < 10 { 1 } else { 2 }] {
+                let indexers = &[Incarnation { admitted: RosterVersion(deaths), token: 0 }];
+                if losses.watch(indexers, now) <= now {
+                    losses.note_sent(indexers);
+                    losses.note_lost(now);
+                    deaths += 1;
+                }
+            }
+        }
+        // Alone, each kills 14 in its first hour.
+        assert!(deaths <= 60, "known bug two_deadly_jobs: {deaths} indexers died");
+    }
 }

@@ -180,3 +180,41 @@ fn an_idle_node_answers_a_query_whose_reads_take_twenty_seconds() {
     });
     assert!(told.unwrap());
 }
+
+#[test]
+#[should_panic(expected = "known bug narrow_link_ends_lease")]
+fn a_node_with_a_lease_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.cache_bytes, plan.has_disks) = (1, 1, false);
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let names = Vec::from_iter((0..8).map(|number| format!("tenant-{number}")));
+        for name in &names {
+            for id in BALLAST_ID..BALLAST_ID + 3 {
+                client.perform(name, upsert(&client, [id], 0)).await;
+            }
+            client.await_index(name).await;
+        }
+        let members = || {
+            Vec::from_iter(world.storage.roster().unwrap().members.iter().map(|it| it.incarnation))
+        };
+        let before = members();
+        let round = async |second: u64| {
+            sleep(ms(1_000 * second)).await;
+            join_all(names.iter().map(|name| client.try_once(0, name, READ, ms(10_000)))).await;
+        };
+        join_all((0..10).map(round)).await;
+        let bytes_per_second = Some(2_000_000);
+        world.storage.set_weather(Weather { bytes_per_second, ..Weather::fair(100..=200) });
+        let is_unready = || !client.fleet.node(0).unwrap().is_ready();
+        let (unready, _) =
+            tokio::join!(world.wait_for(ms(30_000), is_unready), join_all((0..30).map(round)));
+        let is_kept = members() == before;
+        assert!(
+            unready.is_none() && is_kept,
+            "known bug narrow_link_ends_lease: unready after {unready:?}, members kept: {is_kept}"
+        );
+    });
+    told.unwrap();
+}
