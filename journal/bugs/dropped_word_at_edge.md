@@ -24,4 +24,4 @@ A phrase that starts or ends with a dropped word reads, and analyses twice, each
 ## Attempts to break it
 
 Its script passes on a release build. A thousand random sequences and `ContainsNear` filters, with stop words and overlong words anywhere, agreed with brute force on arrays of texts, before and after waiting for the index.
-Each row had a highlight, which marks the kept words alone. In a fragment that matches, it also marks them at an end, where there is no word for the dropped one to stand for. Four such filters were refused in each of the three conditions and in `patch_by_filter`.
+Each row had a highlight, which marks the kept words alone. In a fragment that matched, it also marked them at an end, where there is no word for the dropped one to stand for, which is [fixed](highlight_marks_too_much.md). Four such filters were refused in each of the three conditions and in `patch_by_filter`.

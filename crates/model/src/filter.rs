@@ -68,6 +68,23 @@ impl ValueTest {
             }),
         }
     }
+
+    fn locate(&self, text: &str) -> Vec<Range<usize>> {
+        match self {
+            Self::Equals(_) | Self::Pattern(_) => Vec::new(),
+            Self::Fuzzy(fuzzy) => fuzzy.locate(text),
+            Self::Phrases(test) => test.locate(text),
+            Self::InFragment(fragmenting, test) => {
+                let (mut found, mut memory) = (Vec::new(), Scratch::default());
+                for Range { start, end } in fragmenting.divide(text, &test.analysis, &mut memory) {
+                    let inside = test.locate(&text[start..end]);
+                    memory.grow(2 * size_of_val(&inside[..]) as u64);
+                    found.extend(inside.into_iter().map(|it| start + it.start..start + it.end));
+                }
+                found
+            }
+        }
+    }
 }
 
 impl Filter {
@@ -85,6 +102,13 @@ impl Filter {
     /// Its tests under no `Not` whose matches have a place in a text: token tests and fuzzy ones.
     pub fn sought(&self) -> Vec<&Self> {
         match self {
+            // The first test only narrows the rows for the second, and passes in more places.
+            Self::And(parts)
+                if let [Self::Tokens(..), exact @ Self::Value(_, test)] = &parts[..]
+                    && matches!(**test, ValueTest::Phrases(_) | ValueTest::InFragment(..)) =>
+            {
+                vec![exact]
+            }
             Self::And(parts) | Self::Or(parts) => parts.iter().flat_map(Self::sought).collect(),
             Self::Tokens(..) => vec![self],
             Self::Value(_, test) if matches!(**test, ValueTest::Fuzzy(_)) => vec![self],
@@ -95,8 +119,8 @@ impl Filter {
     /// The bytes of `text` that those tests match, in no order.
     pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
         let locate = |sought: &Self| match sought {
-            Self::Tokens(_, test) if test.matches([text]) => test.locate(text),
-            Self::Value(_, test) if let ValueTest::Fuzzy(fuzzy) = &**test => fuzzy.locate(text),
+            Self::Tokens(_, test) => test.locate(text),
+            Self::Value(_, test) => test.locate(text),
             _ => Vec::new(),
         };
         // Thousands of tests may each find every word.

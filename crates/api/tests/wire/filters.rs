@@ -203,6 +203,35 @@ fn a_dropped_word_stands_for_one_word_at_the_ends_of_a_phrase_too() {
 }
 
 #[test]
+fn only_the_places_where_a_phrase_matches_are_marked() {
+    let table = r#"
+        guilty or not <guilty>            | "ContainsTokenSequence", "not guilty"
+        guilty <guilty>                   | "ContainsTokenSequence", "not guilty"
+        <guilty> or guilty                | "ContainsTokenSequence", "guilty not"
+        a <found not guilty> b found      | "ContainsTokenSequence", "is found not guilty as"
+        guilty, <found> not <guilty>      | "ContainsNear", ["found", "not guilty"], {"within": 0}
+        found guilty                      | "ContainsNear", ["found", "not guilty"], {"within": 0}
+        Found! So guilty                  | "ContainsNear", ["found", "guilty"], {"same": "sentence"}
+        Found! He was <found> so <guilty> | "ContainsNear", ["found", "guilty"], {"same": "sentence"}"#;
+    let namespace = Namespace::with(&format!(
+        r#"{{"schema": {{"text": {DROPS_WORDS}}}, "upsert_rows": [{{"id": 1, "text": "a"}}]}}"#
+    ));
+    for (expected, test) in table.lines().filter_map(|line| line.split_once('|')) {
+        let clause = format!(r#"["text", {test}]"#);
+        for filter in [format!(r#"["And", [{clause}, ["id", "Gt", 0]]]"#), clause] {
+            let mut text = expected.trim().replace(['<', '>'], "");
+            let mut marks = bind(&namespace, &filter).unwrap().locate(&text);
+            marks.sort_by_key(|bytes| bytes.start);
+            for bytes in marks.iter().rev() {
+                text.insert(bytes.end, '>');
+                text.insert(bytes.start, '<');
+            }
+            assert_eq!(text, expected.trim(), "{filter}");
+        }
+    }
+}
+
+#[test]
 fn a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word() {
     let table = r#"
         400 | stop word | "ContainsAllTokens", "not guilty"

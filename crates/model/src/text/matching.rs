@@ -46,20 +46,15 @@ impl TokenTest {
     /// Whether the text made of `elements` passes.
     pub fn matches<'a>(&self, elements: impl IntoIterator<Item = &'a str>) -> bool {
         let (elements, mut memory) = (Vec::from_iter(elements), Scratch::default());
-        let mut positions = self.positions(elements.iter().copied(), &mut memory, |_, _| {});
-        if self.has_any_word() {
-            let mut words = Vec::new();
-            self.analysis.for_prefix().tokenize(elements, |_, position| {
-                memory.grow(2 * size_of::<Position>() as u64);
-                words.push(position);
-            });
-            positions.push(words);
-        }
+        self.holds(&self.positions(&elements, &mut memory, |_, _| {}))
+    }
+
+    fn holds(&self, positions: &[Vec<Position>]) -> bool {
         let mut found = positions.iter().map(|positions| !positions.is_empty());
         match &self.rule {
             TokenRule::Any => found.any(|found| found),
             TokenRule::All => found.all(|found| found),
-            TokenRule::Near(proximity) => proximity.holds(&positions),
+            TokenRule::Near(proximity) => proximity.holds(positions),
         }
     }
 
@@ -69,28 +64,43 @@ impl TokenTest {
         tokens.any(|(term, _)| *term == self.any_word())
     }
 
-    /// The bytes of `text` that hold any of its terms, or any of its phrases if it has those.
+    /// The bytes of `text` that hold any of its terms, or any of its phrases if it has those, and
+    /// none unless the text passes. A phrase reaches from its first kept token to its last.
     pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
         let (mut tokens, mut memory) = (Vec::new(), Scratch::default());
         let found = |position, bytes| tokens.push((position, bytes));
-        let positions = self.positions([text], &mut memory, found);
+        let positions = self.positions(&[text], &mut memory, found);
+        if !self.holds(&positions) {
+            return Vec::new();
+        }
         let TokenRule::Near(proximity) = &self.rule else {
             return tokens.into_iter().map(|(_, bytes)| bytes).collect();
         };
         let bytes_at = |position| &tokens[tokens.partition_point(|it| it.0 < position)].1;
-        let occurrences = proximity.occurrences(&positions, &mut memory).into_iter();
-        occurrences.map(|it| bytes_at(it.start).start..bytes_at(it.end - 1).end).collect()
+        let mut located = Vec::new();
+        for phrase in proximity.distinct_phrases() {
+            let mut kept = phrase.0.iter().filter(|(term, _)| *term != self.any_word());
+            let Some(&(_, first)) = kept.next() else { continue };
+            let last = kept.next_back().map_or(first, |(_, offset)| *offset);
+            for start in phrase.starts(&positions) {
+                // A list that grows is copied.
+                memory.grow(2 * size_of::<Range<usize>>() as u64);
+                located.push(bytes_at(start + first).start..bytes_at(start + last).end);
+            }
+        }
+        located
     }
 
-    /// Where each term is, and then each prefix. `found` is also told of each, with its bytes.
-    fn positions<'a>(
+    /// Where each term is, then each prefix, and then every word if a phrase needs that. `found` is
+    /// also told of each term and prefix, with its bytes.
+    fn positions(
         &self,
-        elements: impl IntoIterator<Item = &'a str>,
+        elements: &[&str],
         memory: &mut Scratch,
         mut found: impl FnMut(Position, Range<usize>),
     ) -> Vec<Vec<Position>> {
         let mut positions = vec![Vec::new(); self.terms.len() + self.prefixes.len()];
-        self.analysis.locate_tokens(elements, |token, position, bytes| {
+        self.analysis.locate_tokens(elements.iter().copied(), |token, position, bytes| {
             spend(self.prefixes.len() as u64);
             let whole = self.terms.binary_search_by(|term| term.as_str().cmp(token));
             let prefixes = self.prefixes.iter().zip(self.terms.len()..);
@@ -101,6 +111,14 @@ impl TokenTest {
                 found(position, bytes.clone());
             }
         });
+        if self.has_any_word() {
+            let mut words = Vec::new();
+            self.analysis.for_prefix().tokenize(elements.iter().copied(), |_, position| {
+                memory.grow(2 * size_of::<Position>() as u64);
+                words.push(position);
+            });
+            positions.push(words);
+        }
         positions
     }
 }

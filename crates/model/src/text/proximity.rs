@@ -35,16 +35,16 @@ pub struct Phrase(pub Vec<(usize, Position)>);
 
 /// One place where a text has a phrase.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Occurrence {
-    pub start: Position,
-    pub end: Position,
+struct Occurrence {
+    start: Position,
+    end: Position,
     /// The first of the operands that are equal to the one it satisfies.
     operand: usize,
 }
 
 impl Phrase {
     /// Where it starts, ascending.
-    fn starts(&self, positions: &[Vec<Position>]) -> impl Iterator<Item = Position> {
+    pub(super) fn starts(&self, positions: &[Vec<Position>]) -> impl Iterator<Item = Position> {
         positions[self.0[0].0].iter().copied().filter(|start| {
             spend(self.0.len() as u64 * STEP_NANOS);
             let is_at = |term: usize, position| positions[term].binary_search(&position).is_ok();
@@ -73,12 +73,16 @@ impl Proximity {
         }
     }
 
+    /// The phrases of all its operands, each once.
+    pub(super) fn distinct_phrases(&self) -> Vec<&Phrase> {
+        let mut phrases = Vec::from_iter(self.operands.iter().flatten());
+        phrases.sort_unstable_by_key(|phrase| &phrase.0);
+        phrases.dedup();
+        phrases
+    }
+
     /// Every place where any operand is satisfied, ascending. They are charged to `memory`.
-    pub(super) fn occurrences(
-        &self,
-        positions: &[Vec<Position>],
-        memory: &mut Scratch,
-    ) -> Vec<Occurrence> {
+    fn occurrences(&self, positions: &[Vec<Position>], memory: &mut Scratch) -> Vec<Occurrence> {
         let mut found = Vec::new();
         for operand in (0..self.operands.len()).filter(|it| self.first_equal(*it) == *it) {
             let phrases = &self.operands[operand];

@@ -1,0 +1,27 @@
+# A highlight marked words in places where its phrase did not match
+
+- **Status:** fixed
+- **Harm:** wrong answer
+- **Test:** `only_the_places_where_a_phrase_matches_are_marked` in `crates/api/tests/wire/filters.rs`
+
+## How it showed
+
+[Random queries](../first-cases.md#variations) differed from brute force in `match_ranges`. With `remove_stopwords`, the phrase `not guilty` marked both ends of `guilty or not guilty`.
+A dropped word stands for one word, and none precedes the first. Which rows and fragments came back was right.
+
+## Cause
+
+Such a phrase is [bound as two tests](dropped_word_at_edge.md): a weaker one for the index, and the exact one. The marks came from the weaker. So did those of `ContainsNear` with `same`,
+which marked its phrases in every sentence or paragraph of a longer fragment, even one that held only some of them.
+
+## Fix
+
+The marks come from the exact test. A mark still reaches from a phrase's first kept token to its last.
+
+## Cost
+
+A returned fragment is analysed once more for such a phrase, and once less for any other. No format changes.
+
+## Attempts to break it
+
+Only its author has tried. Wherever `ContainsNear` holds, all its phrases in that fragment are marked, or with `same` in that sentence or paragraph, however far apart they are. That is as it was.
