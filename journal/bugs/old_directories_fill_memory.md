@@ -16,7 +16,7 @@ That fix keeps new directories small, and old ones stay as they are. Opening one
 ## Fix
 
 A head gives each directory's size. If together they are over one and a half times the node's memory for requests, which by default is three eighths of `--memory`, the namespace is set aside unread.
-Its 503 says how much memory it needs, and it can be deleted. A merge reserves twice what its inputs' directories have beyond 16 MiB, and leaves its jobs that much less for rows.
+Its 503 says how much memory it needs beside the cache, and it can be deleted. A merge reserves twice what its inputs' directories have beyond 16 MiB, and leaves its jobs that much less for rows.
 
 ## Cost
 

@@ -250,9 +250,9 @@ fn check_directories_fit(context: &Context, segments: &[SegmentInfo]) -> Result<
         return Ok(());
     }
     Err(Error::SetAside(format!(
-        "the namespace is set aside, because opening it needs a node with a --memory of about \
-         {} MiB. It can be deleted meanwhile",
-        (3 * bytes).div_ceil(1 << 20)
+        "the namespace is set aside, because opening it needs a node whose --memory is about \
+         {} MiB more than its --cache-memory. It can be deleted meanwhile",
+        (2 * bytes).div_ceil(1 << 20)
     )))
 }
 
