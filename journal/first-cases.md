@@ -41,12 +41,12 @@ Each ran once, on `2ccaaba` unless it says otherwise.
 | 17 wrong replies to a PUT, for six kinds of object, on the first to third PUT | All 306 namespaces stayed whole |
 | Six kinds of damage to a floor; every kind of damage beside three replicas | No wrong answer |
 | Every kind of damage, with a second damaged object | Five of 333 cases went wrong. Each had a lost or old head beside a lost or damaged floor: see [missing_head](bugs/missing_head.md) and [wrong_head](bugs/wrong_head.md). After the fixes in `1c6e50c` three did, all with an old head, and no sound object was deleted. With a later epoch's log counted too, one is left: a lost change of `read_only`, which leaves no object to show it |
-| Every kind of damage to what `2dae3d4` wrote, once each namespace has been opened | 11 of 366 went wrong: an entry or receipts of another namespace are believed, since those of that build do not say whose they are |
+| Every kind of damage to what `2dae3d4` wrote, once each namespace has been opened | 11 of 366 went wrong: an entry or receipts of another namespace [are believed](bugs/older_objects_name_no_owner.md), since those of that build do not say whose they are |
 | The same, before any is opened | 34 of 300, since there is no floor yet either |
 | Eight extreme namespaces that `2dae3d4` wrote, on a node and an indexer of 1 GiB | Seven were read, branched, exported and deleted. One found [old_directories_fill_memory](bugs/old_directories_fill_memory.md) |
 | Random queries against brute force, on namespaces that `2dae3d4` wrote | Of 4,354, one differed, in a highlight's marks. Three orders differed within rounding |
-| The same on `1d58d14`, with no upgrade | Of 12,524, one differed in [a highlight's marks](bugs/dropped_word_at_edge.md#attempts-to-break-it), and one because a score stops at 1e300. Eleven multi-queries that rank by an attribute came in another order. In 8,770 more queries the parts of each such query were checked alone: their scores agreed to seven digits, or stopped at 1e300 |
-| 2,950 random writes on `1c6e50c`, mostly three at once | All took effect in some order, but for a refusal that the model lacks. In an earlier run one such three fitted no order. Too little of it was printed to say why |
+| The same on `1d58d14`, with no upgrade | Of 12,524, one differed in [a highlight's marks](bugs/highlight_marks_too_much.md), and one because a score stops at 1e300. Eleven multi-queries that rank by an attribute came in another order. In 8,770 more queries the parts of each such query were checked alone: their scores agreed to seven digits, or stopped at 1e300 |
+| 2,950 random writes on `1c6e50c`, mostly three at once | All took effect in some order, but for a refusal that the model lacks. In an earlier run one such three fitted no order. That [seems to be a gap in the model too](suspicions.md#concurrent-writes) |
 | 69 odd files for `freshet import` | Each was refused, or stored as documented |
 | Eleven ways to remove a value, indexed or not and with a follower or not, and then a purge | No object and no cache file held it once the purge said that it was done |
 | One node of three is refused one kind of object, twice, once writes waited for the floor | No write was lost, and service came back within 2 s of each end. If only the log, the floors or reads of pulses are refused, the node keeps its namespaces and their writes fail meanwhile. For the log, `2dae3d4` does the same |

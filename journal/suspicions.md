@@ -35,3 +35,21 @@ from about 12 s on, and they took 0.15-0.2 s. Both were normal within 15 s of th
 | A damaged namespace is not purged | The deadline counts from the end of the last fault, and the operations guide of `2dae3d4` already said that purging "waits while a namespace is damaged" |
 | Pins that move together pass a key's limit | The limit was always one for each owner, which refuses new pins. Each of those pins was within it when it was made |
 | A node that is too small for a backlog sets it aside | The documents of `2dae3d4` already asked for the same memory on all nodes, for this reason |
+
+## Concurrent writes
+
+Random writes were sent three at once, and compared with a model in every order. [One such three fitted none](first-cases.md#variations), which would break promise W3 or the order of writes.
+One dropped an attribute, one patched by a filter, and one made the same attribute not `filterable`. Their rows were not recorded, and four reruns of that seed took other courses.
+
+**The model had a gap that gives this very report.** It refused a declaration with no `type` for an attribute that does not exist. The product takes the type from the rows of the same write, so the third write can follow the drop
+and bring the attribute back. The model ruled out each such order, and printed only what was wrong with the first.
+
+| On `1c6e50c`, unless it says otherwise | Outcome |
+|---|---|
+| Such threes, staged among random writes, with the model as it was | 19 sets fitted no order, in a run that staged 46 |
+| The same, with the model mended | All 2,256 writes, with 194 staged threes, fitted a serial order. No by-filter operation even missed a concurrent row, as it may |
+| 6,261 more random writes on `f0e6a48`, with the model as it was and a bucket of up to 40 ms | One set fitted no order. It too had a drop beside a declaration with no type, and the mended model gives its ids and that attribute's values |
+
+So no wrong answer was found. The first set cannot be replayed, so this is its likely cause and not a proven one.
+
+The one refusal that the model lacked was of a write whose whole text is a stop word with `last_as_prefix`. That is stricter than it need be, changes nothing, and was left.

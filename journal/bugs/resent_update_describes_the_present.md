@@ -22,3 +22,6 @@ None was built. A receipt would have to keep the description, of up to 1,024 att
 ## What failed
 
 Two shorter ways were weighed, and not built. A 404 would tell a client whose first reply was lost that its update never happened. A 200 with an empty description would be a wrong answer.
+
+A second reading found no plainer way. The reply is made only after the receipt is stored, so there is no first answer at hand to keep in it.
+Nothing was built, and the 503 errs on the safe side: it claims neither outcome.

@@ -105,3 +105,43 @@ async fn an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is
     cluster.node(0).start().await.unwrap();
     check_answers(&client).await;
 }
+
+/// Serves the bucket with the object `from` in place of `to`. Both are keys under `namespaces/`.
+async fn serve_misplaced(from: &str, to: &str) -> Cluster {
+    let cluster = older_cluster().await;
+    let body = std::fs::read(format!("{FOLDER}/namespaces/{from}")).unwrap();
+    plant(&cluster, &format!("freshet/namespaces/{to}"), Some(body)).await;
+    cluster.node(0).start().await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug older_objects_name_no_owner")]
+async fn an_older_builds_entry_in_another_namespace_is_damage() {
+    let slot = "log/0000000002/000000000000";
+    let cluster = serve_misplaced(&format!("logged/{slot}"), &format!("cases/{slot}")).await;
+    let status = final_status(&cluster.client(0), "cases").await;
+    assert!(status != 200, "known bug older_objects_name_no_owner");
+    assert_eq!(status, 500);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug older_objects_name_no_owner")]
+async fn an_older_builds_receipts_in_another_namespace_are_damage() {
+    let cluster = serve_misplaced(
+        "deleted/receipts/1-aee509201a66f224cd49482f",
+        "cases/receipts/1-f0933934aabcc97b2a72da27",
+    )
+    .await;
+    let resend = recorded("resends").into_iter().find(|it| it["namespace"] == "cases").unwrap();
+    let text = |field: &str| resend[field].as_str().unwrap().to_owned();
+    let client = cluster.client(0).with_header("idempotency-key", &text("key"));
+    let status = until("the resend is answered", async || {
+        let reply = client.send("POST", "/v2/namespaces/cases", text("body")).await.ok()?;
+        let is_final = ![429, 503].contains(&reply.status);
+        (is_final || reply.headers.contains_key("x-should-retry")).then_some(reply.status)
+    });
+    let status = status.await;
+    assert!(status != 200, "known bug older_objects_name_no_owner: the write is applied again");
+    assert_eq!(status, 500);
+}
