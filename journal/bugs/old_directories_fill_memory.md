@@ -29,4 +29,8 @@ Refusing from a quarter of `--memory` would have refused the 275 MB, which a nod
 ## Attempts to break it
 
 On a development build, the 750 MB now get the 503 and are deleted, with a peak of 49 MiB. The 275 MB were branched, merged and exported and nothing was killed, but one process reached 1,009 MiB of its 1,024.
-Nobody else has tried. The tests cannot write such a directory, so one shrinks the memory and the other checks only the arithmetic.
+The tests cannot write such a directory, so one shrinks the memory and the other checks only the arithmetic.
+
+Someone else had `2dae3d4` write four ordinary namespaces of up to 58 MiB: chunks with vectors and a text index, long filterable texts, 250 sparse attributes, and texts that all begin with the same 300 words.
+A node of 256 MiB counted and exported each, and still counted them with a cache as large as its memory. Only the last was set aside, on nodes of 16 MiB and less. Its directories are about 3% of its rows,
+so by proportion a node of 1 GiB would refuse it from about 11 GB, until a larger one opens it. By reading, a large `--cache-memory` lowers the limit, and the 503 could then ask for less memory than the node had. That is mended. Merges were not tried.

@@ -29,3 +29,4 @@ Nothing else was tried.
 Floors, whose keys also end in a user's name, are envelopes too. Its test fails with the fix taken out.
 On a release build from before these attempts, the case that first showed it passes.
 It failed again on `1c6e50c`: the new object under `names/`, from the fix of [missing_head](missing_head.md), was empty. That is now an envelope too.
+Someone else ran the case on a development build with that change, and it passed.

@@ -45,3 +45,6 @@ With [two damaged objects at once](../first-cases.md#variations), an older head 
 Someone else attacked the objects that rule a head out, and found that [a later owner's log did not](later_entries_collected.md), and that the guide's repair could not be followed. No false alarm was found.
 On real processes of `1c6e50c`, eight namespaces of `2dae3d4` got 8,000 orphans with random ids, half of them with the new tag, and then 36 owners in turn, most of them killed. One lost its floor twelve times. Every answer was right, and `verify` found no damage.
 In the simulation, every object of 36 owners landed again after each later claim, amid deletions and lost floors, and ruled out nothing. Lost replies to a claim, a listing that races with a takeover, and a deposed owner's late floor were only read, and left to the random faults.
+
+The first form of the rule about a later epoch's log also ran on three real nodes, of which one was killed or stopped 18 times in a minute. Twelve namespaces were written and deleted meanwhile, and six lost their floor each time.
+None of 5,877 requests got a 500, and none of 44 runs of `verify` beside them found damage.
