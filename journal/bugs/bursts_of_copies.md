@@ -14,7 +14,9 @@ It came with the fix to [source_deleted_during_copy](source_deleted_during_copy.
 | 600 | 600 | 2.8 s | 33.5 s, and 84 got a 503 |
 | 900 | 200 | 4.5 s | 82.1 s, and 108 got a 503 |
 
-By reading, a copy into an empty namespace that is read-only was recorded before it was refused. A client that kept sending it kept a deleted source in the bucket for as long.
+With the fix, a debug build on quieter cores took 3.1, 4.4 and 13.1 s, and every branch got a 200.
+
+In the simulation, a copy into an empty namespace that is read-only was recorded before it was refused. A client that kept sending it kept a deleted source in the bucket for as long.
 
 ## Cause
 
