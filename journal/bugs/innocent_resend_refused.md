@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change` and `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Test:** `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change`, `an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied` and `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it` in `testing/simulation/tests/scenarios/deadly_requests.rs`
 
 ## How it showed
 
@@ -18,7 +18,7 @@ It came with the fix of [deadly_request](deadly_request.md). Nothing tells a rou
 - **An eviction is not a death.** The router calls the lost node's address. A process that was only evicted answers for its last 16 incarnations, and does not count. It is dead if the connection is refused, if another process
   answers, or if it is still silent 30 s after its eviction. Until then the request is held, and goes on as soon as either node answers.
 - **A loss stands in for the first victim only if it could have been one.** It must have come within 30 s before the resend went to its node, or 5 s after. For a change, that node must not outrank it, since only an owner runs a change.
-- **A 200 clears the request's notes,** so they are not held against a later call of the same bytes.
+- **A 200 clears the request's notes,** so they are not held against a later call of the same bytes. So does the answer that the same request was applied recently.
 
 ## Cost
 
@@ -32,3 +32,9 @@ A cut that refuses connections, where most drop them, looks like a death while i
 
 A note for each first attempt would end the guess, at several calls between peers for every request, and was not built. Not counting silent nodes at all would let a request kill any number of machines,
 which `an_sdks_resends_kill_no_third_machine_though_dead_ones_refuse_no_connection` now checks.
+
+## Attempts to break it
+
+Someone else ran `storm` on `f0e6a48`, with and without a lease. L7 held in both. With two faults at all times, 45 and 46 requests were still given up, where 53 were before the fix.
+All but one met the check's rule for that, which is weak. That one was a late resend, 18 s after a live node had told its call that the outcome was unknown, and it broke W4.
+Only a 200 cleared the notes then. Now that answer does too, which a staged story shows. The storm has not been run since, and a witness that misses the message still keeps its note.

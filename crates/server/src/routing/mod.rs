@@ -320,7 +320,10 @@ impl Router {
         }
         let outcome = self.send_and_probe(request, progress, target, view).await;
         match (noted, &outcome) {
-            (Some(noted), Outcome::Replied(reply)) if reply.status == 200 => noted.acquit(),
+            // A node's only final refusal says that the same request was applied, so it is harmless too.
+            (Some(noted), Outcome::Replied(reply)) if reply.status == 200 || reply.is_final => {
+                noted.acquit()
+            }
             (Some(noted), _) if progress.silent.lock().contains(&target.node) => noted.keep(),
             _ => {}
         }

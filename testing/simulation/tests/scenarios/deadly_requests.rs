@@ -228,6 +228,31 @@ fn nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it() {
     );
 }
 
+#[test]
+fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
+            let send = |count| {
+                let door = ranked(client).pop().unwrap();
+                client.send_numbered(door, DEADLY, &write, count, CALM_PATIENCE)
+            };
+            assert!(matches!(send(0).await, Attempt::Answered(_)));
+            lose_owner_with_resend(client, &write, 1, |owner| fleet.kill(owner)).await;
+            fleet.settle().await;
+            // The resend would now undo another write, so it is told that the outcome is unknown.
+            client.insist(1_001, DEADLY, &upsert(client, [1], 1)).await;
+            assert!(!matches!(send(2).await, Attempt::Answered(_)));
+            client.insist(1_002, DEADLY, &write).await;
+            sleep(ms(60_000)).await;
+            lose_owner_with_resend(client, &write, 3, |owner| fleet.kill(owner)).await;
+            fleet.settle().await;
+            assert_resend_is_answered(client, &write, 4).await;
+        },
+    );
+}
+
 /// Sends one attempt at a query, and says whether an SDK would send another.
 async fn may_resend_after(client: &Client, door: usize, retry_count: u64) -> bool {
     let (fleet, (sender, reply)) = (&client.fleet, tokio::sync::oneshot::channel());
