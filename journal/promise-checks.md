@@ -64,12 +64,25 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `1c6e50c` | fourth | tight --lease 1s --seconds 240 | 516431 | 28 | 45,317 | 12,985 | 6,172 | 6,594 | 57 | B14, W7, L11, D2 | none |
 | `1c6e50c` | fourth | tight-lease0 --seconds 150 | 807144 | 26 | 26,409 | 7,040 | 6,527 | 5,206 | 56 | B14, W7, L7, L11, D2 | none |
 | `2dae3d4` | fourth | default --seconds 30 --lease 1s --faults stop | 31098 | 3 | 13,026 | 5,798 | 88 | 498 | 31 | B1, B10, B11, B14, W7, L9, L10, L11, D1, D3, D4 | B3 (7), B5 (10), B7 (8), W2 (6), W4 (9), Q1 (157), Q2 (79), Q3 (104), Q4 (12), Q5 (44), Q6 (38), Q7 (15), Q8 (31), Q9 (39), Q10 (37), Q11 (126), Q12 (54), N6 (2), F1 (1) |
+| `f0e6a48` | fourth | keys | 944529 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `f0e6a48` | fourth | storm | 5366 | 99 | 77,556 | 20,030 | 4,640 | 19,082 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | storm --lease 1s | 938754 | 102 | 68,970 | 17,661 | 3,411 | 19,541 | 53 | B11, B14, W7, L9, L10, L11, D2 | W4 (5) |
+| `f0e6a48` | fourth | tight --seconds 30 | 816053 | 5 | 8,059 | 2,394 | 211 | 705 | 52 | B11, B14, W7, L7, L8, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | tight --lease 1s --seconds 30 | 988420 | 4 | 7,559 | 2,199 | 109 | 1,077 | 51 | B1, B11, B14, W7, L7, L8, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | default --seconds 30 | 180901 | 4 | 8,094 | 2,812 | 110 | 585 | 50 | B1, B11, B14, W7, L7, L9, L10, L11, D1, D3, D4 | none |
+| `f0e6a48` | fourth | tight-lease0 --seconds 30 | 286110 | 3 | 11,852 | 3,706 | 280 | 734 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | storm --seconds 30 | 762362 | 16 | 8,102 | 1,885 | 810 | 2,377 | 52 | B1, B11, B14, W7, L7, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | long --seconds 30 | 738395 | 1 | 9,241 | 2,412 | 368 | 2,110 | 52 | B1, B11, B14, W7, L7, L8, L9, L10, D2 | none |
+| `f0e6a48` | fourth | tight, killed after 25 s | 451273 | 2 | 3,338 | 739 | 26 | 363 | 42 | B2, B11, B14, W7, Q13, F1, L5, L7, L8, L9, L10, L11, D1, D2, D3, D4, T1, T2 | L4 (5). **The run did not finish.** |
+| `f0e6a48` | fourth | starved --seconds 240, with no faults | 815467 | 20 | 48,940 | 14,591 | 777 | 2,718 | 50 | B1, B10, B11, B14, W7, L7, L8, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | starved --seconds 240 --faults stop | 634340 | 17 | 47,191 | 14,159 | 998 | 8,513 | 52 | B1, B10, B11, B14, W7, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | starved --seconds 240 --faults stop, with 30 s of grace | 825567 | 19 | 47,537 | 14,293 | 1,013 | 6,935 | 52 | B1, B10, B11, B14, W7, L9, L10, L11, D2 | none |
 
 <!-- end of runs -->
 
 ## What broke since the corrections
 
-No run lost an acknowledged write. The only wrong answers were those of B6, which is open. Up to `cd8e6d5` the machine had as much as five times more work than cores. Later runs had ten cores to themselves, two runs at a time.
+No run lost an acknowledged write. The only wrong answers were those of B6, which is open. Up to `cd8e6d5` the machine had as much as five times more work than cores. Later runs had ten cores to themselves, two to four runs at a time, but for the shortened ones of `f0e6a48`.
 
 | Id | What happened |
 |---|---|
@@ -82,6 +95,8 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | L7, in `starved` 404908 | One search was refused during a stop, on nodes that had no capacity to spare. See [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). |
 | W4, in `long --lease 1s` 84592 | Two late resends were given up as deadly, five times each, over a minute after their calls had got a 200. No node had died: some had been evicted in a partition. That was [innocent_resend_refused](bugs/innocent_resend_refused.md) too. |
 | L7, in `storm` 322174 | As in 586320, on a build from before that fix. |
+| W4, in `storm --lease 1s` 938754 | One late resend of a copy, sent five times, was given up as deadly. Nodes had been killed during its call, but the call had then ended with "outcome unknown", which did not clear its notes as a 200 does. Nothing was applied twice. See [innocent_resend_refused](bugs/innocent_resend_refused.md#attempts-to-break-it). |
+| L4, in `tight` 451273 | The run was killed on purpose, to try a time limit, and writes that were in flight had no answer. |
 
 ## What the first version reports now
 
@@ -153,4 +168,6 @@ The others were accepted. One is weak: with a fault every few seconds, any five 
 That is still stricter than the first version, which allowed any 503 amid faults. A client that runs out of patience keeps the first version's excuses, since nothing has decided its key.
 
 The fourth version caught all 58 of the doctored records for which run 290898 had material. It was also run on `2dae3d4`, where its resends broke B5 and N6.
-That build accepts the batches that now get a 400, so W2 broke, and the model parted from the data: the other ids in that row, but for B7, follow from that. Nobody else has reviewed the fourth version, and its author also made the two fixes that the first version led to.
+That build accepts the batches that now get a 400, so W2 broke, and the model parted from the data: the other ids in that row, but for B7, follow from that. Its author also made the two fixes that the first version led to.
+
+Someone else has since [reviewed it](changed-tests.md), and added one rule: "outcome unknown" for a cell's write breaks W4, unless the attempt was late. That rule changed no verdict in the six records that were judged again.

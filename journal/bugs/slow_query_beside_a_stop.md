@@ -18,3 +18,15 @@ The message is misleading, but the refusal is safe.
 
 L7 holds if the other nodes have capacity to spare, and these had none. Of the 879 searches of that namespace whose clients waited for an answer, 82 got a 429 because too many were waiting to read,
 and 13 ended as this one did. Only this one fell in an orderly stop. The check's rule was left as it is, so `starved` can report this again.
+
+## Attempts to break it
+
+Someone else ran `starved` for four minutes on `f0e6a48`, in three ways at once, and counted the searches of that namespace whose clients waited for an answer.
+
+| Faults | `--grace` | Searches | Got a 503 |
+|---|---|--:|--:|
+| None | 0 | 501 | 19 |
+| Orderly stops | 0 | 480 | 11 |
+| Orderly stops | 30 s, the default | 476 | 0 |
+
+So the refusals come from having no grace period, and not from the stop. Each came after more than 10 s. All but one said "the query outlasted its snapshot", since a long query now gets time for its new proof.
