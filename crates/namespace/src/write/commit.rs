@@ -186,6 +186,7 @@ async fn confirm(tenure: &Tenure, position: Position) -> Result<(), Error> {
         || planted("collect-seals")
         || planted("seal-tried-once")
         || planted("ack-out-of-order")
+        || planted("overlap-without-successors-proof")
     {
         return Ok(());
     }
