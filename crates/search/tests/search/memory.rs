@@ -7,7 +7,7 @@ use freshet_format::{ObjectId, Reader};
 use freshet_model::text::TextOptions;
 use freshet_model::{
     Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
-    Ranking, Scalar, ScalarType, Schema, Value, Vectors,
+    Ranking, Scalar, ScalarType, Schema, Score, Value, Vectors,
 };
 use freshet_search::{Chunk, fold, merge, merge_without, text_bytes, text_room_bytes};
 
@@ -125,6 +125,23 @@ fn an_order_by_long_strings_is_charged_for_those_that_it_keeps() {
         };
         assert_eq!([2, 100].map(fits), [true, false]);
     }
+}
+
+#[test]
+fn rows_that_tie_for_the_last_place_take_little_and_are_charged() {
+    const ROWS: u64 = 100_000;
+    let mut table = table(vec![]);
+    table.write((0..ROWS).map(|id| document(id, [])).collect(), vec![]);
+    table.fold_all();
+    let ranking = Ranking::Score(Score::Filter(Filter::And(vec![])));
+    let output = Output::Rows { ranking, offset: 0, limit: 10, projection: Projection::default() };
+    let query = Query { filter: None, output };
+    let fits = |bytes| {
+        freshet_governor::within(Duration::from_secs(3600), bytes, || table.query(&query)).is_some()
+    };
+    let taken = allocation_counter::measure(|| assert!(fits(16 * ROWS)));
+    assert!(taken.bytes_max < 16 * ROWS, "it took {} bytes", taken.bytes_max);
+    assert!(!fits(4 * ROWS));
 }
 
 #[test]

@@ -1,16 +1,23 @@
 //! The best rows so far, and the score that a row needs to join them.
 //!
-//! No row is dropped that scores as well as the answer's last, so ties can be broken by id.
+//! No row is dropped that scores as well as the answer's last, so ties can be broken by id. Every row of a
+//! namespace may tie, so such rows are kept as bare numbers, and charged to the query.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
+use freshet_governor::Scratch;
 use freshet_model::Worth;
+use freshet_vector::Part;
 
 use crate::query::rows::Place;
 
 /// Covers the rounding by which a sum may differ when it is added up in another order.
 const ROUNDING_SLACK: f64 = 1.0 + 1e-9;
+/// The rows are thinned out once there are this many more than twice those that are wanted.
+const SPARE_ROWS: usize = 256;
+/// A row's number, in a list that doubles as it grows.
+const TIED_ROW_BYTES: u64 = 2 * size_of::<u32>() as u64;
 
 /// The best rows so far, of all parts.
 pub(super) struct Best {
@@ -22,6 +29,22 @@ pub(super) struct Best {
     /// A row whose bound is no more than this cannot, however its score is rounded.
     hopeless: f64,
     rows: Vec<(Worth, Place)>,
+    /// Those that scored as the last of the best `count`, when the rows were last thinned out.
+    tied: Option<Tied>,
+    tied_memory: Scratch,
+}
+
+/// Rows that have one score.
+pub(super) struct Tied {
+    pub score: Worth,
+    pub rows: BTreeMap<Part, Vec<u32>>,
+}
+
+impl Tied {
+    fn push(&mut self, place: Place, memory: &mut Scratch) {
+        memory.grow(TIED_ROW_BYTES);
+        self.rows.entry(place.part).or_default().push(place.row);
+    }
 }
 
 impl Best {
@@ -33,6 +56,8 @@ impl Best {
             threshold,
             hopeless: below(threshold),
             rows: Vec::new(),
+            tied: None,
+            tied_memory: Scratch::default(),
         }
     }
 
@@ -51,11 +76,15 @@ impl Best {
         if score < self.threshold {
             return;
         }
-        if self.rows.len() == self.rows.capacity() {
-            self.rows.retain(|(score, _)| score.to_f64() >= self.threshold);
-            self.rows.reserve(self.rows.len());
+        if self.rows.len() >= 2 * self.count + SPARE_ROWS {
+            self.thin_out();
         }
-        self.rows.push((worth, place));
+        match &mut self.tied {
+            Some(tied) if worth == tied.score => return tied.push(place, &mut self.tied_memory),
+            // The threshold is a float, and so lets through rows that differ beyond it.
+            Some(tied) if worth < tied.score => return,
+            _ => self.rows.push((worth, place)),
+        }
         self.scores.push(Reverse(score.to_bits()));
         if self.scores.len() > self.count {
             self.scores.pop();
@@ -67,17 +96,30 @@ impl Best {
         }
     }
 
-    /// The best `count` and all that tie with the last, best first and then in order of place.
-    pub fn finish(mut self) -> Vec<(Worth, Place)> {
+    /// Leaves only the rows that are better than the last of the best `count`, and moves its equals to `tied`.
+    fn thin_out(&mut self) {
         self.rows.retain(|(score, _)| score.to_f64() >= self.threshold);
         self.rows.sort_unstable_by(|left, right| {
             right.0.partial_cmp(&left.0).expect("no score is NaN").then(left.1.cmp(&right.1))
         });
-        // The threshold is a float, so rows that differ beyond it have all been kept.
-        if let Some(&(last, _)) = self.rows.get(self.count.saturating_sub(1)) {
-            self.rows.retain(|(score, _)| *score >= last);
+        // With fewer rows than that, those that were tied are still needed.
+        let Some(&(last, _)) = self.rows.get(self.count.saturating_sub(1)) else { return };
+        self.tied_memory = Scratch::default();
+        let tied = self.tied.insert(Tied { score: last, rows: BTreeMap::new() });
+        let better = self.rows.partition_point(|(score, _)| *score > last);
+        for (_, place) in self.rows.drain(better..).take_while(|(score, _)| *score == last) {
+            tied.push(place, &mut self.tied_memory);
         }
-        self.rows
+    }
+
+    /// The rows that are certain of a place, best first and then in order of place, and those that tie
+    /// for the rest, in ascending order.
+    pub fn finish(mut self) -> (Vec<(Worth, Place)>, Option<Tied>) {
+        self.thin_out();
+        // The lists last as long as the query does.
+        std::mem::forget(self.tied_memory);
+        self.tied.iter_mut().flat_map(|it| it.rows.values_mut()).for_each(|it| it.sort_unstable());
+        (self.rows, self.tied)
     }
 }
 

@@ -24,7 +24,7 @@ use self::maxscore::{MaxScore, Scratch};
 pub(super) use self::scorer::DocumentScorer;
 use self::terms::Gathering;
 use self::ties::Ties;
-use super::rows::{Place, Ranked, rank};
+use super::rows::{Ranked, rank};
 use super::scope::{Scope, SegmentScope, type_of_field};
 use super::values::ValueScan;
 use crate::filter::SegmentFilter;
@@ -80,6 +80,7 @@ impl Worths {
     }
 
     fn of_chunk(function: &Function, chunk: &Chunk) -> Self {
+        hold((chunk.documents().len() * size_of::<f64>()) as u64);
         let (mut by_row, mut long) = (vec![0.0; chunk.documents().len()], Vec::new());
         for (row, document) in chunk.documents().iter().enumerate() {
             let number = document.scalar(function.field).and_then(Scalar::to_number);
@@ -139,7 +140,7 @@ impl ByScore {
             Some(ties) => ties,
             None => {
                 self.gather(scope, reader)?;
-                let ties = Ties::new(self.search(scope)?, self.count, scope);
+                let ties = Ties::new(self.search(scope)?.finish(), self.count, scope);
                 self.worths.clear();
                 self.ties.insert(ties)
             }
@@ -178,7 +179,7 @@ impl ByScore {
         round.finish()
     }
 
-    fn search(&mut self, scope: &Scope) -> Result<Vec<(Worth, Place)>, ReadError> {
+    fn search(&mut self, scope: &Scope) -> Result<Best, ReadError> {
         let Formula { queries, filter_weights, functions, .. } = &self.formula;
         let snapshot = &scope.snapshot;
         let mut terms = Vec::new();
@@ -222,7 +223,7 @@ impl ByScore {
                 search.run(allowed.of(index), &mut scratch, &mut best)?;
             }
         }
-        Ok(best.finish())
+        Ok(best)
     }
 }
 

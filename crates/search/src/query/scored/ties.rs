@@ -9,6 +9,7 @@ use freshet_format::{ReadError, Reader, Round};
 use freshet_model::Worth;
 use freshet_vector::Part;
 
+use super::best::Tied;
 use crate::query::rows::Place;
 use crate::query::scope::Scope;
 use crate::scan::ColumnScan;
@@ -35,23 +36,26 @@ pub(super) struct Ties {
 }
 
 impl Ties {
-    /// `rows` are the best `count` and all that tie with the last, best first and then by place.
-    pub fn new(mut rows: Vec<(Worth, Place)>, count: usize, scope: &Scope) -> Self {
-        let last_score = rows.last().map_or(0.0.into(), |(score, _)| *score);
-        let tied = rows.split_off(rows.partition_point(|(score, _)| *score > last_score));
+    /// `rows` are certain of a place among the best `count`, and the `tied` compete for the rest.
+    pub fn new(
+        (mut rows, tied): (Vec<(Worth, Place)>, Option<Tied>),
+        count: usize,
+        scope: &Scope,
+    ) -> Self {
+        let last_score = tied.as_ref().map_or(0.0.into(), |tied| tied.score);
         let (needed, mut walks) = (count - rows.len(), Vec::new());
-        for tied in tied.chunk_by(|left, right| left.1.part == right.1.part) {
-            match tied[0].1.part {
+        for (part, tied) in tied.into_iter().flat_map(|tied| tied.rows) {
+            let scored = |&row: &u32| (last_score, Place { part, row });
+            match part {
                 Part::Segment(index) if tied.len() > needed + MAX_SPARE_ROWS => {
                     let segment = &scope.snapshot.live_segments()[index as usize].segment;
                     let expected = u64::from(segment.rows()) * needed as u64 / tied.len() as u64;
                     let scan = ColumnScan::new(segment.ids().dictionary.whole(), false, expected);
-                    let tied = tied.iter().map(|(_, place)| place.row).collect();
                     walks.push(Walk { segment: index as usize, tied, scan, found: 0 });
                 }
-                Part::Segment(_) => rows.extend(tied),
+                Part::Segment(_) => rows.extend(tied.iter().map(scored)),
                 // A chunk's rows are in order of id.
-                Part::Chunk(_) => rows.extend(tied.iter().take(needed)),
+                Part::Chunk(_) => rows.extend(tied.iter().take(needed).map(scored)),
             }
         }
         Self { kept: rows, last_score, needed, walks }
