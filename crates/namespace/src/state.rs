@@ -29,7 +29,7 @@ use crate::warming::load_built;
 
 /// Tiny rows still cost time and memory. Counting each as at least this bounds their number.
 const MIN_UPSERT_BYTES: u64 = 128;
-const MIN_DELETE_BYTES: u64 = 32;
+pub(crate) const MIN_DELETE_BYTES: u64 = 32;
 /// The same goes for tiny values. With its postings, each takes three times this on a node or an indexer.
 const MIN_VALUE_BYTES: u64 = 40;
 /// The least that a row counts for covers this many of them.

@@ -5,6 +5,8 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
+use freshet_governor::hold;
+
 use crate::ranking::least;
 use crate::standing::Floors;
 use crate::top_k::TopK;
@@ -106,6 +108,9 @@ impl Cutoff {
     }
 }
 
+/// A shortlist is this long only if very many rows cannot be told apart. The rest of it is charged.
+const MOST_UNCHARGED_ENTRIES: usize = 1 << 18;
+
 /// Collects entries as clusters are probed. However many cannot be told apart, it keeps them all.
 #[derive(Default)]
 pub struct Shortlist {
@@ -118,6 +123,7 @@ pub struct Shortlist {
     entries: Vec<Entry>,
     /// When there are this many entries, those that the cutoff has since passed are dropped.
     prune_at: usize,
+    charged_entries: usize,
     /// Room to rank the entries in.
     places: Vec<u32>,
     order: Vec<u64>,
@@ -132,6 +138,7 @@ impl Shortlist {
         self.is_fixed = fixed.is_some();
         self.entries.clear();
         self.prune_at = MIN_PRUNED_ENTRIES;
+        self.charged_entries = 0;
     }
 
     /// How many entries it has room for.
@@ -148,6 +155,10 @@ impl Shortlist {
         let start = self.entries.len();
         self.entries.extend(entries);
         keep_admitted(&mut self.entries, start, self.cutoff);
+        let more = self.entries.len().saturating_sub(MOST_UNCHARGED_ENTRIES + self.charged_entries);
+        // They are copied once more to be ranked.
+        hold((2 * more * size_of::<Entry>()) as u64);
+        self.charged_entries += more;
         if self.is_fixed {
             return;
         }

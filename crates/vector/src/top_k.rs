@@ -6,6 +6,7 @@
 use std::collections::BinaryHeap;
 
 use freshet_format::Damaged;
+use freshet_governor::{hold, release};
 use freshet_model::{Metric, Vector};
 
 use crate::frame::{inverse_length, normalizer};
@@ -17,6 +18,8 @@ use crate::{Neighbor, Part};
 const ROUNDING: f64 = 1e-6;
 /// Room for a usual answer is made at once. A client may ask for far more rows than there are.
 const RESERVED_ROWS: usize = 128;
+/// Every row of a namespace may tie. Room for more than this many is charged to the query.
+const MOST_UNCHARGED_ROWS: usize = 1 << 12;
 
 /// The rows of least [standing](crate::standing) so far, with every row that ties with the last of them.
 pub struct TopK {
@@ -32,6 +35,7 @@ pub struct TopK {
     nearest: f64,
     /// Each with that floor, as a distance.
     found: Vec<(Neighbor, f64)>,
+    charged_bytes: u64,
 }
 
 impl TopK {
@@ -40,8 +44,17 @@ impl TopK {
         assert!(count > 0, "an answer has room for a row");
         let query_scale = normalizer(metric, &query.0);
         let standings = BinaryHeap::with_capacity(count.min(RESERVED_ROWS));
-        let found = Vec::new();
-        Self { query, query_scale, count, metric, standings, nearest: f64::INFINITY, found }
+        let (found, charged_bytes) = (Vec::new(), 0);
+        Self {
+            query,
+            query_scale,
+            count,
+            metric,
+            standings,
+            nearest: f64::INFINITY,
+            found,
+            charged_bytes,
+        }
     }
 
     /// Measures a row's true distance, and keeps the row if that is near enough.
@@ -74,6 +87,12 @@ impl TopK {
         }
         if self.found.len() == self.found.capacity() {
             self.prune();
+            // The tail is bounded, and may be scanned for several queries at once.
+            if self.found.len() > MOST_UNCHARGED_ROWS && matches!(part, Part::Segment(_)) {
+                let bytes = 2 * size_of_val(&self.found[..]) as u64;
+                hold(bytes.saturating_sub(self.charged_bytes));
+                self.charged_bytes = self.charged_bytes.max(bytes);
+            }
             self.found.reserve(self.found.len().max(32));
         }
         self.found.push((Neighbor { part, row, distance, standing }, floor_beside_first));
@@ -139,6 +158,7 @@ impl TopK {
     /// The answer, nearest first.
     pub fn take(&mut self) -> Vec<Neighbor> {
         self.prune();
+        release(std::mem::take(&mut self.charged_bytes));
         let settle = |(found, floor_beside_first): (Neighbor, f64)| {
             let is_beside_first = floor_beside_first <= self.nearest;
             Neighbor {

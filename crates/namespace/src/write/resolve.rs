@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::lookups::{Fetched, Tested};
 use crate::backlog::{too_large, too_large_to_fold};
 use crate::loader::Loader;
-use crate::state::backlog_bytes;
+use crate::state::{MIN_DELETE_BYTES, backlog_bytes};
 use crate::tenure::Tenure;
 
 /// Resolving this little by id takes less time than handing it to another thread.
@@ -391,12 +391,15 @@ impl Resolver<'_> {
         field: &str,
     ) -> Result<Vec<Id>, Unresolved> {
         let Selection { filter, row_limit, allow_partial } = selection;
+        // No more than this can be written, so listing more would only take memory.
+        let room_bytes = if *allow_partial { self.limit_bytes / 2 } else { self.limit_bytes };
+        let most_rows = (*row_limit).min((room_bytes / MIN_DELETE_BYTES).max(1) as usize);
         let mut ids = Vec::new();
         if let Some(snapshot) = &self.before.committed {
             // The filter may name attributes that this batch or a pending one adds.
             let snapshot = snapshot.append(self.batch.schema.clone(), &[], self.reader)?;
             let superseded: usize = self.layers().map(Writes::len).sum();
-            let limit = row_limit + superseded + 1;
+            let limit = most_rows + superseded + 1;
             ids = snapshot.matching_ids(filter, limit, &mut tested.lock(), self.reader)?;
             ids.retain(|id| self.uncommitted(id).is_none());
         }
@@ -407,13 +410,17 @@ impl Resolver<'_> {
         );
         ids.sort_unstable();
         ids.dedup();
-        if ids.len() > *row_limit {
+        if ids.len() > most_rows {
+            if !allow_partial && ids.len() <= *row_limit {
+                let bytes = ids.len() as u64 * MIN_DELETE_BYTES;
+                return Err(Unresolved::Refused((self.too_large)(bytes, self.limit_bytes)));
+            }
             if !allow_partial {
                 return Err(Unresolved::Refused(Error::Invalid(format!(
                     "`{field}` matches more than {row_limit} rows: set `{field}_allow_partial`"
                 ))));
             }
-            ids.truncate(*row_limit);
+            ids.truncate(most_rows);
             self.outcome.rows_remaining = true;
         }
         Ok(ids)

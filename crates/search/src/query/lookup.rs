@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{Document, Field, Filter, Id, Projection};
+use freshet_model::{Document, Filter, Id, Projection};
 
 use super::ordered::ByField;
 use super::rows::{Place, count_kept};
@@ -127,8 +127,7 @@ impl Snapshot {
         }
         // From here on it keeps no place between rounds, so no block may be let go of.
         scope.window = Window::UNBOUNDED;
-        let mut search = ByField::new(Field::Id, false, limit.max(1), scope.selections.len());
-        let mut ids = search.ids(&mut scope, reader)?;
+        let mut ids = ByField::lowest_ids(limit.max(1), &mut scope, reader)?;
         ids.truncate(limit);
         Ok(ids)
     }

@@ -8,7 +8,8 @@ use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 
 use freshet_format::{ReadError, Reader};
-use freshet_governor::{hold, release};
+use freshet_governor::{Scratch, hold, release};
+use freshet_model::request::limits::MAX_QUERY_ROWS;
 use freshet_model::{Field, Id};
 
 use super::rows::{Place, Ranked, rank};
@@ -28,6 +29,8 @@ pub(super) const POSTINGS_PER_ROW_READ: u64 = 32;
 
 /// So much of each key is not charged, since the limit on rows bounds the sum.
 const SHORT_KEY_BYTES: u64 = 64;
+/// No query wants more rows than this. A write by filter may want millions, and is charged for each.
+const MOST_UNCHARGED_ROWS: usize = 2 * MAX_QUERY_ROWS;
 
 #[derive(Clone, Copy)]
 struct Order {
@@ -40,6 +43,19 @@ struct Order {
 impl Order {
     fn compare<T: Ord>(self, left: &T, right: &T) -> Ordering {
         if self.descending { right.cmp(left) } else { left.cmp(right) }
+    }
+
+    /// A string may have megabytes, and each segment keeps as many as rows are wanted.
+    fn copy(self, key: Key<'_>) -> OwnedKey {
+        hold(self.charge_for(key));
+        key.to_owned()
+    }
+
+    fn charge_for(self, key: Key<'_>) -> u64 {
+        if self.count > MOST_UNCHARGED_ROWS {
+            return size_of::<Found>() as u64 + key.heap_bytes();
+        }
+        key.heap_bytes().saturating_sub(SHORT_KEY_BYTES)
     }
 
     /// Keeps, in no order, the first `count` of `items`: keys, each with an id and a place.
@@ -63,9 +79,11 @@ pub(super) struct ByField {
 struct FirstRows {
     /// What is left to do, last first; `None` until it is planned.
     passes: Option<Vec<Pass>>,
-    /// Keys, with their ids where the order of finding does not settle ties, and rows.
-    found: Vec<(Option<OwnedKey>, Option<OwnedKey>, u32)>,
+    found: Vec<Found>,
 }
+
+/// A key, its id where the order of finding does not settle ties, and its row.
+type Found = (Option<OwnedKey>, Option<OwnedKey>, u32);
 
 enum Pass {
     /// Reads every match.
@@ -92,7 +110,7 @@ impl ByField {
         let rows = self.merge(scope, reader)?.into_iter().map(|(key, place)| (key, place, None));
         let ranked = rank(rows).take_while(|ranked| ranked.rank < count).collect();
         // The caller has no more use for the keys.
-        release(self.segments.iter().map(FirstRows::charged_bytes).sum());
+        release(self.segments.iter().map(|it| it.charged_bytes(self.order)).sum());
         Ok(ranked)
     }
 
@@ -101,6 +119,44 @@ impl ByField {
         let (count, id_type) = (self.order.count, scope.snapshot.schema().id);
         let keys = self.merge(scope, reader)?.into_iter().filter_map(|(key, _)| key);
         Ok(keys.take(count).map(|key| key.to_id(id_type)).collect::<Result<_, _>>()?)
+    }
+
+    /// The same for the lowest `count`, which may be millions. So it holds those of one segment at a
+    /// time, and keeps nothing between rounds.
+    pub fn lowest_ids(
+        count: usize,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<Vec<Id>, ReadError> {
+        let (mut tail, id_type) =
+            (Self::new(Field::Id, false, count, 0), scope.snapshot.schema().id);
+        let (order, mut round) = (tail.order, Round::default());
+        let (mut lowest, mut memory) = (Vec::new(), Scratch::default());
+        let bytes_of = |id: &Id| size_of::<Id>() as u64 + id.0.logical_bytes();
+        let mut add = |keys: &mut dyn Iterator<Item = Key<'_>>| {
+            for key in keys {
+                let id = key.to_id(id_type)?;
+                memory.grow(bytes_of(&id));
+                lowest.push(id);
+            }
+            // The sort is adaptive, and so only merges two runs.
+            lowest.sort();
+            lowest.truncate(count);
+            memory = Scratch::default();
+            memory.grow(lowest.iter().map(bytes_of).sum());
+            Ok::<_, ReadError>(())
+        };
+        for index in 0..scope.selections.len() {
+            let mut first = FirstRows::default();
+            round.attempt(first.run(order, &mut scope.segment(index, reader)))?;
+            if round.is_complete() {
+                add(&mut first.found.iter().flat_map(|(key, ..)| key).map(OwnedKey::as_key))?;
+            }
+            release(first.charged_bytes(order));
+        }
+        round.finish()?;
+        add(&mut tail.merge(scope, reader)?.into_iter().filter_map(|(key, _)| key))?;
+        Ok(lowest)
     }
 
     /// The first rows of every part, in order of key.
@@ -185,7 +241,7 @@ impl FirstRows {
                 return ControlFlow::Continue(());
             }
             if matches.contains(row) {
-                self.found.push((nulls.is_none().then(|| copy(key)), None, row));
+                self.found.push((nulls.is_none().then(|| order.copy(key)), None, row));
             }
             if self.found.len() < order.count {
                 ControlFlow::Continue(())
@@ -202,7 +258,7 @@ impl FirstRows {
         scope: &mut SegmentScope<'_>,
     ) -> Result<(), ReadError> {
         scan.run(&scope.live.segment, scope.reader, scope.window, |row, stored| {
-            let key = key_in_row(scope.schema, stored, order.field)?.map(copy);
+            let key = key_in_row(scope.schema, stored, order.field)?.map(|key| order.copy(key));
             self.found.push((key, Some(stored.id_key(scope.schema)?.to_owned()), row));
             if self.found.len() / 4 > order.count {
                 self.keep_first(order);
@@ -214,24 +270,14 @@ impl FirstRows {
     }
 
     fn keep_first(&mut self, order: Order) {
-        let before = self.charged_bytes();
+        let before = self.charged_bytes(order);
         order.keep_first(&mut self.found);
-        release(before - self.charged_bytes());
+        release(before - self.charged_bytes(order));
     }
 
-    fn charged_bytes(&self) -> u64 {
-        self.found.iter().flat_map(|(key, ..)| key).map(|key| charge_for(key.as_key())).sum()
+    fn charged_bytes(&self, order: Order) -> u64 {
+        self.found.iter().flat_map(|(key, ..)| key).map(|key| order.charge_for(key.as_key())).sum()
     }
-}
-
-/// A string may have megabytes, and each segment keeps as many as rows are wanted.
-fn copy(key: Key<'_>) -> OwnedKey {
-    hold(charge_for(key));
-    key.to_owned()
-}
-
-fn charge_for(key: Key<'_>) -> u64 {
-    key.heap_bytes().saturating_sub(SHORT_KEY_BYTES)
 }
 
 /// The passes that find a segment's first rows, last first.

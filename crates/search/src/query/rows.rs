@@ -215,22 +215,28 @@ pub(super) struct Reading {
     /// The ties that the page's ends cut through, whose ids decide which rows are on it.
     cut_ties: Option<Documents>,
     page: Option<Documents>,
+    /// For the rows beyond the page that tie with its last. They may be all that there are.
+    surplus_bytes: u64,
 }
 
 impl Reading {
     /// `ranked` holds every row that ties with the page's last.
     pub fn new(ranked: Vec<Ranked>, page: ResultPage) -> Self {
         let wanted = page.offset.min(ranked.len())..page.end().min(ranked.len());
+        let row_bytes = size_of::<Ranked>() + size_of::<(Place, usize)>();
+        let surplus_bytes = ((ranked.len() - wanted.end) * row_bytes) as u64;
+        hold(surplus_bytes);
         let cut = [wanted.start, wanted.end]
             .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
         let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
         let cut_ties = Some(Documents::new(&ranked, tied));
         let ResultPage { projection, needs_sorting, .. } = page;
-        Self { ranked, wanted, projection, needs_sorting, cut_ties, page: None }
+        Self { ranked, wanted, projection, needs_sorting, cut_ties, page: None, surplus_bytes }
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
-        let Self { ranked, wanted, projection, needs_sorting, cut_ties, page } = self;
+        let Self { ranked, wanted, projection, needs_sorting, cut_ties, page, surplus_bytes } =
+            self;
         if let Some(ties) = cut_ties {
             let by_id =
                 ties.run(ranked, &Projection::default(), scope, reader).inspect_err(|_| {
@@ -247,6 +253,11 @@ impl Reading {
                 ranked[tie[0].rank..][..tie.len()].copy_from_slice(tie);
             }
             *cut_ties = None;
+            if *surplus_bytes > 0 {
+                ranked.truncate(wanted.end);
+                ranked.shrink_to_fit();
+                release(*surplus_bytes);
+            }
         }
         let page = page.get_or_insert_with(|| Documents::new(ranked, wanted.clone()));
         let documents = page.run(ranked, projection, scope, reader)?.into_iter();

@@ -7,11 +7,11 @@ use freshet_format::{ObjectId, Reader};
 use freshet_model::text::TextOptions;
 use freshet_model::{
     Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
-    Ranking, Scalar, ScalarType, Schema, Score, Value, Vectors,
+    Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, VectorId, Vectors,
 };
-use freshet_search::{Chunk, fold, merge, merge_without, text_bytes, text_room_bytes};
+use freshet_search::{Chunk, TestedRows, fold, merge, merge_without, text_bytes, text_room_bytes};
 
-use crate::generate::{attribute, field, rows};
+use crate::generate::{attribute, field, rows, vector_attribute};
 use crate::table::Table;
 
 fn table(attributes: Vec<Attribute>) -> Table {
@@ -142,6 +142,50 @@ fn rows_that_tie_for_the_last_place_take_little_and_are_charged() {
     let taken = allocation_counter::measure(|| assert!(fits(16 * ROWS)));
     assert!(taken.bytes_max < 16 * ROWS, "it took {} bytes", taken.bytes_max);
     assert!(!fits(4 * ROWS));
+}
+
+/// What `work` takes at most, when it may hold `bytes`, and whether that was enough.
+fn taken_within(bytes: u64, work: impl FnOnce()) -> (u64, bool) {
+    let mut fits = false;
+    let taken = allocation_counter::measure(|| {
+        fits = freshet_governor::within(Duration::from_secs(3600), bytes, work).is_some();
+    });
+    (taken.bytes_max, fits)
+}
+
+#[test]
+fn a_search_among_equal_vectors_stops_before_it_takes_more_than_it_may() {
+    let mut table = Table::new(Schema::new(ScalarType::Uint, vec![vector_attribute(2)], vec![]));
+    let vector = Vector([1.0, 2.0].into());
+    let row = |id| Document { vectors: [vector.clone()].into_iter().collect(), ..document(id, []) };
+    table.write((0..100_000).map(row).collect(), vec![]);
+    table.fold_all();
+    let ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: true };
+    let query = rows(None, ranking, 10);
+    let blocks = Arc::new(table.objects.blocks.clone());
+    let search = || drop(table.query_from(blocks.clone(), &query));
+    let (taken, _) = taken_within(2 << 20, search);
+    assert!(taken < 6 << 20, "it took {taken} bytes");
+    assert!(taken_within(64 << 20, search).1);
+}
+
+#[test]
+fn the_ids_that_a_write_selects_are_charged_and_listed_a_segment_at_a_time() {
+    const WANTED: u64 = 30_000;
+    let mut table = table(vec![]);
+    for segment in 0..8 {
+        table.write((0..WANTED).map(|it| document(it * 8 + segment, [])).collect(), vec![]);
+        table.fold_all();
+    }
+    let reader = Reader::new(Arc::new(table.objects.blocks.clone()));
+    let select = || {
+        let (all, tested) = (Filter::And(vec![]), &mut TestedRows::default());
+        let ids = table.snapshot.matching_ids(&all, WANTED as usize, tested, &reader).unwrap();
+        assert!(ids.into_iter().eq((0..WANTED).map(|id| Id(Scalar::Uint(id)))));
+    };
+    let (taken, fits) = taken_within(200 * WANTED, select);
+    assert!(fits && taken < 300 * WANTED, "it took {taken} bytes");
+    assert!(!taken_within(40 * WANTED, select).1);
 }
 
 #[test]
