@@ -26,16 +26,15 @@ pub fn default_cache_bytes(memory_bytes: u64) -> u64 {
     memory_bytes / 4
 }
 
-/// A caller with no key can make a connection hold 80 KB, and a little more with TLS. This many then
-/// take about a sixth of the memory, which the slack has room for.
-pub fn max_strangers(memory_bytes: u64) -> u32 {
+/// Anybody can make a connection hold 80 KB that nothing is charged for, and a little more with TLS.
+/// This many then take about a sixth of the memory, which the slack has room for.
+pub fn max_connections(memory_bytes: u64) -> u32 {
     (memory_bytes / (512 << 10)).clamp(256, MOST_CONNECTIONS.into()) as u32
 }
 
-/// Every request that waits for the bucket has a connection. One key may have half of these, and so can
-/// hold no more memory than callers with none.
-pub fn max_connections(memory_bytes: u64) -> u32 {
-    (2 * max_strangers(memory_bytes)).min(MOST_CONNECTIONS)
+/// Callers with no key leave a quarter of the usual places to those with one.
+pub fn max_strangers(memory_bytes: u64) -> u32 {
+    max_connections(memory_bytes) / 4 * 3
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,10 +111,7 @@ mod tests {
     #[test]
     fn a_port_full_of_unfinished_headers_takes_a_small_share_of_the_memory() {
         for memory_bytes in [GIB / 4, GIB, 4 * GIB, 128 * GIB] {
-            let of_one_key = max_connections(memory_bytes) / 2;
-            for connections in [max_strangers(memory_bytes), of_one_key] {
-                assert!(u64::from(connections) * 80_000 < memory_bytes / 6);
-            }
+            assert!(u64::from(max_connections(memory_bytes)) * 80_000 < memory_bytes / 6);
         }
         assert_eq!(max_connections(8 * GIB), 16_384);
     }

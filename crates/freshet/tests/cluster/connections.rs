@@ -69,7 +69,7 @@ async fn a_full_port_does_not_cut_off_a_reply_that_is_still_going_out() {
     assert!(serde_json::from_slice::<serde_json::Value>(&body).is_ok(), "{} bytes", body.len());
 }
 
-/// With this memory, 512 connections may be without a key, and twice as many may be open.
+/// With this memory, 512 connections may be open, and 384 of them without a key.
 #[tokio::test]
 async fn a_flood_of_strangers_closes_no_connection_that_has_shown_a_key() {
     let cluster = Cluster::start(1, &["--memory=256MiB"]).await;
