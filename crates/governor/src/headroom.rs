@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 pub struct Gauge {
     /// Reads what is resident now.
     pub resident_bytes: fn() -> Option<u64>,
-    /// While other replays or backlogs will give memory back.
+    /// While other replays, backlogs or requests will give memory back.
     pub crowded_limit_bytes: u64,
     /// For a replay that has nothing to wait for.
     pub limit_bytes: u64,
@@ -33,7 +33,7 @@ pub struct StepCost {
 pub enum Lack {
     /// There may be room once those under way have ended.
     OtherSteps,
-    /// There may be room once other replays have ended, or other backlogs are indexed.
+    /// There may be room once other replays or requests have ended, or other backlogs are indexed.
     OtherBacklogs,
     /// The node is too small for this backlog.
     Memory,

@@ -16,5 +16,5 @@ mod meter;
 mod tests;
 
 pub use headroom::{Gauge, Lack, Step, StepCost};
-pub use memory::{Governor, Load, Pool, Refusal, Reservation, Tenant};
+pub use memory::{Governor, Load, Pool, Refusal, Reservation, Tenant, UNCHARGED_REQUEST_BYTES};
 pub use meter::{Scratch, catch_panic, hold, release, spend, supervise, supervise_steps, within};

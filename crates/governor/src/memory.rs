@@ -30,7 +30,7 @@ const MODEST_RECEIPTS_ONE_IN: u64 = 64;
 
 /// So much of each request is not charged, so that a small one takes no lock. The limit on
 /// connections bounds the sum.
-const UNCHARGED_REQUEST_BYTES: u64 = 64 << 10;
+pub const UNCHARGED_REQUEST_BYTES: u64 = 64 << 10;
 /// Metered work is granted this much ahead of what it holds.
 const GRANT_BYTES: u64 = 64 << 10;
 
@@ -236,11 +236,12 @@ impl Governor {
 
     /// Begins one step of a replay, if the process has room for it.
     pub fn begin_step(&self, cost: StepCost) -> Result<Step, Lack> {
-        let has_backlogs = {
-            let backlogs = self.ledger(Pool::Backlogs).lock();
-            backlogs.held_bytes > backlogs.limit_bytes / TIGHT_BACKLOG_ONE_IN
-        };
-        Step::begin(&self.0.headroom, cost, has_backlogs || self.0.loads.load(Relaxed) > 1)
+        // What these hold will be given back, so it shows nothing about whether the backlog can fit.
+        let is_busy = [Pool::Backlogs, Pool::Requests].into_iter().any(|pool| {
+            let ledger = self.ledger(pool).lock();
+            ledger.held_bytes > ledger.limit_bytes / TIGHT_BACKLOG_ONE_IN
+        });
+        Step::begin(&self.0.headroom, cost, is_busy || self.0.loads.load(Relaxed) > 1)
     }
 
     fn ledger(&self, pool: Pool) -> &Mutex<Ledger> {

@@ -146,3 +146,16 @@ fn receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool
     heir.force(65 << 20);
     assert!(other.check(0).is_ok(), "known bug inherited_receipts_crowd");
 }
+
+#[test]
+fn a_backlog_is_not_found_too_large_for_memory_that_requests_hold() {
+    let governor = Governor::new(8 << 20, 8 << 20);
+    let gauge = Gauge { resident_bytes: || Some(900), crowded_limit_bytes: 800, limit_bytes: 1000 };
+    governor.set_gauge(gauge);
+    let lack = || governor.begin_step(StepCost { likely_bytes: 200, most_bytes: 200 }).err();
+    let requests = governor.reserve(Pool::Requests, Tenant(1));
+    requests.grow(2 << 20).unwrap();
+    assert_eq!(lack(), Some(Lack::OtherBacklogs));
+    drop(requests);
+    assert_eq!(lack(), Some(Lack::Memory));
+}

@@ -2,12 +2,16 @@
 //! they are worked on.
 
 use bytes::Bytes;
-use freshet_governor::{Governor, Pool, Reservation, Tenant};
+use freshet_governor::{Governor, Pool, Reservation, Tenant, UNCHARGED_REQUEST_BYTES};
 use freshet_host::{Host, Lane};
 use freshet_model::Error;
 
 /// A body up to this size is handled on the network threads, where it costs at most about 100 µs.
 pub(crate) const SMALL_BODY_BYTES: usize = 32 << 10;
+
+/// A request whose head and body come to more than this has made its connection's buffer grow, and holds
+/// copies of both beside that. So none of it is free, since every connection may have one.
+const LARGEST_FREE_ARRIVAL_BYTES: u64 = 8 << 10;
 
 /// What one node lets its clients use.
 #[derive(Clone, Copy, Debug)]
@@ -38,12 +42,20 @@ pub(crate) async fn sized<T: Send + 'static>(
 pub(crate) struct BodyMemory {
     reservation: Reservation,
     max_bytes: u64,
+    /// Set if it comes from a client.
+    head_bytes: Option<u64>,
 }
 
 impl BodyMemory {
     pub(crate) fn new(governor: &Governor, limits: Limits, tenant: Tenant) -> Self {
         let reservation = governor.reserve(Pool::Requests, tenant);
-        Self { reservation, max_bytes: limits.max_body_bytes }
+        Self { reservation, max_bytes: limits.max_body_bytes, head_bytes: None }
+    }
+
+    /// Covers the head of a client's request too, which stays in memory until it is answered.
+    pub(crate) fn after_head(mut self, bytes: usize) -> Result<Self, Error> {
+        self.head_bytes = Some(bytes as u64);
+        self.grow_to(0).map(|()| self)
     }
 
     /// See [`Reservation::beside`].
@@ -60,11 +72,20 @@ impl BodyMemory {
         Ok(())
     }
 
+    /// Covers a body that a peer has passed on. In a crowd, it also pays for what the request's
+    /// other reservations will get for free.
+    pub(crate) fn cover_forwarded(&mut self, bytes: usize, is_crowded: bool) -> Result<(), Error> {
+        self.grow_to(bytes)?;
+        Ok(self.reservation.grow(if is_crowded { 2 * UNCHARGED_REQUEST_BYTES } else { 0 })?)
+    }
+
     /// Covers a body that has reached `bytes`. Memory is counted as bytes arrive, not as they are
     /// announced, so a client that trickles holds next to nothing.
     pub(crate) fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
         self.check_size(bytes as u64)?;
-        Ok(self.reservation.resize(bytes as u64)?)
+        let bytes = bytes as u64 + self.head_bytes.unwrap_or(0);
+        let is_large = self.head_bytes.is_some() && bytes > LARGEST_FREE_ARRIVAL_BYTES;
+        Ok(self.reservation.resize(bytes + if is_large { UNCHARGED_REQUEST_BYTES } else { 0 })?)
     }
 }
 

@@ -39,6 +39,9 @@ const LINGER: Duration = Duration::from_secs(1);
 /// How long a stopping node waits for the requests that it holds.
 const LAST_REQUESTS_TIMEOUT: Duration = Duration::from_secs(15);
 const LAST_REQUESTS_POLL: Duration = Duration::from_millis(20);
+/// No limit on connections bounds the requests that peers pass on. So once this many requests are in
+/// flight, a further one gets no memory for free.
+const MOST_FREE_FORWARDED: usize = 256;
 /// An outage fails thousands of requests a second. One in each such interval is logged as a warning.
 const WARNING_INTERVAL_MS: u64 = 100;
 
@@ -219,8 +222,16 @@ impl Node {
         self.0.usage.count_connection(grant.tenant, limit)
     }
 
-    pub(crate) fn reserve_body(&self, authorized: &Authorized) -> BodyMemory {
-        self.owner().body_memory(authorized.grant.tenant)
+    pub(crate) fn reserve_body(
+        &self,
+        authorized: &Authorized,
+        head: &Head,
+    ) -> Result<BodyMemory, Error> {
+        let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        let target_bytes = head.uri.path_and_query().map_or(0, |it| it.as_str().len());
+        self.owner()
+            .body_memory(authorized.grant.tenant)
+            .after_head(target_bytes + headers.sum::<usize>())
     }
 
     /// Answers a request that came on a connection opened no earlier than `connected`.
@@ -338,7 +349,8 @@ impl Node {
         };
         let _in_flight = InFlight::new(&self.0.in_flight);
         let mut memory = self.owner().body_memory(request.tenant);
-        if let Err(error) = memory.grow_to(request.body.len()) {
+        let is_crowded = self.0.in_flight.load(Relaxed) > MOST_FREE_FORWARDED;
+        if let Err(error) = memory.cover_forwarded(request.body.len(), is_crowded) {
             return Some(Outcome::from(error).encode());
         }
         let outcome = match onward {

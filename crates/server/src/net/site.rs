@@ -195,7 +195,7 @@ impl Site {
         }
         let count = || node.count_connection(&authorized, self.settings.max_connections);
         connection.trust(authorized.tenant(), count, &self.trusted)?;
-        let mut memory = node.reserve_body(&authorized);
+        let mut memory = node.reserve_body(&authorized, head)?;
         let body = if authorized.changes_state() {
             body::read_change(body, &mut memory, self.host.now() - connection.ready_since()).await?
         } else {

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use self::site::{MIB, NAME, Site};
 use crate::fixture::{pause, settled, until_true};
+use crate::raw::{Raw, head};
 
 /// On a busy machine, any of these requests may also run out of time. Its memory is watched all the same.
 #[track_caller]
@@ -49,6 +50,21 @@ async fn no_body_is_parsed_into_more_than_the_node_has() {
     let rows = r#""upsert_rows":[{"id":1}],"patch_rows":[{"id":2}],"deletes":[3]"#;
     site.attack("", format!("{{{rows},{}}}", conditions.join(",")), 2).await;
     site.check_bystander().await;
+}
+
+#[tokio::test]
+async fn unfinished_requests_are_charged_for_their_heads_and_their_bodies() {
+    let site = Site::start(&[]).await;
+    let (target, padding) = (format!("POST /v2/namespaces/{NAME}"), "x".repeat(30_000));
+    let head = head(&target, site.cluster.api_key(), 30_001, &format!("padding: {padding}\r\n"));
+    let mut uploads = Vec::new();
+    for _ in 0..100 {
+        let mut upload = Raw::connect(&site.cluster.urls()[0]).await;
+        upload.send(format!("{head}{padding}")).await;
+        uploads.push(upload);
+    }
+    let charged_bytes = || site.gauge(r#"freshet_reserved_memory_bytes{pool="requests"}"#);
+    until_true("they are charged", async || charged_bytes().await >= Some(6_000_000.0)).await;
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde_json::json;
 
 use super::site::{MIB, NAME};
-use crate::fixture::{Cluster, settled};
+use crate::fixture::{Cluster, settled, until_true};
 
 /// A node of 256 MiB, and a large one that owns nothing.
 async fn small_and_large(small_owns: bool) -> Cluster {
@@ -37,6 +37,30 @@ async fn forwarded_bodies_do_not_fill_their_owner_before_they_are_whole() {
     assert_eq!(settled(async || send(100).await).await.status, 413);
     settled(async || send(10).await).await.ok().unwrap();
     assert_within_its_memory(&cluster);
+}
+
+#[tokio::test]
+async fn a_crowd_of_small_forwarded_requests_is_charged_to_its_key() {
+    let cluster = small_and_large(true).await;
+    let router = cluster.client(1).with_timeout(Duration::from_secs(120));
+    let write = json!({"upsert_rows": [{"id": 1}]});
+    settled(async || router.write(NAME, &write).await).await.ok().unwrap();
+    // Each waits for the bucket, so nearly all of them are at the owner at any moment.
+    let keep_writing = async |_| loop {
+        let _ = router.write(NAME, &write).await;
+    };
+    let is_charged = async || {
+        let Ok(metrics) = cluster.client(0).get("/metrics").await else { return false };
+        let metrics = String::from_utf8_lossy(&metrics.body);
+        let name = r#"freshet_reserved_memory_bytes{pool="requests"}"#;
+        let bytes = metrics.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok());
+        bytes >= Some(1e6)
+    };
+    tokio::select! {
+        biased;
+        () = until_true("the owner charges for them", is_charged) => {}
+        _ = join_all((0..600).map(keep_writing)) => {}
+    }
 }
 
 #[tokio::test]
