@@ -26,6 +26,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Hedging, retries and time limits](hedging.md)
 - [A full link to the bucket](full-links.md)
 - [Suspicions, and what came of them](suspicions.md)
+- [A search for deadly requests](deadly-requests.md)
 
 ## Segments and their life
 - [Formats that can change](formats.md)

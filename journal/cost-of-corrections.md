@@ -83,6 +83,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | A number has at most 10,000 characters, and a query's token 1 KiB. Patterns that ignore case, and growth under NFKC, are bounded | [long_number](bugs/long_number.md), [long_strings_fill_memory](bugs/long_strings_fill_memory.md), [costly_pattern](bugs/costly_pattern.md), [one_write_poisons](bugs/one_write_poisons.md) |
 | Limit | A row's strings have at most 64 MiB and 2,097,152 different words, and a write is at most an eighth of the smallest indexer's memory. A first text index takes about five times as many jobs, and fewer folds of text run at once | [distinct_words_outgrow_a_fold](bugs/distinct_words_outgrow_a_fold.md) |
 | Limit | A backlog that its new owner cannot hold is set aside. Messages that are arriving from peers are bounded | [takeover_of_many_backlogs](bugs/takeover_of_many_backlogs.md), [arriving_messages_fill_memory](bugs/arriving_messages_fill_memory.md) |
+| Limit | Ties, selected ids, requests of over 8 KiB and crowds of forwarded ones are charged, and so can get a 413 or a 429. The time that this takes was not measured | [ties_fill_memory](bugs/ties_fill_memory.md), [selected_ids_fill_memory](bugs/selected_ids_fill_memory.md), [unfinished_requests_fill_memory](bugs/unfinished_requests_fill_memory.md), [forwarded_crowd_fills_memory](bugs/forwarded_crowd_fills_memory.md) |
 | Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |
 | Requests | While requests wait for a proof, a node reads the roster's floor as often as the roster. That is a new object | [old_roster](bugs/old_roster.md) |

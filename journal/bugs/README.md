@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 158: 9 open, 9 partly fixed, 138 fixed, 2 refuted.
+There are 163: 9 open, 9 partly fixed, 143 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -95,6 +95,7 @@ There are 158: 9 open, 9 partly fixed, 138 fixed, 2 refuted.
 | [deadly_request](deadly_request.md) | fixed | crash or hang | The router resent a deadly request until every node was dead |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | fixed | crash or hang | A write of words that never repeat killed the indexer that folded it |
 | [first_write_never_set_aside](first_write_never_set_aside.md) | fixed | crash or hang | A namespace whose first write killed nodes was never set aside, and could not be deleted |
+| [forwarded_crowd_fills_memory](forwarded_crowd_fills_memory.md) | fixed | crash or hang | Thousands of small writes that other nodes passed on killed their owner |
 | [greedy_body](greedy_body.md) | fixed | crash or hang | One write of 140 KB killed a node while it was parsed |
 | [greedy_query](greedy_query.md) | fixed | crash or hang | One query of about 100 bytes from a read-only key killed a node |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
@@ -102,8 +103,11 @@ There are 158: 9 open, 9 partly fixed, 138 fixed, 2 refuted.
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |
 | [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
+| [selected_ids_fill_memory](selected_ids_fill_memory.md) | fixed | crash or hang | A delete by filter that matched millions of rows killed a node |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
+| [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
+| [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
@@ -132,6 +136,7 @@ There are 158: 9 open, 9 partly fixed, 138 fixed, 2 refuted.
 | [redirected_in_a_circle](redirected_in_a_circle.md) | fixed | lost service | Two nodes redirected a request to each other for up to 10 s after a handover |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
+| [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
 | [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |

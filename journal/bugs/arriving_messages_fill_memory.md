@@ -22,4 +22,6 @@ The limit is not divided among keys. While one key fills it, other keys' forward
 
 ## Attempts to break it
 
-None yet. In the case that first showed it, the owner now peaks at 0.31 GiB. The test of replies also passes without the fix, so only that of bodies shows it.
+In the case that first showed it, the owner now peaks at 0.31 GiB. The test of replies also passes without the fix, so only that of bodies shows it.
+
+[The search for deadly requests](../deadly-requests.md) got round it with [many small messages](forwarded_crowd_fills_memory.md).

@@ -36,5 +36,7 @@ Nothing was built and dropped. Counting each write's words against the backlog w
 
 ## Attempts to break it
 
-Only by its author so far. A node of 4 GiB gave an indexer of 1 GiB single writes at the new limit. Its peak was 696 MiB for filterable strings, 865 for arrays of strings, 356 for vectors, 222 for bare rows, and 381 for one row of 48 MB with two million words.
+Its author tried first. A node of 4 GiB gave an indexer of 1 GiB single writes at the new limit. Its peak was 696 MiB for filterable strings, 865 for arrays of strings, 356 for vectors, 222 for bare rows, and 381 for one row of 48 MB with two million words.
 A row that an older build accepted beyond the new limits can still be too much for a small indexer, once it is searchable.
+
+[The search for deadly requests](../deadly-requests.md) gave an indexer of 1 GiB several writes of 56 MB at once, each row with two million words. It stayed under half of its memory, but the machine was too busy for it to finish their indexes. Ordinary batches got no 413 or 503.

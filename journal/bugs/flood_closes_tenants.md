@@ -14,8 +14,12 @@ A full port closed every connection that had been idle for a second. The tenant 
 
 ## Fix
 
-Connections that have shown no key have a limit of their own, which is the old one, and at that limit only they are closed. The port as a whole has twice as many places, up to 16,384, unless memory is tight.
+Connections that have shown no key have a limit of their own, which is three quarters of the port's default, and at that limit only they are closed.
 
 ## Cost
 
-Two keys together can make connections hold a third of a node's memory, where it was a sixth. A *new* connection still waits behind a flood, since nothing tells it from a stranger's before it is accepted.
+A *new* connection still waits behind a flood, since nothing tells it from a stranger's before it is accepted.
+
+## Attempts to break it
+
+At first the fix doubled the port's places. A few keys could then [fill a node](unfinished_requests_fill_memory.md), so that was undone.

@@ -38,3 +38,6 @@ which `an_sdks_resends_kill_no_third_machine_though_dead_ones_refuse_no_connecti
 Someone else ran `storm` on `f0e6a48`, with and without a lease. L7 held in both. With two faults at all times, 45 and 46 requests were still given up, where 53 were before the fix.
 All but one met the check's rule for that, which is weak. That one was a late resend, 18 s after a live node had told its call that the outcome was unknown, and it broke W4.
 Only a 200 cleared the notes then. Now that answer does too, which a staged story shows. The storm has not been run since, and a witness that misses the message still keeps its note.
+
+On five real nodes, a slow query and a slow delete by filter each killed whichever node worked on them, and were resent as the SDKs do, to random nodes. Victims stayed down, or came back on their port or another. In all six runs two processes died, and no third.
+Forty harmless clients then saw two unrelated kills. With 0.5 s between those, 5 of 1,710 calls ended in a 503: four given up as deadly, and one of unknown outcome. With 1.5 s none of 1,869 did, and with 10 s none of 3,183.

@@ -36,3 +36,5 @@ So does a query that is started again on a slower lane, which was found by readi
 Someone else staged stalls in the simulation, and found [three mistakes in the overtime](overtime_misjudged.md). On real processes, a node that got SIGTERM during a query of minutes ended in good order after 115 s, and cut that query off.
 Meanwhile another node took a write to its namespace. A namespace that was deleted under such a query lost its segments after 5.7 s, with a `--grace` of 5 s, and the query got a 503 a second later.
 By reading, a query's reads put nothing on the cache disk, and its memory stays charged to its key.
+
+In [the search for deadly requests](../deadly-requests.md), 200 cold requests of 16 scans each took a node of 1 GiB to 0.36 GiB. Once their clients had gone, it was idle and held nothing for them.

@@ -30,4 +30,6 @@ At first a replay only gave way when memory was tight, which is measured every 5
 
 ## Attempts to break it
 
-Only by its author so far. Twelve backlogs of 55 MB fell to a node of 1 GiB at once. It peaked at 0.88 GiB, served six with no indexer, and all twelve once there was one. An entry shows its decoded size only once it is decoded. So one entry of very small values, from a far larger node, runs alone but can still take more than its step was expected to.
+Its author tried first. Twelve backlogs of 55 MB fell to a node of 1 GiB at once. It peaked at 0.88 GiB, served six with no indexer, and all twelve once there was one. An entry shows its decoded size only once it is decoded. So one entry of very small values, from a far larger node, runs alone but can still take more than its step was expected to.
+
+[The search for deadly requests](../deadly-requests.md) had four full backlogs fall to an equal peer, which opened them all, two of them beside unfinished uploads that held 500 MiB. Beside 880 MiB, it [set one aside](requests_set_a_backlog_aside.md).
