@@ -62,3 +62,4 @@ These are the changes since `2dae3d4`.
 | bound strangers and one key each to a sixth of the memory | All connections together could take a third of the memory, where it was a sixth | Looser, and it hid [a way to kill a node](bugs/unfinished_requests_fill_memory.md). The old assertion and the old limit are back |
 | a node no longer opens a backlog that does not fit | One test's node has 304 MiB for 200, and uploads make it short of memory. The other waits for the error that names `--memory` | The second is stricter, by reading. The first still needs freed memory to be returned, but has to return less of it, since the takeover alone no longer makes the node short. It was not run without the returning |
 | a fold's forecast now includes the room for its text | A fold may take 1.25 times a forecast of 54 MB, where it was three times 8.8 MB | As strict about what it is for, by reading: a fold keeps to what is reserved for it. The old form never passed. It copies the indexer's formula, so it would miss a change to that |
+| Give the fault run lost replies, attempts that are held back, and missing namespaces (12a2dd7) | New stories, of which each run must finish one of each of three kinds | Only stricter. By reading, a story is judged only after definite answers, its late attempt comes well within a receipt's five minutes, and no limit on time was added. In 23 runs of 60 s on a machine with several times more work than cores, all passed, and the rarest kind was finished at least four times. The thinnest margin is an older one: a run must see a split merge, and saw one to five, mostly two |

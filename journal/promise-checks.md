@@ -77,6 +77,10 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `f0e6a48` | fourth | starved --seconds 240, with no faults | 815467 | 20 | 48,940 | 14,591 | 777 | 2,718 | 50 | B1, B10, B11, B14, W7, L7, L8, L9, L10, L11, D2 | none |
 | `f0e6a48` | fourth | starved --seconds 240 --faults stop | 634340 | 17 | 47,191 | 14,159 | 998 | 8,513 | 52 | B1, B10, B11, B14, W7, L9, L10, L11, D2 | none |
 | `f0e6a48` | fourth | starved --seconds 240 --faults stop, with 30 s of grace | 825567 | 19 | 47,537 | 14,293 | 1,013 | 6,935 | 52 | B1, B10, B11, B14, W7, L9, L10, L11, D2 | none |
+| `f0e6a48` | fourth | starved | 463927 | 52 | 64,643 | 16,490 | 9,076 | 20,049 | 58 | W7, D2 | W4 (5) |
+| `f0e6a48` | fourth | keys --lease 1s | 528677 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `f0e6a48` | fourth | long --lease 1s | 974932 | 9 | 55,528 | 14,041 | 78,492 | 13,515 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `f0e6a48` | fourth | starved --lease 1s | 414366 | 52 | 66,050 | 16,906 | 14,386 | 16,477 | 57 | B14, W7, D2 | B6 (1) |
 
 <!-- end of runs -->
 
@@ -96,6 +100,8 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | W4, in `long --lease 1s` 84592 | Two late resends were given up as deadly, five times each, over a minute after their calls had got a 200. No node had died: some had been evicted in a partition. That was [innocent_resend_refused](bugs/innocent_resend_refused.md) too. |
 | L7, in `storm` 322174 | As in 586320, on a build from before that fix. |
 | W4, in `storm --lease 1s` 938754 | One late resend of a copy, sent five times, was given up as deadly. Nodes had been killed during its call, but the call had then ended with "outcome unknown", which did not clear its notes as a 200 does. Nothing was applied twice. See [innocent_resend_refused](bugs/innocent_resend_refused.md#attempts-to-break-it). |
+| W4, in `starved` 463927 | Another late resend was given up five times, 30 s after its call had got a 200 while a node was paused. That is the open bug [witness_misses_acquittal](bugs/witness_misses_acquittal.md). |
+| B6, in `starved --lease 1s` 414366 | A write with no header landed after its resend and a later delete. That is the open bug [plain_resend](bugs/plain_resend.md). |
 | L4, in `tight` 451273 | The run was killed on purpose, to try a time limit, and writes that were in flight had no answer. |
 
 ## What the first version reports now

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 163: 9 open, 9 partly fixed, 143 fixed, 2 refuted.
+There are 164: 10 open, 9 partly fixed, 143 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -22,6 +22,7 @@ There are 163: 9 open, 9 partly fixed, 143 fixed, 2 refuted.
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | open | lost service | Receipts that a node inherits can shut other keys out |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | open | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [small_port_fails_handover](small_port_fails_handover.md) | open | lost service | A small node closes connections while a handover holds writes at the reference rate |
+| [witness_misses_acquittal](witness_misses_acquittal.md) | open | lost service | A witness that was away holds a request's old note against it |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | open | broken promise | The resend of a keyed update of a schema or of settings does not get its first answer |

@@ -253,6 +253,50 @@ fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied()
     );
 }
 
+#[test]
+#[should_panic(expected = "known bug witness_misses_acquittal")]
+fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let nodes = ranked(client);
+            let (owner, witness, door) = (nodes[0], nodes[3], nodes[NODES - 1]);
+            let stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
+            // The witness hears that the resend was sent, but not that it was answered.
+            let deafen = async {
+                sleep(ms(300)).await;
+                let cut = fleet.world.sever(Place::Process(witness), Place::Processes);
+                drop(stall);
+                cut
+            };
+            let resend = client.send_numbered(door, DEADLY, &write, 1, CALM_PATIENCE);
+            let (_, cut) = tokio::join!(resend, deafen);
+            assert_resend_is_answered(client, &write, 2).await;
+            sleep(ms(20_000)).await;
+            drop(cut);
+            sleep(ms(60_000)).await;
+            fleet.kill(owner);
+            fleet.settle().await;
+            sleep(ms(40_000)).await;
+            // One node has died since with the request, and that is too few to give it up.
+            let send = |count| client.send_numbered(door, DEADLY, &write, count, CALM_PATIENCE);
+            client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
+            let successor = fleet.holders(DEADLY)[0];
+            let _stall = fleet.world.cut(Place::Process(successor), Place::Bucket);
+            let kill = async {
+                sleep(ms(300)).await;
+                fleet.kill(successor);
+            };
+            tokio::join!(send(3), kill);
+            fleet.settle().await;
+            let attempt = send(4).await;
+            assert!(matches!(attempt, Attempt::Answered(_)), "known bug witness_misses_acquittal");
+        },
+    );
+}
+
 /// Sends one attempt at a query, and says whether an SDK would send another.
 async fn may_resend_after(client: &Client, door: usize, retry_count: u64) -> bool {
     let (fleet, (sender, reply)) = (&client.fleet, tokio::sync::oneshot::channel());
