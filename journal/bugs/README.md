@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 164: 10 open, 9 partly fixed, 143 fixed, 2 refuted.
+There are 168: 14 open, 9 partly fixed, 143 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -17,16 +17,20 @@ There are 164: 10 open, 9 partly fixed, 143 fixed, 2 refuted.
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | open | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [paging](paging.md) | partly fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
+| [shown_ahead_of_the_floor](shown_ahead_of_the_floor.md) | open | wrong answer | A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [two_deadly_jobs](two_deadly_jobs.md) | open | crash or hang | Two jobs that kill indexers are never set aside for long |
+| [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | open | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | open | lost service | Receipts that a node inherits can shut other keys out |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | open | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [small_port_fails_handover](small_port_fails_handover.md) | open | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | open | lost service | A witness that was away holds a request's old note against it |
+| [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | open | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | open | broken promise | The resend of a keyed update of a schema or of settings does not get its first answer |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Four small promises no longer hold to the letter, as the cost of worse bugs' fixes |
+| [verify_skips_spares](verify_skips_spares.md) | open | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |

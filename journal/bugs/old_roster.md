@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
-- **Left:** If an old roster is put back under a running cluster, and its floor is lost, goes back too, or was replaced after an adoption, a node that slept through both that and its own eviction can answer from old state until it hears from a peer. `so_it_does_if_the_rosters_floor_is_gone_too` is expected to fail.
+- **Left:** If an old roster is put back under a running cluster, and its floor is lost, goes back too, or was replaced after an adoption, a node that slept through both that and its own eviction can answer from old state until it hears from a peer. `so_it_does_if_the_rosters_floor_is_gone_too` and `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it` are expected to fail.
 
 ## How it showed
 
@@ -39,5 +39,6 @@ With the roster's floor, these were run on real processes and gave the right row
 on an old roster and on a lost one, and a new cluster founded beside a leftover floor. `doctor` passed, and so did rolling restarts that turn the lease on and off.
 In the simulation, a floor that could not be written for 200 s held up only the writes of new owners, and they were normal when tried 30 s later.
 
-By reading, a floor that was written *after* an adoption says nothing to a node from before it. So it counts as lost for a node that sleeps through an adoption, if the earlier roster is then put back.
+A floor that was written *after* an adoption says nothing to a node from before it. So it counts as lost for a node that sleeps through an adoption, if the earlier roster is then put back.
+That was staged in the simulation, with `adopt --force` and no peer left, and the node returned a deleted row.
 To refuse on such a floor was weighed and dropped: one stray floor of another cluster would then stop every node of a sound one.

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters` and `two_spaced_initials_of_a_jurisdiction_need_no_last_period` in `crates/model/src/text/tests.rs`
-- **Left:** Letters that could as well end one sentence and begin the next stay two words, so the phrase `B.C. courts` does not find `B. C courts`, nor `J.P. Morgan` `J. P Morgan`. Joining them would hide the parties of `A sold to B. C sued`. The pairs that citations use are always joined, so `Schedule D` does not find `Schedule D. C shall pay`. `two_spaced_initials_without_the_last_period_are_one_word_before_any_other` is expected to fail.
+- **Left:** Letters that could as well end one sentence and begin the next stay two words, so the phrase `B.C. courts` does not find `B. C courts`, nor `J.P. Morgan` `J. P Morgan`. Joining them would hide the parties of `A sold to B. C sued`. The pairs that citations use are always joined, so `Schedule D` does not find `Schedule D. C shall pay`. `two_spaced_initials_without_the_last_period_are_one_word_before_any_other` and `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` are expected to fail.
 
 ## How it showed
 

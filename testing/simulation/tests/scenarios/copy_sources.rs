@@ -292,6 +292,30 @@ fn copies_that_are_refused_keep_no_deleted_source_from_being_purged() {
     });
 }
 
+/// Each attempt comes after the destination has discarded the last, and before the source has forgotten it.
+#[test]
+#[should_panic(expected = "known bug abandoned_copies_keep_a_spare")]
+fn copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_purged() {
+    tell(
+        |plan| plan.settings.purge_within = ms(900_000),
+        async |client| {
+            let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+            client.perform(NAME, Operation::Delete).await;
+            drop(stall);
+            let world = &client.fleet.world;
+            let deadline =
+                world.now() + freshet_simulation::purge_deadline(&client.fleet.plan.settings);
+            while world.now() < deadline {
+                sleep(ms(50_000)).await;
+                stalled.attempt(Some(KEY), ms(300)).await;
+            }
+            assert_eq!(stalled.read().await, Answer::Absent, "no attempt was waited for");
+            let kept = with_mark(client, "namespaces/tenant/", b"");
+            assert!(kept.is_empty(), "known bug abandoned_copies_keep_a_spare");
+        },
+    );
+}
+
 /// They are more than the source's head can record at once.
 #[test]
 fn a_burst_of_branches_of_one_source_all_succeed_and_share_the_looks_at_their_heads() {

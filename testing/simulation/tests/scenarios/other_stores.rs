@@ -1,7 +1,7 @@
 //! A copy of the bucket, or a roster that was put back, is not the bucket.
 
 use freshet_bucket::{Precondition, Store};
-use freshet_cluster::{PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Role};
+use freshet_cluster::{Adoption, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Role, adopt};
 
 use super::*;
 
@@ -248,6 +248,47 @@ fn so_it_does_if_the_rosters_floor_is_gone_too() {
         async |client| {
             let is_stale = answer_after_a_rollback(client, false, true).await;
             assert!(!is_stale, "known bug old_roster: the deleted row is returned");
+        },
+    );
+}
+
+/// The floor is sound and current, but it is of a cluster that the sleeper has never heard of.
+#[test]
+#[should_panic(expected = "known bug old_roster")]
+fn a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it() {
+    const OPERATOR: usize = 9;
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let (world, storage) = (&fleet.world, &fleet.world.storage);
+            let peers = || fleet.addresses().filter(|it| *it != owner);
+            client.await_index(NAME).await;
+            sleep(ms(60_000)).await;
+            let paused = fleet.computer(owner).unwrap().pause();
+            let (older, older_floor) = (storage.read(ROSTER_KEY), storage.read(ROSTER_FLOOR_KEY));
+            peers().for_each(|it| fleet.kill(it));
+
+            let computer = world::Computer::new(world, "operator", Default::default());
+            let host = computer.host();
+            let (bucket, transport) = (world.bucket(OPERATOR, &host), world.transport(OPERATOR));
+            let adoption = Adoption { force: true, newest_owner: None, features: &[] };
+            adopt(&host, &bucket, &*transport, adoption).await.unwrap();
+            peers().for_each(|it| fleet.start(it));
+            sleep(ms(10_000)).await;
+            succeed(client, other, remove(1)).await;
+            assert_ne!(storage.read(ROSTER_FLOOR_KEY), older_floor);
+
+            peers().for_each(|it| fleet.kill(it));
+            let latest = storage.read(ROSTER_KEY);
+            storage.overwrite(ROSTER_KEY, older);
+            drop(paused);
+            sleep(ms(1_000)).await;
+            let attempt = client.attempt(owner, NAME, &READ, None, ms(5_000)).await;
+            let is_stale =
+                matches!(attempt, Attempt::Answered(Answer::Rows(rows)) if rows.len() == 20);
+            assert!(!is_stale, "known bug old_roster: the deleted row is returned");
+            storage.overwrite(ROSTER_KEY, latest);
         },
     );
 }

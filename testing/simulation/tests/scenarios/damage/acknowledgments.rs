@@ -227,3 +227,41 @@ fn a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back() {
     });
     told.unwrap();
 }
+
+/// A deletion is saved in the head, and is never acknowledged. Says whether a query gets a 404, and a
+/// later one gets the rows once the earlier head is put back.
+async fn is_deletion_shown_and_undone(rig: &Rig, is_released: bool) -> bool {
+    rig.kill_indexer();
+    rig.append(NAME, 0..1).await;
+    let older = rig.world.storage.read("heads/tenant");
+    let refused = rig.world.refuse_floors(NODE);
+    tokio::time::timeout(ms(1_000), rig.delete(NAME)).await.unwrap_err();
+    let _unswept = rig.world.refuse_listings(NODE);
+    let mut refused = Some(refused);
+    if is_released {
+        rig.fleet.stop(NODE).await;
+        refused = None;
+        rig.restart_node().await;
+    }
+    let is_shown = rig.rows(NAME).await == Err(404);
+    assert_eq!(rig.fleet.holders(NAME).is_empty(), is_released);
+    rig.kill_all_and_let_requests_land().await;
+    drop(refused);
+    rig.replace("heads/tenant", older);
+    rig.restart_node().await;
+    is_shown && rig.rows(NAME).await.is_ok()
+}
+
+#[test]
+#[should_panic(expected = "known bug shown_ahead_of_the_floor")]
+fn a_deletion_that_its_owner_has_shown_to_a_query_is_not_undone_by_an_older_head() {
+    let is_undone = tell_afresh(async |rig| is_deletion_shown_and_undone(rig, false).await);
+    assert!(!is_undone, "known bug shown_ahead_of_the_floor");
+}
+
+#[test]
+#[should_panic(expected = "known bug shown_ahead_of_the_floor")]
+fn nor_is_a_deletion_that_was_shown_from_the_head_alone() {
+    let is_undone = tell_afresh(async |rig| is_deletion_shown_and_undone(rig, true).await);
+    assert!(!is_undone, "known bug shown_ahead_of_the_floor");
+}

@@ -184,3 +184,31 @@ fn either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor() {
         });
     }
 }
+
+/// Deleting is a repair, and the head is the true one throughout.
+#[test]
+#[should_panic(expected = "known bug foreign_entry_outlives_deletion")]
+fn deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_collecting_it() {
+    let key = slot(NAME, 1, 1);
+    let other = super::log::entry_of_another_cluster(&key);
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..2).await;
+        rig.replace(&key, other.clone());
+        assert_eq!(rig.delete(NAME).await, 200);
+        rig.restart_node().await;
+        rig.try_write(NAME, &[7], &[], None).await;
+        sleep(SWEEPING_TIME).await;
+        let (rows, damage) = (rig.rows(NAME).await, rig.damage().await);
+        let is_refused = rows == Err(500) && damage.iter().any(|it| it.contains("rules out"));
+
+        // The guide's repair mends it: the floor is deleted, and the entry is moved out.
+        rig.kill_all_and_let_requests_land().await;
+        rig.replace(&key, None);
+        rig.replace(FLOOR, None);
+        rig.restart_node().await;
+        rig.write(NAME, &[7], &[]).await;
+        check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
+        assert!(!is_refused, "known bug foreign_entry_outlives_deletion");
+    });
+}

@@ -1,0 +1,37 @@
+//! The last state of a deleted namespace, which its head keeps for an unfinished copy.
+
+use super::*;
+use crate::copies::{KEY, Stalled, adjust, copy, segments};
+
+#[test]
+#[should_panic(expected = "known bug verify_skips_spares")]
+fn verify_names_a_lost_segment_that_only_an_unfinished_copy_needs() {
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        let rig = Rig { world: fleet.world.clone(), fleet: fleet.clone() };
+        let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+        let key = segments(client, NAME).remove(0);
+        client.perform(NAME, Operation::Delete).await;
+        fleet.kill(stalled.node);
+        let exact = rig.replace(&key, None);
+        drop(stall);
+        let damage = rig.damage().await;
+
+        // The copy fails without that segment, and succeeds with it.
+        let (door, path) = ((stalled.node + 1) % 3, format!("/v2/namespaces/{}", stalled.name));
+        let mut status = 503;
+        for _ in 0..5 {
+            let request = http::Request::post(&path).header("idempotency-key", KEY.to_string());
+            status = crate::keys::send(client, door, request, json!({"copy_from_namespace": NAME}))
+                .await;
+            if status != 503 {
+                break;
+            }
+        }
+        assert_eq!(status, 500);
+        rig.replace(&key, exact);
+        assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Yes);
+        assert_eq!(stalled.read().await, stalled.rows);
+        assert!(damage.iter().any(|it| it.contains(&key)), "known bug verify_skips_spares");
+    });
+}
