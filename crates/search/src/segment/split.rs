@@ -202,12 +202,18 @@ impl Split {
     }
 
     /// Pieces that are few and large may not divide evenly. It makes at most a share for each piece.
+    ///
+    /// A share that takes little more than its heaviest piece stays whole. Every piece in the block of a
+    /// huge row is charged for all of that block, so halving would only go on until each had its own job.
     fn halve_shares_over(&mut self, limit_bytes: u64) {
         let mut number = 0;
         while number < self.shares.len() {
-            let pieces = self.shares[number].len();
-            if pieces > 1 && self.memory_bytes(number) > limit_bytes {
-                let half = self.shares[number].split_off(pieces / 2);
+            let (pieces, bytes) = (&self.shares[number], self.memory_bytes(number));
+            let heaviest_bytes =
+                || pieces.chunks(1).map(|it| self.bytes_for(it)).max().unwrap_or(0);
+            let count = pieces.len();
+            if count > 1 && bytes > limit_bytes && bytes > heaviest_bytes() + limit_bytes / 5 {
+                let half = self.shares[number].split_off(count / 2);
                 self.shares.push(half);
             } else {
                 number += 1;
@@ -249,7 +255,12 @@ impl Split {
     /// About the most memory that one of the shares takes.
     pub fn memory_bytes(&self, number: usize) -> u64 {
         let Some(pieces) = self.shares.get(number) else { return self.whole_bytes() };
-        let mut bytes = if number == 0 { self.tombstone_bytes() } else { 0 };
+        self.bytes_for(pieces) + if number == 0 { self.tombstone_bytes() } else { 0 }
+    }
+
+    /// What a share of these `pieces` takes, without tombstones.
+    fn bytes_for(&self, pieces: &[Piece]) -> u64 {
+        let mut bytes = 0;
         for pieces in pieces.chunk_by(|left, right| left.input == right.input) {
             let segment = &self.inputs[pieces[0].input].segment;
             let read = pieces.iter().map(|it| segment.table().blocks_around(it.rows.clone()).0);

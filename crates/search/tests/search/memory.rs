@@ -282,3 +282,15 @@ fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_ex
     let built = table.objects.read(|it| merge_without(object, &schema, &inputs, None, 0, it));
     assert!(!table.store(built).unwrap().needs_text_index(&schema));
 }
+
+#[test]
+fn a_first_text_index_takes_no_job_for_each_row_in_the_block_of_a_huge_one() {
+    let mut table = table(vec![attribute(ScalarType::String, false, false)]);
+    let small = (0..200).map(|id| document(id, [text("word")]));
+    table.write(small.chain([document(200, [text(&"-".repeat(1_200_000))])]).collect(), vec![]);
+    table.fold_all();
+    analyse_with(&mut table, "true");
+    let whole = table.snapshot.merge_of(0..1);
+    let shares = table.objects.read(|reader| whole.within(16 << 10, 1, reader)).count();
+    assert!(shares <= 12, "201 rows were split into {shares} shares");
+}
