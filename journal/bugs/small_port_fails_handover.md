@@ -3,7 +3,7 @@
 - **Status:** open
 - **Harm:** lost service
 - **Test:** `a_node_of_two_gibibytes_has_connections_for_a_handover_at_the_reference_rate` in `crates/freshet/src/serve/budget.rs`
-- **Left:** A node of under 4 GiB can have too few connections by default to hold 4,000 keyed writes a second through a handover, and then closes some unanswered. Nothing that was acknowledged is lost.
+- **Left:** A node of under 6 GiB can have too few connections by default to hold 4,000 keyed writes a second through a handover, and then closes some unanswered. Nothing that was acknowledged is lost.
 
 ## How it showed
 
@@ -11,9 +11,9 @@
 
 ## Cause
 
-This is inferred. The new owner holds writes for about 3 s while it reads their receipts, which takes 12,000 connections. A node of 2 GiB has 8,192, and a full port closes those that have been silent for a second.
+This is inferred. The new owner holds writes for about 3 s while it reads their receipts, which takes 12,000 connections. A node has 2,048 for each GiB, and a full port closes those that have been silent for a second.
 The test checks only that arithmetic, since the case itself needs several cores for a minute.
 
 ## What was considered
 
-No fix was built. Each connection can be made to hold 80 KB, so a larger default would let two keys take over half of such a node's memory. Loading the receipts while the heir warms would shorten the hold.
+The default was doubled, which the runs above had, and that was undone: each connection can be made to hold 80 KB, and [several keys then killed a node](unfinished_requests_fill_memory.md). Loading the receipts while the heir warms would shorten the hold.

@@ -122,7 +122,7 @@ mod tests {
     fn a_node_of_two_gibibytes_has_connections_for_a_handover_at_the_reference_rate() {
         let (writes_per_second, seconds_held) = (4_000, 3);
         let has_room = |bytes| max_connections(bytes) >= writes_per_second * seconds_held;
-        assert!(has_room(4 * GIB));
+        assert!(has_room(8 * GIB));
         assert!(has_room(2 * GIB), "known bug small_port_fails_handover");
     }
 
