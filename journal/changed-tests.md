@@ -56,10 +56,13 @@ These are the changes since `2dae3d4`.
 | hold the fault run's backlog to its limit | Twice the limit became the limit | Stricter, by reading |
 | Take three limits and excuses out of the simulation (not marked as a change of a test) | Reads may be rarer, any change may be late, and the backlog's bound is halved | Stricter, by reading. The same seeds now draw other runs |
 | Flood the queue at three times its capacity again, and bound the longest wait (not marked as a change of a test) | A heavier flood, and one more bound | Stricter, by reading: the other assertions are the same |
-| find a cached file's segment by its checksum, and give the spare copy a key that no sweep reads | The check of cached files no longer derives a segment's name from the id of its contents. The planted copy had an id of a far later epoch, which now shows a head to be old | No assertion or limit changed. Not yet checked by anyone but its author |
+| find a cached file's segment by its checksum, and give the spare copy a key that no sweep reads | The check of cached files no longer derives a segment's name from the id of its contents. The planted copy had an id of a far later epoch, which now shows a head to be old | No assertion or limit changed. As strict, by a second reading |
 | The promise check, fourth version: every difference from the first | A reused key must get a 422, "outcome unknown" ends an SDK's call, a condition beside its by-filter operation must get a 400, and the default lease is 0 | As strict, by reading the whole difference, but for those four decided changes. No fault, rate or limit is looser, and the rules for receipts, purges and final answers are stricter. One excuse was wider than the protocol: any resend after an attempt in doubt could be told "outcome unknown", even a cell's, which would change nothing. That now breaks W4. The rule for a request that is given up is still weak, as its row above says |
-| Give the fault run lost replies, attempts that are held back, and missing namespaces (12a2dd7) | New stories, of which each run must finish one of each of three kinds | Only stricter. By reading, a story is judged only after definite answers, its late attempt comes well within a receipt's five minutes, and no limit on time was added. In 21 runs of 60 s on a machine with several times more work than cores, all passed, and the rarest kind was finished at least four times. The thinnest margin is an older one: a run must see a split merge, and saw one to five, mostly two |
 | bound strangers and one key each to a sixth of the memory | All connections together could take a third of the memory, where it was a sixth | Looser, and it hid [a way to kill a node](bugs/unfinished_requests_fill_memory.md). The old assertion and the old limit are back |
 | a node no longer opens a backlog that does not fit | One test's node has 304 MiB for 200, and uploads make it short of memory. The other waits for the error that names `--memory` | The second is stricter, by reading. The first still needs freed memory to be returned, but has to return less of it, since the takeover alone no longer makes the node short. It was not run without the returning |
 | a fold's forecast now includes the room for its text | A fold may take 1.25 times a forecast of 54 MB, where it was three times 8.8 MB | As strict about what it is for, by reading: a fold keeps to what is reserved for it. The old form never passed. It copies the indexer's formula, so it would miss a change to that |
 | Give the fault run lost replies, attempts that are held back, and missing namespaces (12a2dd7) | New stories, of which each run must finish one of each of three kinds | Only stricter. By reading, a story is judged only after definite answers, its late attempt comes well within a receipt's five minutes, and no limit on time was added. In 23 runs of 60 s on a machine with several times more work than cores, all passed, and the rarest kind was finished at least four times. The thinnest margin is an older one: a run must see a split merge, and saw one to five, mostly two |
+| join no letters by the case of the next word | One example, `J. P Morgan`, moves back among the expected failures, with the rule that it needed | As strict as before that rule, by reading, and a new test is added |
+| the first pause of a namespace that is set aside is 45 s | Pauses of 45 and 90 s, for 300 and 600 s | As strict, by reading: the figures are still exact, and follow the fix |
+| hold all connections to a sixth of the memory again | The earlier assertion is back | Stricter, by reading |
+| Say which nodes lack connections for a handover (not marked as a change of a test) | The control in an expected failure is a node of 8 GiB, for one of 4 GiB | It follows the lower default, and the open bug now covers both sizes. Not checked by anyone but its author |
