@@ -2,9 +2,60 @@
 
 [The corrections](../CHANGELOG.md#corrections) that followed `2dae3d4` put right answers before speed. Two of them cost the most: by default
 [every query waits for the bucket](bugs/frozen_clock.md), and [a search scores every row that matches](bugs/starting_effort.md).
-**Four nodes on one 32-core machine no longer carry the headline's load, with or without a lease.** Recall rose from 0.94 to over 0.99.
+**The nodes take about twice the CPU, and writes over twice the time. Four nodes on one 32-core machine carry 12,000 queries a second, and have not carried the headline's 20,000 since.** Recall rose from 0.94 to over 0.99.
 
 ## Measured
+
+The old and the new build ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated, at 100-200 ms a request.
+Each cell gives all three runs, in order, from each run's `report.json`. **No query or write was refused, failed or left unsent in any of them,** and no answer was wrong.
+One namespace took 4,000 batches a second throughout, and the others 100 between them.
+
+    freshet bench headline --query-rate 5000 --seconds 15 [--node-flags "--lease 0"]
+
+| 5,000 queries a second | `2dae3d4`, `--lease 1s` | `70d140a`, default (`--lease 0`) | `70d140a`, `--lease 1s` |
+|---|---|---|---|
+| Query p50, ms | 1.58; 1.1; 1.1 | 156; 156; 156 | 1.41; 1.34; 1.28 |
+| Query p99, ms | 10.8; 5.25; 5.12 | 217; 207; 211 | 16; 15.6; 14.6 |
+| Write p50, ms | 188; 182; 184 | 426; 426; 426 | 430; 418; 422 |
+| Write p99, ms | 252; 246; 244 | 573; 598; 590 | 573; 565; 582 |
+| Recall under the worst of 17 kinds of filter | 0.965; 0.938; 0.938 | 0.997; 0.996; 0.998 | 0.997; 0.996; 0.998 |
+| Cores of the nodes | 6.48; 4.93; 4.71 | 11.4; 10.5; 10.8 | 9.48; 9.70; 9.04 |
+| Cores of the indexers | 5.47; 1.07; 1.73 | 1.72; 4.01; 2.05 | 3.69; 2.09; 1.86 |
+| GETs a second | 641; 609; 623 | 1,452; 1,431; 1,411 | 1,381; 1,395; 1,391 |
+| PUTs a second | 362; 354; 367 | 576; 561; 550 | 547; 551; 565 |
+
+The host was busy during the first pair: the virtual CPUs waited for it for 100 s and 35 s, and for 3-10 s in the others. With so many writes, a lease saves few reads.
+
+    freshet bench headline --nodes 1 --namespaces 1 --rows ROWS --write-rate 0 --query-rate 500 --warm-up 3 --seconds 5
+
+| All of a node's CPU for each query of 128 dimensions, ms. The two sizes ran at once | `2dae3d4`, `--lease 1s` | `70d140a`, `--lease 1s` |
+|---|---|---|
+| 130,000 rows | 0.70; 0.65; 0.67 | 1.07; 0.90; 0.96 |
+| A million rows | 1.43; 1.12; 1.27 | 4.01; 3.90; 3.74 |
+
+For higher rates, a cluster was started on a copy of the loaded data, and warmed for 6 s at 3,000 queries a second.
+
+    freshet dev --nodes 4 --indexers 2 --latency 100-200 --lease LEASE
+    freshet bench headline --urls URLS --api-key KEY --keep FOLDER --query-rate RATE --warm-up 1 --seconds 5
+
+| In ms | `2dae3d4`, `--lease 1s` | `491b3ee`, default (`--lease 0`) | `491b3ee`, `--lease 1s` |
+|---|---|---|---|
+| While warming: query p99 | 152; 22.5; 48.6 | 291; 291; 270 | 54.3; 48.6; 75.8 |
+| 9,000 a second: query p50 | | 160; 158; 162 | 1.41; 1.31; 1.28 |
+| Query p99 | | 307; 311; 324 | 15.6; 15.1; 14.5 |
+| 12,000 a second: query p50 | | 164; 166; 162 | 2.46; 2.18; 2.69 |
+| Query p99 | | 324; 336; 324 | 28.9; 25.6; 30.5 |
+| Write p99 | | 606; 573; 606 | 565; 565; 541 |
+| 20,000 a second: query p50 | 1.63; 1.1; 0.99 | | |
+| Query p99 | 24.1; 4.86; 4.48 | | |
+| Write p99 | 270; 252; 250 | | |
+
+**Not measured:** any rate over 12,000 a second on the new build, so its highest rate is not known. Nor were longer vectors, larger namespaces, nodes of three cores, rows on disk,
+cold queries, or the fixes that came after these commits. Why the default's p99 is 100 ms higher in the last table than in the first was not looked into.
+
+### Earlier, at `e1baeb3a`
+
+That build had a cheaper search, and its writes took one round trip. None of these figures is today's.
 
     freshet bench scorecard --parts headline,capacity                             # 2dae3d4; e1baeb3a with --lease 1s
     freshet bench scorecard --parts headline,capacity --node-flags "--lease 0"    # e1baeb3a with its default
@@ -58,8 +109,8 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Kind | Change | For |
 |---|---|---|
 | Time | Without a lease, which is the default, each query waits for a shared read of the roster | [frozen_clock](bugs/frozen_clock.md) |
-| Time | A search's CPU is in proportion to the matching rows. It was measured at about 1.5 times the old at 130,000 rows, 5 times at a million, and 15 times at four million. Codes that are not in memory are read for every query | [starting_effort](bugs/starting_effort.md) |
-| Time | Some searches score their rows twice. Signs and corrections are gone, so a warm search reads the code of every matching row, and one of long vectors reads about twice as many rows. Without a filter it took 1.6 to 2 times the CPU, at about 100,000 rows. The figures above were measured before this | [lucky_estimates](bugs/lucky_estimates.md), [paging](bugs/paging.md) |
+| Time | A search's CPU is in proportion to the matching rows. At `e1baeb3a` or before, the search alone was measured at about 1.5 times the old at 130,000 rows, 5 times at a million, and 15 times at four million. Codes that are not in memory are read for every query | [starting_effort](bugs/starting_effort.md) |
+| Time | Some searches score their rows twice. Signs and corrections are gone, so a warm search reads the code of every matching row, and one of long vectors reads about twice as many rows. Without a filter it took 1.6 to 2 times the CPU, at about 100,000 rows. The figures of `e1baeb3a` were measured before this | [lucky_estimates](bugs/lucky_estimates.md), [paging](bugs/paging.md) |
 | Time | Large merges no longer wait for idle cores, so they delay the queries of a node on the same machine | [fold_waits_for_idle_cores](bugs/fold_waits_for_idle_cores.md) |
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
@@ -104,14 +155,19 @@ This is from the code and from each bug's page, and was not timed unless it says
 |---|--:|--:|
 | Before the corrections, with a lease | $14,800 | $14,800 |
 | Pulses of 11 processes | $140 | $140 |
-| Floors: a PUT for each of 20 lone writes a second, and 6.5 a second for the steady writer | $340 | $340 |
+| Two more PUTs for each of 20 lone writes a second, as the counts above suggest, and 6.5 a second for the steady writer's floor | $600 | $600 |
 | Reads of pulses, for 42 entries a second | $40 | $40 |
 | Receipts: two PUTs for each lone write, if an SDK sends it | $520 | $520 |
 | Five claims a second, and the search for stray objects | $120 | $120 |
 | The roster: 95 more GETs a second on nine nodes, or with a lease about 310 in all for writes | $890 | $320 |
 | The roster's floor: about as many again | $930 | $320 |
-| **In all, if queries go to namespaces of the mean size** | **about $17,700** | **about $16,600** |
-| In all, if every query goes to a namespace of a million rows | about $28,900 | about $26,700 |
+| **In all, on nine nodes** | **about $18,000** | **about $16,900** |
+| Each further node, with its requests | $1,220 | $1,010 |
+| If queries go to namespaces of the mean size: 9-12 nodes | $18,000-21,700 | $16,900-19,900 |
+| If every query goes to a namespace of a million rows: 12-38 nodes | $21,700-53,400 | $19,900-46,200 |
 
-The mean namespace has 133,000 rows. At 1.5 times the CPU, a query there takes 2 ms with its forwarding, and the load calls for 93 cores where it called for 64. That is six nodes, and memory
-already calls for nine. At five times the CPU it calls for 298 cores, or 19 nodes. Both apply the search's factor to all of a query's CPU but its forwarding, and neither has been run.
+The runs above made about 200 more PUTs a second for 100 scattered writes, and about 200 more GETs a second on each node. They were not counted by kind, so the rows for PUTs and for receipts may overlap.
+
+The mean namespace has 133,000 rows of 768 dimensions, which have not been measured again. The low ends take the factors measured for a whole query at 128 dimensions: 1.4 there, and 3 at a million rows.
+The high ends take those of the search alone, 1.5 and 5, and double them for the loss of signs and corrections. Applied to all of a query's CPU but its forwarding, they call for 88-182 cores
+and 182-594, where the load called for 64. Memory already calls for nine nodes of 16 cores. None of this has been run.

@@ -16,7 +16,9 @@ So the 13,576 were probably never sent. That is an inference, because the record
 Such a request has an outcome of its own. The scorecard gives `not_sent` and `writes_not_sent` beside `failed`, and the generator's lateness as `late_p99_ms`.
 A request that was not sent still counts as missed, and as infinitely slow, since a slow cluster can be the cause too. One whose connection was refused still counts as failed.
 
-The recorded runs cannot be counted again, and stay as they are. The rolling restart beside busy programs has not yet been repeated with this count.
+The recorded runs cannot be counted again, and stay as they are.
+The rolling restart was repeated three times on `f0e6a48`, at a tenth of its size (`--parts rolling --scale 0.1 --node-flags "--lease 0"`), on six cores beside six busy loops, on a loaded machine.
+No request was refused, failed or left unsent. The worst second's p99 was 664, 524 and 573 ms. That did not starve the generator, so it neither confirms nor refutes the inference.
 
 ## Cost
 None for the product. Older reports stay readable.
