@@ -81,6 +81,12 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `f0e6a48` | fourth | keys --lease 1s | 528677 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
 | `f0e6a48` | fourth | long --lease 1s | 974932 | 9 | 55,528 | 14,041 | 78,492 | 13,515 | 55 | B11, B14, W7, L7, L9, D2 | none |
 | `f0e6a48` | fourth | starved --lease 1s | 414366 | 52 | 66,050 | 16,906 | 14,386 | 16,477 | 57 | B14, W7, D2 | B6 (1) |
+| `69a4e38` | fourth | tight | 493653 | 62 | 72,215 | 18,891 | 10,243 | 13,625 | 59 | W7, D2 | none |
+| `69a4e38` | fourth | tight --lease 1s | 318429 | 55 | 73,613 | 19,757 | 11,292 | 12,241 | 58 | B14, W7, D2 | none |
+| `69a4e38` | fourth | default | 213728 | 54 | 77,682 | 20,490 | 8,662 | 13,799 | 58 | D1, D3, D4 | none |
+| `69a4e38` | fourth | tight-lease0 | 903727 | 52 | 72,153 | 18,896 | 9,494 | 13,396 | 57 | W7, D2 | B6 (1), L7 (23) |
+| `69a4e38` | fourth | storm | 448530 | 111 | 68,259 | 16,656 | 4,028 | 21,141 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `69a4e38` | fourth | long | 799125 | 9 | 53,185 | 13,925 | 99,548 | 12,983 | 55 | B11, B14, W7, L7, L9, D2 | none |
 
 <!-- end of runs -->
 
