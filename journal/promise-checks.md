@@ -109,6 +109,8 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | W4, in `starved` 463927 | Another late resend was given up five times, 30 s after its call had got a 200 while a node was paused. That is the open bug [witness_misses_acquittal](bugs/witness_misses_acquittal.md). |
 | B6, in `starved --lease 1s` 414366 | A write with no header landed after its resend and a later delete. That is the open bug [plain_resend](bugs/plain_resend.md). |
 | L4, in `tight` 451273 | The run was killed on purpose, to try a time limit, and writes that were in flight had no answer. |
+| B6, in `tight-lease0` 903727 | A client with no header hung up on one node and resent through another. Its first write then showed after its second. That is the open bug [plain_resend](bugs/plain_resend.md). The record shows no node paused then. |
+| L7, in the same run | Harmless resends were still refused as deadly when a rolling restart began. That is what is left of [innocent_resend_refused](bugs/innocent_resend_refused.md). |
 
 ## What the first version reports now
 

@@ -1,8 +1,9 @@
 # A harmless request could be given up as deadly when two nodes were lost within five minutes
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Test:** `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change`, `an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied` and `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** If two nodes end for any reason while they have a request, or one does just after another that could have had its first attempt, the request is taken for deadly. The SDK then raises an error, and resends are refused for 10 to 15 s, even if the faults have ended. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` is expected to fail.
 
 ## How it showed
 
@@ -41,3 +42,6 @@ Only a 200 cleared the notes then. Now that answer does too, which a staged stor
 
 On five real nodes, a slow query and a slow delete by filter each killed whichever node worked on them, and were resent as the SDKs do, to random nodes. Victims stayed down, or came back on their port or another. In all six runs two processes died, and no third.
 Forty harmless clients then saw two unrelated kills. With 0.5 s between those, 5 of 1,710 calls ended in a 503: four given up as deadly, and one of unknown outcome. With 1.5 s none of 1,869 did, and with 10 s none of 3,183.
+
+At `69a4e38` the check broke L7 in this way again. A node stopped while a link was cut, its successor in that place was killed four seconds later, and a rolling restart began eight seconds after that.
+Resends of a write were refused during it. Which two nodes were counted was not traced. If one was the node that stopped, then an orderly exit should not count as a death, which has not been tried.

@@ -229,6 +229,26 @@ fn nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it() {
 }
 
 #[test]
+#[should_panic(expected = "known bug innocent_resend_refused")]
+fn a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
+            for count in 1..=2 {
+                lose_owner_with_resend(client, &write, count, |owner| fleet.kill(owner)).await;
+                fleet.settle().await;
+                client.insist(1_001 + count, DEADLY, &upsert(client, [0], 0)).await;
+            }
+            let door = ranked(client).pop().unwrap();
+            let attempt = client.send_numbered(door, DEADLY, &write, 3, CALM_PATIENCE).await;
+            assert!(matches!(attempt, Attempt::Answered(_)), "known bug innocent_resend_refused");
+        },
+    );
+}
+
+#[test]
 fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied() {
     tell(
         |plan| plan.nodes = NODES,
