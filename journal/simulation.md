@@ -379,3 +379,7 @@ A fault that fails one kind of request for every process was then added, and the
 | `ce399f6`, with the harness mended | 49,242 | Deleted rows on a follower's cache disk, after a claim beside it failed |
 | `951802e` | 97,168 | Three in which lost merges were set aside for minutes, and abandoned shares |
 | `4a17dae`, with those three mended | 100,032, from 400000000 | None. Abandoned shares are rare enough to be missed by such a run, and are not mended |
+| `707c8d5`, with writes confirmed by the floor | 2,000, from 530000000 | None |
+| `1c6e50c`, with stamps, spares and long faults | 4,000, from 531000000 | None |
+| `f0e6a48` | 6,000, from 532000000 | One: [a first text index in far too many shares](bugs/shares_for_every_row.md) |
+| `69a4e38`, with that mended | 30,000, from 540000000 | None |

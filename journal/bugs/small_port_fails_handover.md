@@ -7,7 +7,7 @@
 
 ## How it showed
 
-[The case of keyed writes around a stop](keyed_writes_after_a_stop.md) passes on nodes of 4 GiB. On nodes of 2 GiB it failed in each of three runs, on an overloaded machine. In one, 10,180 connections were closed unanswered. It breaks W7 and L7.
+[The case of keyed writes around a stop](keyed_writes_after_a_stop.md) has nodes of 4 GiB. It passed at `2ccaaba`, but at `69a4e38`, where writes take longer, 2 of its 81,551 writes around the stop were closed unanswered. On nodes of 2 GiB it failed in each of three runs, on an overloaded machine. In one, 10,180 connections were closed unanswered. It breaks W7 and L7.
 
 ## Cause
 
