@@ -86,11 +86,12 @@ mod tests {
     use super::*;
 
     /// The seconds between the last two of twenty tries, each of which is lost at once. `indexer` numbers
-    /// the only indexer, given the second and the tries so far.
+    /// the only indexer, given the second and the tries so far. From the nineteenth try on, only tries kill.
     fn last_pause(indexer: impl Fn(u64, u64) -> u64) -> u64 {
         let (mut losses, mut tries) = (Losses::default(), Vec::new());
         for second in 0.. {
-            let admitted = RosterVersion(indexer(second, tries.len() as u64));
+            let admitted =
+                RosterVersion(indexer(*tries.get(18).unwrap_or(&second), tries.len() as u64));
             let indexers = &[Incarnation { admitted, token: 0 }];
             let now = Instant::after_boot(Duration::from_secs(second));
             if losses.watch(indexers, now) <= now {
