@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 169: 14 open, 10 partly fixed, 143 fixed, 2 refuted.
+There are 170: 14 open, 10 partly fixed, 144 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -19,11 +19,11 @@ There are 169: 14 open, 10 partly fixed, 143 fixed, 2 refuted.
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [shown_ahead_of_the_floor](shown_ahead_of_the_floor.md) | open | wrong answer | A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
-| [two_deadly_jobs](two_deadly_jobs.md) | open | crash or hang | Two jobs that kill indexers are never set aside for long |
 | [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | open | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | open | lost service | Receipts that a node inherits can shut other keys out |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | open | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [small_port_fails_handover](small_port_fails_handover.md) | open | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | open | lost service | A witness that was away holds a request's old note against it |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | open | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
@@ -113,6 +113,7 @@ There are 169: 14 open, 10 partly fixed, 143 fixed, 2 refuted.
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
 | [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
+| [two_deadly_jobs](two_deadly_jobs.md) | fixed | crash or hang | Two jobs that killed indexers were never set aside for long |
 | [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |

@@ -14,12 +14,12 @@ Every job that got no reply was taken to have killed its indexer, and each such 
 
 ## Fix
 
-A job whose indexer was evicted before its link broke is not counted. A pause grows beyond 20 s only on [evidence](../../crates/namespace/src/index/losses.rs): an indexer that could have had the job is gone, and none that came after it
-has left while the job was held back. If one leaves, the pause ends. So restarting an indexer with more memory also ends it.
+A job whose indexer was evicted before its link broke is not counted. A pause grows beyond 20 s only on [evidence](../../crates/namespace/src/index/losses/mod.rs): an indexer that could have had the job is gone, and none that came after it
+has left while the job was held back. If one leaves, the pause ends. [That rule has since been refined](two_deadly_jobs.md), because two deadly jobs acquitted each other.
 
 ## Cost
 
-A job that freezes its indexer's whole machine is not set aside. Two deadly jobs acquit each other, and each can then kill an indexer every 20 s. A namespace whose jobs are paused looks at the roster once a second, which costs no request.
+A job that freezes its indexer's whole machine is not set aside. A namespace whose jobs are paused looks at the roster once a second, which costs no request.
 
 ## What failed
 

@@ -51,9 +51,16 @@ impl PublisherHandle {
         let inherited_expiry = head.receipts.last().map_or(latest_expiry, |newest| {
             context.inherited_receipts.expiry(newest.object, latest_expiry)
         });
-        let settings = context.settings.clone();
+        let (settings, random) = (context.settings.clone(), context.host.random());
         let publisher = Publisher {
-            schedule: Schedule::new(settings, tenure.epoch, tenure.clock, inherited_expiry, now),
+            schedule: Schedule::new(
+                settings,
+                tenure.epoch,
+                tenure.clock,
+                inherited_expiry,
+                now,
+                random,
+            ),
             folds: Vec::new(),
             merges: Vec::new(),
             updates: tenure.replica.watch(),

@@ -127,6 +127,8 @@ pub(super) struct Schedule {
     timeout_factor: u32,
     /// By [`JobKind`].
     losses: [Losses; 2],
+    /// The most memory that the indexers have had for a job.
+    largest_limit_bytes: u64,
 }
 
 impl Schedule {
@@ -136,6 +138,7 @@ impl Schedule {
         clock: AgeClock,
         inherited_expiry: Instant,
         now: Instant,
+        random: u64,
     ) -> Self {
         Self {
             settings,
@@ -148,7 +151,8 @@ impl Schedule {
             backoff: RETRY_BACKOFF,
             failures: 0,
             timeout_factor: 1,
-            losses: Default::default(),
+            losses: [random, random >> 32].map(Losses::new),
+            largest_limit_bytes: 0,
         }
     }
 
@@ -156,6 +160,10 @@ impl Schedule {
     pub fn plan(&mut self, facts: &Facts) -> Plan {
         let mut plan = Plan::default();
         self.last_write = facts.tail.back().map_or(self.last_write, |entry| entry.committed_at);
+        if !facts.indexers.is_empty() && facts.merge_limit_bytes > self.largest_limit_bytes {
+            self.largest_limit_bytes = facts.merge_limit_bytes;
+            self.losses.iter_mut().for_each(Losses::clear);
+        }
         let shapes = self.mark_overdue(facts, &mut plan);
         let has_data = !facts.tail.is_empty() || !shapes.is_empty();
         if has_data && plan.is_due(self.retry_from, facts.now) {
@@ -207,7 +215,7 @@ impl Schedule {
     }
 
     pub fn note_built(&mut self, kind: JobKind) {
-        self.losses[kind as usize].note_built();
+        self.losses[kind as usize].clear();
     }
 
     /// Has `add_jobs` plan the jobs of one `kind`, unless those are set aside.
@@ -384,6 +392,7 @@ mod tests {
             AgeClock::resume(Age::default(), at(0)),
             at(100),
             at(0),
+            0,
         )
     }
 
@@ -494,6 +503,17 @@ mod tests {
         assert_eq!(schedule.plan(&facts(40, &tail)).jobs, [fold(0..1, false)]);
         schedule.note_built(JobKind::Fold);
         assert_eq!(schedule.note_lost(JobKind::Fold, at(50)), None);
+    }
+
+    #[test]
+    fn indexers_with_more_memory_end_a_pause() {
+        let (mut schedule, tail) = (schedule(), tail(&[1]));
+        let indexers = &[Incarnation { admitted: freshet_cluster::RosterVersion(1), token: 0 }];
+        let with = |merge_limit_bytes| Facts { indexers, merge_limit_bytes, ..facts(1, &tail) };
+        schedule.plan(&with(1 << 30));
+        (0..5).for_each(|_| _ = schedule.note_lost(JobKind::Fold, at(1)));
+        assert_eq!(schedule.plan(&with(1 << 30)).jobs, []);
+        assert_eq!(schedule.plan(&with(2 << 30)).jobs, [fold(0..1, false)]);
     }
 
     #[test]

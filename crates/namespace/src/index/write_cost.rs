@@ -130,7 +130,7 @@ fn daily_cost(overwrites_per_second: f64, purge_within: Duration) -> [f64; 4] {
     let (settings, start) = (Settings { purge_within, ..Settings::default() }, Instant::default());
     let (clock, backlog_limit_bytes) =
         (AgeClock::resume(Age::default(), start), settings.backlog_limit_bytes);
-    let mut schedule = Schedule::new(settings, Epoch(1), clock, start, start);
+    let mut schedule = Schedule::new(settings, Epoch(1), clock, start, start, 0);
     let mut namespace = Namespace::default();
     for family in [u64::MAX, u64::MAX - 1] {
         let loaded = namespace.build(ROWS / 2.0, 11, Some(family));

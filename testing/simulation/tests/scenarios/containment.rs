@@ -224,24 +224,51 @@ fn indexing_resumes_soon_after_indexers_have_long_kept_dying_of_something_else()
     );
 }
 
+/// Kills the indexer whenever it reads the log of a namespace whose name ends in `NAME`, and counts that.
+async fn let_jobs_kill(client: &Client, length: Duration) -> usize {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    let (end, mut deaths) = (world.now() + length, 0);
+    while world.now() < end {
+        sleep(ms(50)).await;
+        let mut requests = world.storage.take_requests().into_iter();
+        if requests.any(|it| it.from == INDEXER && it.key.contains("tenant/log/")) {
+            deaths += 1;
+            fleet.kill(INDEXER);
+            fleet.start(INDEXER);
+        }
+    }
+    deaths
+}
+
 #[test]
 fn a_job_that_kills_each_indexer_is_tried_ever_more_seldom() {
     tell(
         |_| {},
         async |client| {
-            let (fleet, world) = (&client.fleet, &client.fleet.world);
             create(client).await;
-            let (end, mut deaths) = (world.now() + 10 * MINUTE, 0);
-            while world.now() < end {
-                sleep(ms(50)).await;
-                let mut requests = world.storage.take_requests().into_iter();
-                if requests.any(|it| it.from == INDEXER && it.key.contains("tenant/log/")) {
-                    deaths += 1;
-                    fleet.kill(INDEXER);
-                    fleet.start(INDEXER);
-                }
-            }
+            let deaths = let_jobs_kill(client, 10 * MINUTE).await;
             assert!((5..=13).contains(&deaths), "{deaths} indexers died");
+        },
+    );
+}
+
+#[test]
+fn several_jobs_that_kill_each_indexer_are_tried_ever_more_seldom_and_others_are_done() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = async {
+                for name in [NAME, "second-tenant", "third-tenant"] {
+                    client.perform(name, upsert(client, 0..3, 0)).await;
+                    sleep(ms(7_000)).await;
+                }
+                client.perform("neighbour", upsert(client, 0..3, 0)).await;
+                sleep(MINUTE).await;
+                client.await_index("neighbour").await;
+            };
+            let (first, ()) = tokio::join!(let_jobs_kill(client, 5 * MINUTE), write);
+            let later = let_jobs_kill(client, 5 * MINUTE).await;
+            assert!((5..=33).contains(&first) && later <= 6, "{first} died, and then {later}");
         },
     );
 }
