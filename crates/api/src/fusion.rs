@@ -3,16 +3,23 @@
 //! It needs only their answers, which come from one snapshot, so it is done as the reply is written.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use freshet_model::request::limits::MAX_SUBQUERIES;
 use freshet_model::request::{OutputRequest, Subquery, unsupported};
-use freshet_model::{Answer, Error, Measure, Row, refuse};
+use freshet_model::{Answer, Error, MAX_SCORE, Measure, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::json::{Elements, Object, as_text, is_object, parse_part};
 
 const DEFAULT_RANK_CONSTANT: u64 = 60;
+/// Up to here, the terms of neighbouring ranks differ by far more than [`ROUNDING`].
+const MAX_RANK_CONSTANT: u64 = 1_000_000_000;
+/// Within these, no sum overflows and no term comes to nothing.
+const WEIGHTS: RangeInclusive<f64> = 1e-300..=MAX_SCORE;
+/// The share by which two equal sums can differ as floats, since their terms or their orders do.
+const ROUNDING: f64 = 2.0 * MAX_SUBQUERIES as f64 * f64::EPSILON;
 
 /// How the rows of a request's queries are fused, and which of them are returned.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,8 +60,8 @@ impl Fusion {
         if queries.len() < 2 || queries.iter().any(aggregates) {
             refuse!("`rerank_by` needs two or more `queries`, none of which aggregates");
         }
-        if rank_constant == Some(0) {
-            refuse!("`rank_constant` must be at least 1");
+        if rank_constant.is_some_and(|it| !(1..=MAX_RANK_CONSTANT).contains(&it)) {
+            refuse!("`rank_constant` must be at least 1, and at most {MAX_RANK_CONSTANT}");
         }
         if offset.is_some() && limit.is_none() {
             refuse!("an `offset` beside `rerank_by` needs a `limit`");
@@ -66,8 +73,10 @@ impl Fusion {
             limit: limit.unwrap_or(usize::MAX),
         };
         if let Some(Elements(weights)) = weights {
-            if weights.len() != queries.len() || weights.iter().any(|weight| *weight <= 0.0) {
-                refuse!("`weights` must hold one positive number for each of the `queries`");
+            if weights.len() != queries.len() || weights.iter().any(|it| !WEIGHTS.contains(it)) {
+                refuse!(
+                    "`weights` must hold one positive number for each of the `queries`, within {WEIGHTS:?}"
+                );
             }
             fusion.weights[..weights.len()].copy_from_slice(&weights);
         }
@@ -84,11 +93,16 @@ impl Fusion {
                 *score += weight / (self.rank_constant + f64::from(rank));
             }
         }
-        let mut scored = Vec::from_iter(found.into_values().map(|(it, score)| (it, score as f32)));
+        let mut scored = Vec::from_iter(found.into_values());
         scored.sort_by(|left, right| right.1.total_cmp(&left.1));
+        for tied in scored.chunk_by_mut(|better, worse| better.1 - worse.1 <= better.1 * ROUNDING) {
+            let score = tied[0].1;
+            tied.iter_mut().for_each(|it| it.1 = score);
+            tied.sort_by(|left, right| left.0.document.id.cmp(&right.0.document.id));
+        }
         let page = scored.into_iter().skip(self.offset).take(self.limit);
         Answer::Rows(
-            page.map(|(row, score)| Row { distance: Some(Measure::Single(score)), ..row })
+            page.map(|(row, score)| Row { distance: Some(Measure::Double(score)), ..row })
                 .collect(),
         )
     }

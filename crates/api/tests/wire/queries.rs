@@ -150,6 +150,8 @@ fn bad_queries_are_refused() {
         400 | must stand beside | {"top_k": 1, "rerank_by": ["RRF"]}
         400 | needs a `limit` | {"queries": [{"top_k": 1}, {"top_k": 1}], "offset": 1, "rerank_by": ["RRF"]}
         400 | one positive number | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"weights": [1]}]}
+        400 | one positive number | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"weights": [1, 1e308]}]}
+        400 | rank_constant | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"rank_constant": 1000000001}]}
         400 | with a model is not supported | {"queries": [{"top_k": 1}], "rerank_by": {"model": "m"}}"#;
     let library = Namespace::with(LIBRARY);
     assert_refusals(table, |body| library.query(body));

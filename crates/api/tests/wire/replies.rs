@@ -7,8 +7,8 @@ use freshet_api::{
     render_query, render_write,
 };
 use freshet_model::{
-    Affected, Aggregated, Answer, Id, MeasuredRecall, Metadata, Name, NamePage, RecallTarget, Row,
-    Scalar,
+    Affected, Aggregated, Answer, Document, Id, MeasuredRecall, Metadata, Name, NamePage,
+    RecallTarget, Row, Scalar,
 };
 use serde_json::json;
 
@@ -121,4 +121,40 @@ fn a_page_has_a_cursor_only_while_more_remain() {
 #[test]
 fn an_error_message_is_escaped() {
     assert_eq!(json(&render_error(&"a \"b\"\n")), json!({"status": "error", "error": "a \"b\"\n"}));
+}
+
+/// The ids and scores of a fusion of `lists` of ids.
+fn fused(options: &str, lists: &[&[u64]]) -> Vec<(u64, f64)> {
+    let queries = vec![r#"{"top_k": 1000}"#; lists.len()].join(",");
+    let body = format!(r#"{{"queries": [{queries}], "rerank_by": ["RRF", {options}]}}"#);
+    let (_, options) = freshet_api::parse_query(body.as_bytes()).expect("a valid fusion");
+    let namespace = Namespace::with(r#"{"upsert_rows": [{"id": 1}]}"#);
+    let row = |id: &u64| {
+        Row::new(Document { id: Id(Scalar::Uint(*id)), ..namespace.documents[0].clone() }, None)
+    };
+    let answers = lists.iter().map(|ids| Answer::Rows(ids.iter().map(row).collect())).collect();
+    let reply = json(&render_query(&namespace.outcome(answers), options, Timing::default()));
+    let rows = reply["results"][0]["rows"].as_array().expect("it has rows").iter();
+    rows.filter_map(|row| row["id"].as_u64().zip(row["$dist"].as_f64())).collect()
+}
+
+#[test]
+fn a_fusion_orders_rows_by_their_sums_whatever_its_constant_and_weights() {
+    for options in [
+        r#"{"rank_constant": 1000000000}"#,
+        r#"{"weights": [1e300, 1e300]}"#,
+        r#"{"weights": [1e-300, 1e-300], "rank_constant": 1000000000}"#,
+    ] {
+        let rows = fused(options, &[&[3, 2, 1], &[3, 2, 1]]);
+        assert_eq!(Vec::from_iter(rows.iter().map(|it| it.0)), [3, 2, 1], "{options}");
+        assert!(rows.is_sorted_by(|better, worse| better.1 > worse.1), "{options}");
+    }
+}
+
+#[test]
+fn equal_sums_of_a_fusion_tie_although_floats_would_part_them() {
+    // Row `n` has the ranks 1 to 16 in turn, and so adds the same terms in another order.
+    let lists = Vec::from_iter((0..16).map(|n| Vec::from_iter((0..16).map(|at| (at + n) % 16))));
+    let rows = fused("{}", &Vec::from_iter(lists.iter().map(Vec::as_slice)));
+    assert_eq!(rows, Vec::from_iter((0..16).map(|id| (id, rows[0].1))));
 }
