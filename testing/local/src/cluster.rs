@@ -10,9 +10,11 @@ use freshet_client::Client;
 use freshet_emulator::{Faults, Latency, SECRET_VARIABLE, Stats, Traffic};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use crate::identity::{Identity, close_folder, create_private_folder, write_json};
+use crate::identity::{Identity, close_folder, create_private_folder, read_own_json, write_json};
 use crate::process::{Process, Recipe};
 
 /// The emulator's bucket, and so the start of every key in [`LocalCluster::objects`].
@@ -20,6 +22,15 @@ pub const BUCKET_NAME: &str = "freshet";
 
 /// Tells scripts where a ready cluster is.
 const DESCRIPTION: &str = "cluster.json";
+
+/// Enough of that file to tell it from another program's.
+#[derive(Deserialize)]
+struct Description {
+    #[serde(rename = "api_key")]
+    _api_key: IgnoredAny,
+    #[serde(rename = "indexers")]
+    _indexers: IgnoredAny,
+}
 
 /// How to start a cluster.
 #[derive(Clone, Debug)]
@@ -128,7 +139,9 @@ impl LocalCluster {
         close_folder(&options.data.join("logs"))?;
         options.data = options.data.canonicalize()?;
         let mut identity = Identity::open(&options.data)?;
-        let _ = std::fs::remove_file(options.data.join(DESCRIPTION));
+        if read_own_json::<Description>(&options.data.join(DESCRIPTION))?.is_some() {
+            std::fs::remove_file(options.data.join(DESCRIPTION))?;
+        }
         let mut recipe = recipe(&options, &mut identity, "emulator", "bucket", None)?;
         recipe.ready_path = "/_control/faults";
         recipe.arguments.extend(["--data".into(), recipe.directory.clone().into()]);

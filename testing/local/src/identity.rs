@@ -10,6 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsE
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 
@@ -46,15 +47,14 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn open(data: &Path) -> Result<Self> {
-        let lock = File::create(data.join("lock"))?;
+        let lock = File::options().append(true).create(true).open(data.join("lock"))?;
         lock.try_lock().with_context(|| format!("another cluster is using {}", data.display()))?;
         let path = data.join("identity.json");
         // In a shared place such as /tmp, someone could have left secrets of their own choosing.
         let me = rustix::process::geteuid().as_raw();
         let is_foreign = std::fs::symlink_metadata(&path).is_ok_and(|file| file.uid() != me);
         ensure!(!is_foreign, "{} belongs to another user", path.display());
-        let saved = std::fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
-        let saved = saved.unwrap_or_else(|| Saved {
+        let saved = read_own_json(&path)?.unwrap_or_else(|| Saved {
             api_key: new_secret(),
             bucket_secret: new_secret(),
             ports: BTreeMap::new(),
@@ -99,6 +99,17 @@ pub(crate) fn close_folder(path: &Path) -> Result<()> {
     match std::fs::set_permissions(path, Permissions::from_mode(0o700)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         closed => closed.with_context(|| format!("closing {} to other users", path.display())),
+    }
+}
+
+/// `None` if there is no such file. One that is no `T` may be another program's, so it must not be replaced.
+pub(crate) fn read_own_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let foreign =
+        || format!("{} is not a cluster's: move it, or use another folder", path.display());
+    match std::fs::read(path) {
+        Ok(text) => serde_json::from_slice(&text).map(Some).ok().with_context(foreign),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("reading {}", path.display())),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::process::{Child, Command, Stdio};
 
-use freshet_local::Client;
+use freshet_local::{Client, LocalCluster, Options};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -92,4 +92,24 @@ async fn its_children_die_with_it_even_if_paused() {
     kill_process(children[1], Signal::STOP).unwrap();
     dev.stop(Signal::KILL).await;
     until_true("all are dead", async || children.into_iter().all(is_dead)).await;
+}
+
+#[tokio::test]
+async fn other_programs_files_in_the_data_folder_are_left_as_they_are() {
+    const FOREIGN: &str = r#"{"somebody": "else"}"#;
+    for (name, may_start) in [
+        ("lock", true),
+        ("identity.json", false),
+        ("cluster.json", false),
+        ("bucket/files/7", false),
+    ] {
+        let folder = Folder::new();
+        let path = folder.0.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(&path, FOREIGN).unwrap();
+        let options = Options { nodes: 0, indexers: 0, ..Options::new(BINARY, folder.0.path()) };
+        let started = LocalCluster::start(options).await;
+        assert_eq!(std::fs::read_to_string(path).ok().as_deref(), Some(FOREIGN), "{name}");
+        assert_eq!(started.is_ok(), may_start, "{name}");
+    }
 }

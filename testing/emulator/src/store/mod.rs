@@ -168,6 +168,11 @@ fn open_database(directory: &Path) -> Result<Database> {
     builder.set_cache_size(CACHE_BYTES);
     let path = directory.join("objects.redb");
     if !path.exists() {
+        // No record would name them, so they would be removed as if a crash had left them.
+        let files = directory.join("files");
+        if std::fs::read_dir(&files)?.next().is_some() {
+            bail!("{} is not empty, but {} is missing", files.display(), path.display());
+        }
         // Made under another name, so that a crash cannot leave half a database in place.
         let draft = directory.join("objects.draft");
         std::fs::File::create(&draft)?;
