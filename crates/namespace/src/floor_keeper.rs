@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
 use freshet_storage::floor::{Floor, SavedFloor};
-use freshet_storage::head::Head;
+use freshet_storage::head::{Aspect, Head};
 use freshet_storage::position::{Epoch, Position};
 use tokio::sync::watch;
 
@@ -34,6 +34,10 @@ struct Wanted {
     floor: Option<Floor>,
     /// The latest that somebody has waited for.
     awaited: Option<Floor>,
+    /// The revision that the floor must reach before the contents are shown.
+    for_contents: u64,
+    /// Likewise for the settings. It is never the lower.
+    for_settings: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,18 +72,27 @@ impl FloorKeeper {
         self.progress.borrow().saved.map(|floor| floor.revision)
     }
 
-    /// `head` has been saved.
-    pub fn note_head(&self, head: &Head) {
-        let (revision, exists) = (head.revision, head.contents.is_some());
-        let floor = Floor {
-            revision,
-            exists,
-            applied: head.stored_end(),
-            origin: head.origin,
-            claim: head.claims.stamp(),
+    /// `head` has been saved. Its `change` is not to be shown until the floor has reached it.
+    pub fn note_head(&self, head: &Head, change: Option<Aspect>) {
+        let floor = Floor::of(head);
+        self.wanted.send_modify(|wanted| {
+            wanted.floor = Some(wanted.floor.map_or(floor, |it| it.merged(floor)));
+            if change.is_some() {
+                wanted.for_settings = head.revision;
+            }
+            if change == Some(Aspect::Contents) {
+                wanted.for_contents = head.revision;
+            }
+        });
+    }
+
+    /// Whether the bucket's floor has reached every change of `aspect` that was noted.
+    pub fn has_reached(&self, aspect: Aspect) -> bool {
+        let needed = match aspect {
+            Aspect::Contents => self.wanted.borrow().for_contents,
+            Aspect::Settings => self.wanted.borrow().for_settings,
         };
-        self.wanted
-            .send_modify(|it| it.floor = Some(it.floor.map_or(floor, |it| it.merged(floor))));
+        needed <= self.saved_revision().unwrap_or(0)
     }
 
     /// The entry at `position` is in the bucket. Waits until all before it are, since it would not

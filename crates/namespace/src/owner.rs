@@ -14,7 +14,7 @@ use freshet_model::{
 };
 use freshet_storage::copies::CopyId;
 use freshet_storage::encrypted_answers::alias;
-use freshet_storage::head::SavedHead;
+use freshet_storage::head::{Aspect, SavedHead};
 use freshet_storage::indexer::Indexer;
 use freshet_storage::position::Position;
 use freshet_storage::purging::AT_ONCE;
@@ -90,7 +90,7 @@ impl Owner {
         let tenure = &self.tenure;
         let applied = tenure.look(deadline, Applied::of).await?;
         if !planted("confirm-unproved") {
-            tenure.prove(deadline).await?;
+            tenure.prove_aspect(Aspect::Contents, deadline).await?;
         }
         Ok(Confirmation { applied, handed_over_at: tenure.feed.handed_over_at })
     }
@@ -107,7 +107,9 @@ impl Owner {
 
     /// Describes the namespace, schema included.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
-        self.replica.metadata(&*self.tenure, call.deadline).await
+        let metadata = self.replica.metadata(&*self.tenure, call.deadline).await?;
+        self.tenure.await_floor(Aspect::Settings, call.deadline).await?;
+        Ok(metadata)
     }
 
     /// Changes the namespace's settings. Once it is read-only, no write commits.
@@ -116,14 +118,17 @@ impl Owner {
         call: &Call,
         identity: Identity,
         update: MetadataUpdate,
-    ) -> Result<Metadata, Failure> {
+    ) -> Result<(Metadata, usize), Failure> {
         self.writer.update_metadata(call, identity, update).await?;
-        Ok(self.metadata_after_update()?)
+        Ok(self.metadata_after_update(call).await?)
     }
 
-    /// Describes the namespace to a client whose update this owner has just answered.
-    pub fn metadata_after_update(&self) -> Result<Metadata, Error> {
-        Ok(self.replica.summary_after_update()?.metadata)
+    /// Describes the namespace to a client whose update this owner has just answered, and says how
+    /// many replicas are pinned.
+    pub async fn metadata_after_update(&self, call: &Call) -> Result<(Metadata, usize), Error> {
+        let read = (self.replica.summary_after_update()?.metadata, self.tenure.pinned_replicas());
+        self.tenure.await_floor_after_change(call.deadline).await?;
+        Ok(read)
     }
 
     /// Says how the purging of deleted rows stands.

@@ -41,7 +41,10 @@ pub(crate) async fn status_after_change(
     let saved =
         saved.map_err(|_| Error::Unsettled("the new status could not be read back".into()))?;
     let summary = tenure.replica.summary_after_update()?;
-    Ok(describe(tenure, &saved.head.purging, &summary.with_hidden_rows))
+    let status = describe(tenure, &saved.head.purging, &summary.with_hidden_rows);
+    drop(saved);
+    tenure.await_floor_after_change(deadline).await?;
+    Ok(status)
 }
 
 fn describe(tenure: &Tenure, purging: &Purging, with_hidden_rows: &[ObjectId]) -> PurgeStatus {

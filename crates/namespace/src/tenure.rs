@@ -11,6 +11,9 @@
 //! raises the generation until it has applied it, the owner is *silent*: it gives no reply that is
 //! drawn from its state. Otherwise a client could see a namespace deleted, and then find it again.
 //!
+//! Nor does a reply show what only the head records until the floor has reached it, since an older
+//! head could otherwise be put back unnoticed. A query waits only for changes of the contents.
+//!
 //! In a handover the owner goes on answering while its last swap is in flight. See [`Overlap`].
 //!
 //! Locks are taken in this order: the sequencer's, then the head's, then any other.
@@ -27,7 +30,7 @@ use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::claims::Claims;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::failed_opens::FailedOpens;
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
@@ -120,7 +123,7 @@ impl Tenure {
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
         if state.documents.existing().is_ok() {
-            floor.note_head(&saved.head);
+            floor.note_head(&saved.head, saved.head.ahead_of_floor);
             // An earlier owner may have stored entries that no floor mentions, and we answer their resends.
             floor.note_log_end(end);
         }
@@ -180,14 +183,41 @@ impl Tenure {
         backlog.set_excess(self.replica.read(State::excess_tail_bytes).unwrap_or(0));
     }
 
-    /// Shows that whatever was read of the replica *before* the call was fresh.
+    /// Shows that whatever was read of the replica *before* the call was fresh, and may be shown.
     pub async fn prove(&self, deadline: Instant) -> Result<(), Failure> {
+        self.prove_aspect(Aspect::Settings, deadline).await
+    }
+
+    /// As [`Self::prove`], for a reply that shows no more than `aspect`.
+    pub(crate) async fn prove_aspect(
+        &self,
+        aspect: Aspect,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        self.await_floor(aspect, deadline).await?;
         if planted("no-proof") {
             return Ok(());
         }
         self.context.cluster.prove(self.incarnation, deadline).await?;
         // Second, so that the view is at least as new as the roster that the proof rests on.
         self.overlap.get().map_or(Ok(()), |overlap| self.check_overlap(*overlap))
+    }
+
+    /// Waits until the floor has reached the contents, and with [`Aspect::Settings`] the settings too,
+    /// as they were *before* the call. Unless they have just changed, it is there already.
+    pub async fn await_floor(&self, aspect: Aspect, deadline: Instant) -> Result<(), Error> {
+        if self.floor.has_reached(aspect) {
+            return Ok(());
+        }
+        let raised =
+            Box::pin(self.context.cluster.wait_for_bucket(deadline, self.floor.catch_up()));
+        raised.await.unwrap_or_else(|| Err(unavailable("the namespace's floor is being saved")))
+    }
+
+    /// The same for the reply to a change, which may show a later change too.
+    pub(crate) async fn await_floor_after_change(&self, deadline: Instant) -> Result<(), Error> {
+        let raised = self.await_floor(Aspect::Settings, deadline).await;
+        raised.map_err(|_| Error::Unsettled("the change could not be read back".into()))
     }
 
     /// Whether the swap of a handover may have been sent.
@@ -302,6 +332,7 @@ impl Tenure {
             age: self.age(),
             applied,
             stored: None,
+            ahead_of_floor: None,
             effort_hint: None,
             ..saved.head.revised(self.context.host.random())
         }
@@ -324,10 +355,11 @@ impl Tenure {
             self.end(Ending::Untidy);
             return Err(unsettled());
         };
-        self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
+        // First, so that whoever reads any of the change waits for the floor.
         if self.floor.is_active() || head.generation != saved.head.generation {
-            self.floor.note_head(&head);
+            self.floor.note_head(&head, head.change_since(&saved.head));
         }
+        self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
         *saved = SavedHead { head, tag };
         Ok(())
@@ -413,7 +445,7 @@ impl Freshness for Tenure {
             "a lease vouches only for the owner's replica"
         );
         let seen = self.look(deadline, look).await?;
-        self.prove(deadline).await?;
+        self.prove_aspect(Aspect::Contents, deadline).await?;
         Ok(seen)
     }
 }

@@ -16,7 +16,7 @@ use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Context, Ending, Follower, Replica, no_longer_owner};
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::log::seal;
 
 use crate::follower_rpc::upstream;
@@ -54,8 +54,10 @@ pub(crate) async fn hand_over(
         Prepare { head: head.clone(), end_of_log, inheritance: inheritance.clone(), lease };
     let prepare = peer::ask(context, successor, Message::Prepare(name.clone(), prepare));
     let sealed = async { Ok(!needs_seal || seal(&context.bucket, name, end_of_log).await?) };
-    let ready = host.timeout(PAUSE_LIMIT, async { futures::try_join!(prepare, sealed) }).await;
-    let Ok(Ok((Reply::Prepared(token), true))) = ready else {
+    // The successor reads no floor, so it takes all that it inherits to be there.
+    let floor = owner.tenure().await_floor(Aspect::Settings, host.now() + PAUSE_LIMIT);
+    let ready = host.timeout(PAUSE_LIMIT, async { futures::try_join!(prepare, sealed, floor) });
+    let Ok(Ok((Reply::Prepared(token), true, ()))) = ready.await else {
         return finish_release(owner, leaving).await;
     };
 

@@ -306,7 +306,8 @@ impl Namespaces {
         identity: Identity,
     ) -> Result<Metadata, Failure> {
         let (_, owned) = Box::pin(self.open_and_write(call, update, identity)).await?;
-        Ok(owned.ok_or_else(|| not_found(&call.name))?.owner.metadata_after_update()?)
+        let owned = owned.ok_or_else(|| not_found(&call.name))?;
+        Ok(owned.owner.metadata_after_update(call).await?.0)
     }
 
     /// Changes the namespace's settings, and then describes it.
@@ -320,8 +321,9 @@ impl Namespaces {
             return self.metadata(call).await;
         }
         let owned = self.open_to_change(call, identity).await?;
-        let metadata = owned.for_request().update_metadata(call, identity, update).await?;
-        Ok(self.with_pinning(&owned, owned.owner.tenure().pinned_replicas(), metadata))
+        let owner = owned.for_request();
+        let (metadata, replicas) = owner.update_metadata(call, identity, update).await?;
+        Ok(self.with_pinning(&owned, replicas, metadata))
     }
 
     /// Says how the purging of deleted rows stands.

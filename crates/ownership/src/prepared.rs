@@ -132,7 +132,8 @@ impl<T> Prepared<T> {
 
 /// A head that was read from the bucket also has what its floor said, which is no part of it.
 fn is_same(prepared: &Head, found: &Head) -> bool {
-    *prepared == Head { stored: prepared.stored, ..found.clone() }
+    let (stored, ahead_of_floor) = (prepared.stored, prepared.ahead_of_floor);
+    *prepared == Head { stored, ahead_of_floor, ..found.clone() }
 }
 
 #[cfg(test)]

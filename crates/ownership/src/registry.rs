@@ -17,7 +17,7 @@ use freshet_namespace::{Context, Ending, Failure, Follower, Owner, Replica, no_l
 use freshet_storage::current_head::{look_for_head, read_current_head, was_used};
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::floor::{Floor, SavedFloor};
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::newer_objects::check_none_is_newer;
 use freshet_storage::paths;
@@ -342,7 +342,9 @@ impl Registry {
         let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
         // Read only now, so that it includes the requests that joined while the head was read.
         let intent = intent.lock().clone();
-        let is_unwanted = head.owner.is_none() && head.is_blank() && !intent.may_create().await;
+        // If the floor does not show the deletion, an owner must raise it before anyone is told.
+        let is_gone = head.is_blank() && head.ahead_of_floor != Some(Aspect::Contents);
+        let is_unwanted = head.owner.is_none() && is_gone && !intent.may_create().await;
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable};
 use crate::floor::Floor;
-use crate::head::{Head, SavedHead};
+use crate::head::{Aspect, Head, SavedHead};
 use crate::paths;
 
 /// Only its existence counts. But its key ends in a user's name, from which a restore may guess the type
@@ -25,7 +25,7 @@ impl Stored for UsedName {
 }
 
 /// The head, or `None` if there is no floor either. One that is lost or old is damage.
-/// Its `stored` is what the floor knows of the log, if anything.
+/// Its `stored` and `ahead_of_floor` say how it compares with the floor.
 pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<SavedHead>, Error> {
     let (found, floor) =
         futures::try_join!(SavedHead::read(bucket, name), read_floor(bucket, name))?;
@@ -53,7 +53,18 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
         return Err(damaged(&paths::head(name), reason));
     }
     saved.head.stored = floor.filter(|floor| *floor != Floor::LOWEST).map(|floor| floor.applied);
+    saved.head.ahead_of_floor = find_lead(&saved.head, floor);
     Ok(Some(saved))
+}
+
+/// What an older head that `floor` accepts might undo. No floor can speak of a head without a name.
+fn find_lead(head: &Head, floor: Option<Floor>) -> Option<Aspect> {
+    match floor {
+        _ if head.name.is_none() => None,
+        Some(floor) if floor.revision == head.revision => None,
+        Some(floor) if floor.replacements == Some(head.replacements()) => Some(Aspect::Settings),
+        _ => Some(Aspect::Contents),
+    }
 }
 
 /// Notes that the name is in use. Call it before its first floor can be written.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::claims::Stamp;
 use crate::errors::{unavailable, unreachable, unreadable};
+use crate::head::Head;
 use crate::paths;
 use crate::position::{Epoch, Position, Slot};
 
@@ -33,6 +34,9 @@ pub struct Floor {
     /// The stamp of that head's latest [claim](crate::claims).
     #[serde(default)]
     pub claim: Option<Stamp>,
+    /// That head's count of [replacements](Head::replacements). Earlier builds leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replacements: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,10 +65,23 @@ impl Floor {
         applied: Position { epoch: Epoch(1), slot: Slot(0) },
         origin: None,
         claim: None,
+        replacements: None,
     };
 
     /// Refuses every head, until an operator puts the right head and floor back.
     pub const HIGHEST: Self = Self { revision: u64::MAX, ..Self::LOWEST };
+
+    /// What is known once `head` has been saved.
+    pub fn of(head: &Head) -> Self {
+        Self {
+            revision: head.revision,
+            exists: head.contents.is_some(),
+            applied: head.stored_end(),
+            origin: head.origin,
+            claim: head.claims.stamp(),
+            replacements: Some(head.replacements()),
+        }
+    }
 
     /// All that the two say.
     pub fn merged(self, other: Self) -> Self {

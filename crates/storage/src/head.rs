@@ -45,6 +45,9 @@ pub struct Head {
     /// Counts the changes that a request can observe but that are not in the log: creation,
     /// deletion, copying and `read_only`. A reader that follows the log must reload when it changes.
     pub generation: Generation,
+    /// How many of those changes are known to have left the contents alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings_changes: Option<u64>,
     /// The log before this is in `contents`.
     pub position: Position,
     /// How far the owner had applied the log when it last revised the head. The schema in
@@ -55,6 +58,9 @@ pub struct Head {
     /// need have applied that much, so it only serves to notice a loss.
     #[serde(skip)]
     pub stored: Option<Position>,
+    /// What it may say that its floor had not reached when it was read.
+    #[serde(skip)]
+    pub ahead_of_floor: Option<Aspect>,
     /// `None` before the namespace is created and after it is deleted.
     pub contents: Option<Contents>,
     /// The objects holding the receipts of the log before `position`, oldest first.
@@ -98,6 +104,16 @@ pub struct Head {
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
+}
+
+/// What a client can be shown that only a head records. An older head would undo it unnoticed, so it
+/// is not shown until the [floor](crate::floor) has reached it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aspect {
+    /// A creation, a deletion or the arrival of a copy. Every answer depends on those.
+    Contents,
+    /// `read_only`, pinning or purging. No query depends on those.
+    Settings,
 }
 
 /// What a head says of an object that holds receipts.
@@ -183,9 +199,11 @@ impl Head {
             owner: None,
             epoch,
             generation: Generation::default(),
+            settings_changes: None,
             position,
             applied: None,
             stored: None,
+            ahead_of_floor: None,
             contents: None,
             receipts: vec![],
             checkpoint: None,
@@ -229,8 +247,25 @@ impl Head {
         self.properties.read_only = update.read_only.unwrap_or(self.properties.read_only);
         if self.properties != before.properties {
             self.raise_generation();
+            self.settings_changes = Some(self.settings_changes.unwrap_or(0).wrapping_add(1));
         }
         *self != before
+    }
+
+    /// Goes up whenever the contents are replaced, and when an earlier build changes `read_only`.
+    pub fn replacements(&self) -> u64 {
+        self.generation.0.wrapping_sub(self.settings_changes.unwrap_or(0))
+    }
+
+    /// How a client could tell this head from an `earlier` one with its log.
+    pub fn change_since(&self, earlier: &Self) -> Option<Aspect> {
+        let settings = |it: &Self| {
+            (it.generation, it.pinned_replicas, it.purging.within, it.purging.request.is_some())
+        };
+        if self.replacements() != earlier.replacements() {
+            return Some(Aspect::Contents);
+        }
+        (settings(self) != settings(earlier)).then_some(Aspect::Settings)
     }
 
     fn raise_generation(&mut self) {

@@ -3,6 +3,8 @@
 //!
 //! A damaged head may have any size, or be missing. So a name is left out only if its floor's size
 //! agrees, or else once the head has been read. One that has lost both is still among the used names.
+//!
+//! If the floor disagrees because it lags, it is raised first, or an older head could undo what was listed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 
 use crate::current_head::{look_for_head, read_current_head};
 use crate::errors::{unavailable, unreachable};
-use crate::floor::Floor;
-use crate::head::Head;
+use crate::floor::{Floor, SavedFloor};
+use crate::head::{Aspect, Head, SavedHead};
 use crate::paths;
 
 /// The most that a bucket lists in one request.
@@ -111,6 +113,13 @@ async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
         Ok(None) => look_for_head(bucket, name).await,
         found => found,
     };
+    // A floor that is lost stays so, since that makes the next claim look at the namespace's objects.
+    if let Ok(Some(SavedHead { head, .. })) = &saved
+        && head.ahead_of_floor == Some(Aspect::Contents)
+        && head.stored.is_some()
+    {
+        SavedFloor::default().raise(bucket, name, Floor::of(head)).await?;
+    }
     let exists = match saved {
         Err(Error::Damaged(_)) => {
             Floor::read(bucket, name).await.map(|it| it.is_none_or(|it| it.exists))

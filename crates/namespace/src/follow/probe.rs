@@ -20,7 +20,7 @@ use freshet_host::{Lane, Task, planted};
 use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::Head;
+use freshet_storage::head::{Aspect, Head};
 use freshet_storage::log::{Onward, Peeked, Record, is_filled, peek_onward, read_record};
 use freshet_storage::position::Position;
 use futures::FutureExt;
@@ -127,6 +127,9 @@ impl Prober {
             known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
         let (log, head) = self.read(&known).await?;
         check_head(&head, from, log.end)?;
+        if head.ahead_of_floor == Some(Aspect::Contents) {
+            return Err(unavailable("the floor has yet to reach the head"));
+        }
         self.check_end(&head, log.end).await?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);

@@ -30,6 +30,7 @@ use crate::failure::{Failure, unsettled};
 use crate::head_change::{HeadChange, change_head};
 use crate::replica::Update;
 use crate::state::{Documents, Live, State};
+use crate::tenure::Tenure;
 
 /// What takes the place of a namespace's documents.
 pub(crate) struct Replacement {
@@ -85,6 +86,12 @@ impl Writer {
             state.properties.check_writable()?;
             allowed(&state.documents).map(|()| true)
         };
+        // The list call believes a head that has no floor at all, so a new name must have one first.
+        let Tenure { context, floor, .. } = &*self.tenure;
+        if floor.saved_revision().is_none() {
+            let saved = context.host.until(call.deadline, floor.catch_up()).await;
+            saved.map_err(|_| unavailable("the namespace's floor is being saved"))??;
+        }
         self.change(call, identity, &[], allowed, || Change::Replace(Box::new(replacement()))).await
     }
 

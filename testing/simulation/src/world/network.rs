@@ -247,8 +247,13 @@ impl Dialer {
             },
             Service::Job => Step::Job,
         };
-        let passage =
-            Passage { sender: self.address, step, key: String::new(), sent: self.world.now() };
+        let passage = Passage {
+            sender: self.address,
+            step,
+            key: String::new(),
+            sent: self.world.now(),
+            is_put: false,
+        };
         let passed = self.world.pass(&passage, phase).await;
         if passed { Ok(()) } else { Err(CallError::NoReply("connection reset".into())) }
     }

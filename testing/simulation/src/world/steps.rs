@@ -36,6 +36,8 @@ pub(crate) enum Step {
     Publish,
     /// A read or a write of a floor, or of the note that a name is in use.
     Floor,
+    /// Only for obstructions: those of [`Self::Floor`] that write.
+    FloorWrite,
     Append,
     Seal,
     LogRead,
@@ -88,9 +90,14 @@ pub(crate) struct Passage {
     /// Empty for a call to a peer.
     pub(crate) key: String,
     pub(crate) sent: Duration,
+    pub(crate) is_put: bool,
 }
 
 impl Passage {
+    fn is(&self, step: Step) -> bool {
+        step == self.step || step == Step::FloorWrite && self.step == Step::Floor && self.is_put
+    }
+
     /// The namespace that its key belongs to, if any.
     pub(crate) fn namespace(&self) -> Option<&str> {
         self.key.split('/').nth(1)
@@ -214,6 +221,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: true })
     }
 
+    /// Fails only its swaps of that floor, likewise.
+    pub fn refuse_floor_swaps(self: &Arc<Self>, sender: usize, key: &str) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::FloorWrite], Some(key.into()));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: true })
+    }
+
     /// Lets its reads and swaps of floors take effect, and loses their replies, likewise.
     pub fn lose_floor_replies(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Floor];
@@ -292,7 +305,7 @@ impl World {
         let applies = |it: &&Obstruction| {
             it.sender == passage.sender
                 && it.phase == phase
-                && it.steps.contains(&passage.step)
+                && it.steps.iter().any(|step| passage.is(*step))
                 && it.key.as_ref().is_none_or(|key| *key == passage.key)
         };
         loop {
@@ -337,7 +350,7 @@ impl World {
             (Verb::Put, Some("namespaces"), _) => Step::Upload,
             _ => Step::Marker,
         };
-        Passage { sender, step, key: key.into(), sent: self.now() }
+        Passage { sender, step, key: key.into(), sent: self.now(), is_put: verb == Verb::Put }
     }
 
     fn classify_swap(&self, sender: usize, key: &str, body: &[u8]) -> Step {

@@ -6,6 +6,7 @@ mod heads;
 mod leftovers;
 mod log;
 mod ruled_out;
+mod shown;
 mod spares;
 
 use std::collections::{BTreeMap, BTreeSet};
