@@ -27,7 +27,7 @@ use freshet_cluster::{Incarnation, NoProof, RosterVersion};
 use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
-use freshet_storage::claims::Claims;
+use freshet_storage::claims::{Claims, LogEnds};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::failed_opens::FailedOpens;
 use freshet_storage::head::{Aspect, Head, SavedHead};
@@ -88,6 +88,8 @@ pub struct Tenure {
     pub(crate) claims: Claims,
     /// The end of the log that the claim found. `None` if the namespace is damaged.
     inherited_end: Option<Position>,
+    /// Those of the earlier epochs.
+    log_ends: LogEnds,
     pub(crate) clock: AgeClock,
     pub(crate) replica: Arc<Replica>,
     /// Held across a swap and the update of the replica that follows it.
@@ -129,8 +131,11 @@ impl Tenure {
         }
         let mut backlog = Backlog::new(&context.settings, &context.memory, &state.tail, now);
         backlog.set_excess(state.excess_tail_bytes());
+        let mut log_ends = saved.head.log_ends.clone();
+        state.tail.iter().for_each(|entry| log_ends.note(entry.position.next()));
         Self {
             floor,
+            log_ends,
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
             first_roster: context.cluster.view().roster.version,
@@ -321,8 +326,11 @@ impl Tenure {
         let is_opened = self.replica.read(is_aside) == Ok(false);
         let mut claims = saved.head.claims.clone();
         claims.note_inherited_end(self.inherited_end);
+        let mut log_ends = self.log_ends.clone();
+        applied.into_iter().for_each(|end| log_ends.note(end));
         Head {
             claims,
+            log_ends,
             floor_revision: self.floor.saved_revision().or(saved.head.floor_revision),
             failed_opens: if is_opened {
                 FailedOpens::default()

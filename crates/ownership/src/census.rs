@@ -125,7 +125,7 @@ impl Census {
         };
         let head = &saved.head;
         let strays = Vec::from_iter(objects.parts.iter().filter(|part| may_be_stray(head, **part)));
-        let Some(newest) = strays.iter().map(|part| epoch_of(**part)).max() else {
+        let Some(newest) = strays.iter().map(|part| part.epoch()).max() else {
             if objects.has_upload {
                 return self.remind(&name).await.map(|()| None);
             }
@@ -134,7 +134,7 @@ impl Census {
         // The objects were listed before the head was read, so none is of a later epoch. Within an
         // epoch that has not ended, only a floor shows that the head is the latest.
         let is_open = newest == head.epoch && head.owner.is_some();
-        let is_old = objects.parts.iter().any(|part| epoch_of(*part) > head.epoch);
+        let is_old = objects.parts.iter().any(|part| part.epoch() > head.epoch);
         // An owner can tell that from the objects' ids, unless an earlier build wrote the head.
         if is_old && head.claims.is_empty()
             || is_open && Floor::read(bucket, &name).await?.is_none()
@@ -168,11 +168,4 @@ fn add(listed: &mut BTreeMap<Name, Objects>, Listed { key, bytes }: &Listed) {
 /// An entry of an earlier epoch may lie beyond its seal.
 fn may_be_stray(head: &Head, part: Part) -> bool {
     !head.needs(part) || matches!(part, Part::Log(position) if position.epoch != head.epoch)
-}
-
-fn epoch_of(part: Part) -> Epoch {
-    match part {
-        Part::Log(position) => position.epoch,
-        Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => Epoch::of(id),
-    }
 }

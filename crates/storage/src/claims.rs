@@ -43,6 +43,32 @@ struct Claim {
 #[derive(Serialize, Deserialize)]
 struct StoredClaim(Epoch, u64, Stamp, Option<(Epoch, Slot)>);
 
+/// How far the logs of the latest epochs that have entries were applied, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogEnds(Vec<(Epoch, Slot)>);
+
+impl LogEnds {
+    /// Whether nothing is recorded, as in the heads of earlier builds.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Notes that the log of `end`'s epoch was applied up to there.
+    pub fn note(&mut self, end: Position) {
+        match self.0.binary_search_by_key(&end.epoch, |(epoch, _)| *epoch) {
+            Ok(index) => self.0[index].1 = self.0[index].1.max(end.slot),
+            Err(index) if end.slot.0 > 0 => self.0.insert(index, (end.epoch, end.slot)),
+            Err(_) => {}
+        }
+        self.0.drain(..self.0.len().saturating_sub(MAX_CLAIMS));
+    }
+
+    /// Each as a position.
+    pub fn all(&self) -> impl Iterator<Item = Position> {
+        self.0.iter().map(|&(epoch, slot)| Position { epoch, slot })
+    }
+}
+
 impl From<StoredClaim> for Claim {
     fn from(StoredClaim(epoch, revision, stamp, end): StoredClaim) -> Self {
         let inherited_end = end.map(|(epoch, slot)| Position { epoch, slot });
@@ -92,6 +118,11 @@ impl Claims {
     /// That of the claim under which `revision` was saved, if it is known.
     pub(crate) fn stamp_at(&self, revision: u64) -> Option<Stamp> {
         self.0.iter().rfind(|claim| claim.revision <= revision).map(|claim| claim.stamp)
+    }
+
+    /// Where each claim found the log to end.
+    pub(crate) fn inherited_ends(&self) -> impl Iterator<Item = Position> {
+        self.0.iter().filter_map(|claim| claim.inherited_end)
     }
 
     /// Whether a later owner found the log to end before `end`.

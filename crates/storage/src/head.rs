@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::checkpoint::CheckpointInfo;
-use crate::claims::Claims;
+use crate::claims::{Claims, LogEnds};
 use crate::copies::Copies;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
 use crate::failed_opens::FailedOpens;
@@ -95,6 +95,9 @@ pub struct Head {
     /// The latest claims, by which this head's own entries, floors and objects are known.
     #[serde(default, skip_serializing_if = "Claims::is_empty")]
     pub claims: Claims,
+    /// Tells a slot that this history has filled from one that only another history can have.
+    #[serde(default, skip_serializing_if = "LogEnds::is_empty")]
+    pub log_ends: LogEnds,
     /// A revision that the floor is known to have reached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor_revision: Option<u64>,
@@ -217,6 +220,7 @@ impl Head {
             origin: None,
             floor_revision: None,
             claims: Claims::default(),
+            log_ends: LogEnds::default(),
             copies: Copies::default(),
             unknown: Unknown::NONE,
         }
@@ -296,6 +300,12 @@ impl Head {
     /// A log that ends before this has lost something.
     pub fn stored_end(&self) -> Position {
         self.confirmed_end().max(self.stored.unwrap_or(self.position))
+    }
+
+    /// Whether an owner of this head's own history is known to have applied an entry at `position`.
+    pub fn has_filled(&self, position: Position) -> bool {
+        let ends = self.log_ends.all().chain(self.claims.inherited_ends());
+        ends.chain([self.confirmed_end()]).any(|end| end.epoch == position.epoch && position < end)
     }
 
     /// Whether some epoch's log may hold, or may yet get, entries beyond the position.

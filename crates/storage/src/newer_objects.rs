@@ -5,8 +5,13 @@
 //! orphan's entries are still in the log, or the head has passed them. If neither is so, the head is not
 //! the latest, and the object may be all that is left of acknowledged writes. The same goes for the log
 //! of an epoch that the head has not reached, or that another claim began.
+//!
+//! A slot that the head's own history has filled is different. No forgotten owner's entry can have been
+//! there, so another claim's has taken the place of garbage, unless the head and its floor are both
+//! another cluster's. If nothing else of that epoch's log can decide, the entry is a *stray*: it rules
+//! nothing out, and is not collected either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
@@ -21,18 +26,20 @@ use crate::position::{Epoch, Position, Slot};
 
 /// Fails if any of the namespace's `listed` objects cannot have been made under `head`, under an earlier
 /// one, or under one that has been saved since. An entry that `is_replayed` is checked when it is read,
-/// and if it is wrong, it is the entry that is damaged.
+/// and if it is wrong, it is the entry that is damaged. Gives the strays.
 pub async fn check_none_is_newer(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
     (head, listed): (&Head, &[Listed]),
     is_replayed: impl Fn(Position) -> bool,
-) -> Result<(), Error> {
+) -> Result<BTreeSet<Part>, Error> {
     let mut parts = parse_listing(name, listed);
     parts.retain(|part, _| !matches!(*part, Part::Log(position) if is_replayed(position)));
-    let newer = find_newer(host, bucket, name, head, &parts).await?;
-    newer.map_or(Ok(()), |part| Err(rules_out(name, part)))
+    match find_newer(host, bucket, name, head, &parts).await? {
+        Finding::RuledOut(part) => Err(rules_out(name, part)),
+        Finding::Strays(strays) => Ok(strays),
+    }
 }
 
 /// The size of each part that is `listed`.
@@ -45,31 +52,39 @@ pub(crate) fn rules_out(name: &Name, part: Part) -> Error {
     damaged(&paths::head(name), reason)
 }
 
-/// One of `parts` that `head` rules out, if there is any.
+/// What a listing shows of a head.
+pub(crate) enum Finding {
+    /// One of the objects that it rules out.
+    RuledOut(Part),
+    /// It rules out none. There are normally no strays either.
+    Strays(BTreeSet<Part>),
+}
+
+/// Holds `parts` against `head`.
 pub(crate) async fn find_newer(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
     head: &Head,
     parts: &BTreeMap<Part, u64>,
-) -> Result<Option<Part>, Error> {
+) -> Result<Finding, Error> {
     // The furthest of each epoch speaks for the others.
     let mut suspects = BTreeMap::<Epoch, (Position, Part)>::new();
-    let mut last_entries = BTreeMap::<Epoch, Position>::new();
+    let mut entries = Vec::new();
     for (&part, &bytes) in parts {
         let made_after = match part {
             Part::Log(position) if position.epoch > head.epoch => position.epoch.start(),
             Part::Log(position) => {
                 if bytes != SEAL_BYTES && head.claims.stamp_of(position.epoch).is_some() {
-                    last_entries.insert(position.epoch, position);
+                    entries.push(position);
                 }
                 continue;
             }
             Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {
                 match head.claims.examine(id) {
-                    Some(Provenance::OtherClaim) => return Ok(Some(part)),
+                    Some(Provenance::OtherClaim) => return Ok(Finding::RuledOut(part)),
                     Some(Provenance::After(end)) if head.claims.rule_out(end) => {
-                        return Ok(Some(part));
+                        return Ok(Finding::RuledOut(part));
                     }
                     Some(Provenance::After(end)) if is_beyond(head, end) => end,
                     None if Epoch::of(id) > head.epoch => Epoch::of(id).start(),
@@ -92,19 +107,41 @@ pub(crate) async fn find_newer(
         // The entry may have been collected meanwhile, or the next epoch begun. A later head shows that.
         let Some(SavedHead { head, .. }) = SavedHead::read(bucket, name).await? else { continue };
         if end.epoch > head.epoch || is_beyond(&head, end) {
-            return Ok(Some(part));
+            return Ok(Finding::RuledOut(part));
         }
     }
-    for last in last_entries.into_values() {
-        match read_record(host, bucket, name, last).await {
-            Ok(Some(Record::Entry(entry))) if entry.check_claim(name, &head.claims).is_err() => {
-                return Ok(Some(Part::Log(last)));
-            }
-            Ok(_) | Err(Error::Damaged(_)) => {}
-            Err(error) => return Err(error),
+    judge_entries(host, bucket, name, head, &entries).await
+}
+
+/// Holds the last of each epoch's `entries`, which are in order, against the claims of `head`.
+async fn judge_entries(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    head: &Head,
+    entries: &[Position],
+) -> Result<Finding, Error> {
+    let is_foreign = |position| async move {
+        match read_record(host, bucket, name, position).await {
+            Ok(Some(Record::Entry(entry))) => Ok(entry.check_claim(name, &head.claims).is_err()),
+            Ok(_) | Err(Error::Damaged(_)) => Ok(false),
+            Err(error) => Err(error),
         }
+    };
+    let mut strays = BTreeSet::new();
+    for epoch in entries.chunk_by(|earlier, later| earlier.epoch == later.epoch) {
+        let (first, last) = (epoch[0], epoch[epoch.len() - 1]);
+        if !is_foreign(last).await? {
+            continue;
+        }
+        // Without a floor, the head is as likely to be foreign as the entry.
+        let is_explained = head.stored.is_some() && head.has_filled(last);
+        if !is_explained || first != last && is_foreign(first).await? {
+            return Ok(Finding::RuledOut(Part::Log(last)));
+        }
+        strays.extend((first == last).then_some(Part::Log(last)));
     }
-    Ok(None)
+    Ok(Finding::Strays(strays))
 }
 
 /// Whether a log that ends at `end` has an entry that `head` does not confirm.

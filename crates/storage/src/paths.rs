@@ -92,6 +92,14 @@ pub enum Part {
 }
 
 impl Part {
+    /// The epoch that it was made for.
+    pub fn epoch(self) -> Epoch {
+        match self {
+            Self::Log(position) => position.epoch,
+            Self::Segment(id) | Self::Receipts(id) | Self::Checkpoint(id) => Epoch::of(id),
+        }
+    }
+
     /// Where it is in the bucket.
     pub fn key(self, name: &Name) -> String {
         let prefix = prefix(name);

@@ -2,9 +2,13 @@
 //!
 //! Only two things enter the garbage: what a *saved* head no longer needs, and outputs that were
 //! never offered to any head. Deleting them stays safe after ownership has ended.
+//!
+//! But the head that was claimed may have gone back together with its floor, and the true one may need
+//! what this owner has folded or merged. So nothing of an earlier epoch is deleted before a listing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Doubt};
@@ -46,6 +50,8 @@ pub struct Collector {
     /// Held while the marker is written or given up.
     marking: AsyncMutex<()>,
     changed: Notify,
+    /// Whether a listing has shown no object that the tenure's history rules out.
+    pub(super) is_history_checked: AtomicBool,
 }
 
 #[derive(Default)]
@@ -109,8 +115,9 @@ impl Drop for Output {
 impl Collector {
     /// Starts the task that deletes garbage. It outlives the tenure, until none is left.
     pub(crate) fn start(tenure: Arc<Tenure>) -> Arc<Self> {
-        let (doubt, ledger, marking, changed) = Default::default();
-        let collector = Arc::new(Self { tenure, doubt, ledger, marking, changed });
+        let (doubt, ledger, marking, changed, is_history_checked) = Default::default();
+        let collector =
+            Arc::new(Self { tenure, doubt, ledger, marking, changed, is_history_checked });
         collector.tenure.context.host.detach(run(collector.clone()));
         collector
     }
@@ -307,8 +314,13 @@ async fn run(collector: Arc<Collector>) {
             Garbage::Marker(marker) => paths::marker(name, marker),
         };
         let keys: Vec<String> = due.iter().map(key).collect();
-        // Until the floor is raised, a head that still needs these would pass for the latest.
+        let is_inherited =
+            |it: &Garbage| matches!(it, Garbage::Part(part) if part.epoch() < tenure.epoch);
         let delete = async {
+            if due.iter().any(is_inherited) {
+                Box::pin(collector.check_history()).await?;
+            }
+            // Until the floor is raised, a head that still needs these would pass for the latest.
             tenure.floor.catch_up().await?;
             context.bucket.delete(&keys).await.map_err(unreachable)
         };

@@ -2,14 +2,18 @@
 //!
 //! They are left by owners and indexers that died, and by PUTs that landed late. Only a listing can
 //! find them, so this runs only when a sweep or an administrator asks for it.
+//!
+//! A listing also shows if the tenure began from an old head. No request waits for one.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshet_bucket::{Listed, parse_upload_note};
 use freshet_host::planted;
 use freshet_model::Error;
-use freshet_storage::errors::{report_damage, unavailable, unreachable};
+use freshet_storage::current_head::read_current_head;
+use freshet_storage::errors::{missing, report_damage, unavailable, unreachable};
 use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
@@ -36,7 +40,7 @@ impl Collector {
         let tail: BTreeSet<Position> =
             replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
         self.ensure_marker().await?;
-        self.check_head(&saved, &listed, &tail).await?;
+        let strays = self.check_head(&saved, &listed, &tail).await?;
         let orphan = |key: &str| {
             Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
         };
@@ -44,7 +48,7 @@ impl Collector {
             part if planted("collect-seals") => Some(part),
             Part::Segment(_) if planted("leak-merged-segments") => None,
             Part::Log(_) if *bytes == SEAL_BYTES => None,
-            part => Some(part),
+            part => Some(part).filter(|part| !strays.contains(part)),
         });
         let orphans = BTreeSet::from_iter(orphans);
         let beyond_seals = Vec::from_iter(orphans.iter().filter_map(|part| match *part {
@@ -70,16 +74,51 @@ impl Collector {
         Ok(orphans)
     }
 
-    /// Fails if what was `listed` shows that we began from an old head. Our answers lack acknowledged
-    /// writes then, so the tenure ends, and the floor is made to refuse this head from now on.
+    /// Fails unless a listing has shown that the tenure did not begin from an old head. The tenure may be
+    /// over, so this goes by the bucket's head, which continues our history.
+    pub(super) async fn check_history(&self) -> Result<(), Error> {
+        if self.is_history_checked.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        let Tenure { context, name, claims, .. } = &*self.tenure;
+        let (host, bucket) = (&context.host, &context.bucket);
+        let listed = list_all(bucket, &paths::prefix(name)).await?;
+        let saved = read_current_head(bucket, name).await?;
+        let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
+        let is_replayed = |position| head.has_filled(position);
+        match check_none_is_newer(host, bucket, name, (&head, &listed), is_replayed).await {
+            Ok(_) => self.is_history_checked.store(true, Ordering::SeqCst),
+            Err(error) => {
+                // Otherwise our marker leads a sweep to the successor.
+                if matches!(error, Error::Damaged(_)) && head.claims.stamp() == claims.stamp() {
+                    self.give_up_old_head(&error).await?;
+                }
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Our answers lack acknowledged writes, so the tenure ends, and the floor is made to refuse this
+    /// head from now on.
+    async fn give_up_old_head(&self, error: &Error) -> Result<(), Error> {
+        let Tenure { context, name, .. } = &*self.tenure;
+        report_damage(name, error);
+        SavedFloor::default().raise(&context.bucket, name, Floor::HIGHEST).await?;
+        self.tenure.end(Ending::Untidy);
+        Ok(())
+    }
+
+    /// Fails if what was `listed` shows that we began from an old head. Gives the strays, which must stay.
     async fn check_head(
         &self,
         saved: &SavedHead,
         listed: &[Listed],
         tail: &BTreeSet<Position>,
-    ) -> Result<(), Error> {
+    ) -> Result<BTreeSet<Part>, Error> {
         let Tenure { context, name, epoch, .. } = &*self.tenure;
-        let head = self.tenure.revise(saved);
+        // Our claim has held the head against its floor, or else against a listing.
+        let head = Head { stored: Some(saved.head.position), ..self.tenure.revise(saved) };
         let ours = epoch.start()..head.confirmed_end();
         let is_replayed = |position| tail.contains(&position) || ours.contains(&position);
         let (host, bucket) = (&context.host, &context.bucket);
@@ -87,11 +126,9 @@ impl Collector {
         if let Err(error @ Error::Damaged(_)) = &checked {
             // An owner that has been replaced cannot judge what its successors have made.
             self.check_seals().await?;
-            report_damage(name, error);
-            SavedFloor::default().raise(&context.bucket, name, Floor::HIGHEST).await?;
-            self.tenure.end(Ending::Untidy);
+            self.give_up_old_head(error).await?;
         }
-        checked
+        checked.inspect(|_| self.is_history_checked.store(true, Ordering::SeqCst))
     }
 
     /// Fails unless this owner's seals are the real ends of their epochs.

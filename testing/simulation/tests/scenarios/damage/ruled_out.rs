@@ -187,28 +187,144 @@ fn either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor() {
 
 /// Deleting is a repair, and the head is the true one throughout.
 #[test]
-#[should_panic(expected = "known bug foreign_entry_outlives_deletion")]
 fn deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_collecting_it() {
-    let key = slot(NAME, 1, 1);
-    let other = super::log::entry_of_another_cluster(&key);
+    for (entries, is_released) in [(2, false), (2, true), (1, false), (1, true)] {
+        let key = slot(NAME, 1, entries - 1);
+        let other = super::log::entry_of_another_cluster(&key);
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..entries).await;
+            let log = rig.objects().into_iter().filter(|(key, _)| key.contains("/log/"));
+            let log = Objects::from_iter(log);
+            rig.replace(&key, other.clone());
+            assert_eq!(rig.delete(NAME).await, 200);
+            if is_released {
+                // The head then names the next epoch. It is as if the deletions had been lost.
+                rig.fleet.stop(NODE).await;
+                rig.kill_all_and_let_requests_land().await;
+                log.into_iter().for_each(|(key, body)| drop(rig.replace(&key, Some(body))));
+                rig.replace(&key, other.clone());
+            }
+            rig.restart_node().await;
+            rig.write(NAME, &[7], &[]).await;
+            check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
+            assert_eq!(rig.world.storage.read(&key).is_some(), entries == 1, "only a stray stays");
+        });
+    }
+}
+
+/// The entries are in slots that the other cluster has filled too.
+#[test]
+fn another_clusters_head_and_floor_get_no_entry_collected() {
+    let other = tell_from(7, &Objects::new(), async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 10..14).await;
+        assert_eq!(rig.delete(NAME).await, 200);
+        rig.objects()
+    });
+    let other = other.unwrap();
+    for entries in [1, 3] {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..entries).await;
+            rig.kill_all_and_let_requests_land().await;
+            let before = rig.keys("namespaces/");
+            for key in [HEAD, FLOOR] {
+                rig.replace(key, Some(other[key].clone()));
+            }
+            rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            assert!(rig.keys("namespaces/").is_superset(&before));
+            assert!(entries == 1 || rig.rows(NAME).await == Err(500));
+        });
+    }
+}
+
+/// With no marker and no lost node, no sweep comes to help.
+async fn restart_unswept(rig: &Rig) {
+    rig.keys("chores/").iter().for_each(|marker| drop(rig.replace(marker, None)));
+    rig.restart_node().await;
+    sleep(ms(5_000)).await;
+    rig.fleet.start(NODE + 1);
+}
+
+/// The true head has more than the old one, and still needs the old one's log or segment.
+#[test]
+fn an_owner_that_believes_an_old_head_deletes_nothing_that_the_true_head_needs() {
+    for (is_indexed, is_released) in [(false, false), (false, true), (true, false), (true, true)] {
+        tell_afresh(async |rig| {
+            if !is_indexed {
+                rig.kill_indexer();
+            }
+            rig.write(NAME, &[1, 2, 3], &[]).await;
+            if is_indexed {
+                rig.index(NAME).await;
+            }
+            rig.kill_all_and_let_requests_land().await;
+            let older = rig.objects();
+            // Two owners later, so that the wrong owner's own log meets nothing.
+            for id in [None, Some(4)] {
+                rig.restart_node().await;
+                rig.rows(NAME).await.unwrap();
+                rig.append(NAME, id.map_or(0..0, |id| id..id + 1)).await;
+            }
+            let expected = rig.rows(NAME).await;
+            rig.kill_all_and_let_requests_land().await;
+            let exact = rig.objects();
+            for key in [HEAD, FLOOR] {
+                rig.replace(key, Some(older[key].clone()));
+            }
+            // The seal of the epoch that the wrong owner begins would stop it.
+            rig.replace(&slot(NAME, 2, 0), None);
+            let unswept = rig.world.refuse_listings(NODE);
+            restart_unswept(rig).await;
+            for _ in 0..10 {
+                rig.try_write(NAME, &[1, 2, 3], &[], None).await;
+                sleep(ms(6_000)).await;
+            }
+            if is_released {
+                rig.fleet.stop(NODE).await;
+            }
+            let kept = rig.keys("namespaces/");
+            drop(unswept);
+            let needed = exact.keys().filter(|key| key.starts_with("namespaces/"));
+            let lost = Vec::from_iter(needed.filter(|key| !kept.contains(*key)));
+            assert!(lost.iter().all(|key| **key == slot(NAME, 2, 0)), "{lost:?}");
+            if is_released {
+                rig.restart_node().await;
+            }
+            sleep(SWEEPING_TIME).await;
+            assert_eq!(rig.rows(NAME).await, Err(500));
+            rig.kill_all_and_let_requests_land().await;
+            rig.replace(&slot(NAME, 2, 0), exact.get(&slot(NAME, 2, 0)).cloned());
+            follow_the_guide(rig, &exact, true).await;
+            check_repaired(rig, expected).await;
+        });
+    }
+}
+
+/// Nothing keeps the collector from listing, and no sweep comes first.
+#[test]
+fn an_owner_notices_an_old_head_as_soon_as_it_would_delete_what_it_inherited() {
     tell_afresh(async |rig| {
         rig.kill_indexer();
-        rig.append(NAME, 0..2).await;
-        rig.replace(&key, other.clone());
-        assert_eq!(rig.delete(NAME).await, 200);
-        rig.restart_node().await;
-        rig.try_write(NAME, &[7], &[], None).await;
-        sleep(SWEEPING_TIME).await;
-        let (rows, damage) = (rig.rows(NAME).await, rig.damage().await);
-        let is_refused = rows == Err(500) && damage.iter().any(|it| it.contains("rules out"));
-
-        // The guide's repair mends it: the floor is deleted, and the entry is moved out.
+        rig.write(NAME, &[1, 2, 3], &[]).await;
         rig.kill_all_and_let_requests_land().await;
-        rig.replace(&key, None);
-        rig.replace(FLOOR, None);
+        let older = rig.objects();
         rig.restart_node().await;
-        rig.write(NAME, &[7], &[]).await;
-        check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
-        assert!(!is_refused, "known bug foreign_entry_outlives_deletion");
+        rig.append(NAME, 4..7).await;
+        let expected = rig.rows(NAME).await;
+        rig.kill_all_and_let_requests_land().await;
+        let exact = rig.objects();
+        for key in [HEAD, FLOOR] {
+            rig.replace(key, Some(older[key].clone()));
+        }
+        restart_unswept(rig).await;
+        rig.rows(NAME).await.unwrap();
+        sleep(SWEEPING_TIME).await;
+        assert!(rig.world.storage.read(&slot(NAME, 1, 0)).is_some(), "the true head needs it");
+        assert_eq!(rig.rows(NAME).await, Err(500));
+        follow_the_guide(rig, &exact, true).await;
+        check_repaired(rig, expected).await;
     });
 }
