@@ -57,7 +57,7 @@ impl StagedCopy {
         tenure: &Tenure,
         collector: &Arc<Collector>,
         request: &CopyRequest,
-        Description { mut schema, properties, size, segments, hidden, purge_times, folds }: Description,
+        Description { mut schema, properties, size, segments, hidden, purge_times, folds, .. }: Description,
         fallback: &Indexer,
     ) -> Result<(), Error> {
         let Tenure { context, name, .. } = tenure;

@@ -9,6 +9,8 @@ use freshet_format::envelope::{self, Stored};
 use freshet_host::planted;
 use freshet_model::{Error, Properties, Schema, Size};
 use freshet_search::{Checkpoint, SegmentInfo};
+use freshet_storage::age::Age;
+use freshet_storage::copies::SpareSummary;
 use freshet_storage::errors::unreadable;
 use freshet_storage::job::{Inputs, Work};
 use freshet_storage::paths::Part;
@@ -36,10 +38,13 @@ pub struct Description {
     pub(crate) purge_times: Vec<(ObjectId, i64)>,
     /// The tail, oldest first.
     pub(crate) folds: Vec<Work>,
+    /// For a spare, the source's age when it was deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept_since: Option<Age>,
 }
 
 impl Stored for Description {
-    const MAGIC: [u8; 4] = *b"FRDS";
+    const MAGIC: [u8; 4] = SpareSummary::MAGIC;
 }
 
 impl Description {
@@ -71,13 +76,15 @@ impl Description {
             folds: divide(&tail).into_iter().enumerate().map(fold).collect(),
             schema,
             properties,
+            kept_since: None,
         })
     }
 
     /// Its objects and its stored form, as a [spare](freshet_storage::copies). The hidden rows are left
     /// out, since they are large and can be worked out again.
-    pub(crate) fn into_spare(self) -> (Vec<Part>, Bytes) {
-        (self.parts(), envelope::encode(&Self { hidden: Checkpoint::default(), ..self }))
+    pub(crate) fn into_spare(self, now: Age) -> (Vec<Part>, Bytes) {
+        let spare = Self { hidden: Checkpoint::default(), kept_since: Some(now), ..self };
+        (spare.parts(), envelope::encode(&spare))
     }
 
     /// Reads a spare that was found in the object at `key`.

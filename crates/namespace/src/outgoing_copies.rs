@@ -3,7 +3,7 @@
 //!
 //! No copy gets a description before it is recorded. The record ends once the destination's head shows
 //! that the copy is over, or when nobody has wanted it for a while. That wait goes by the namespace's
-//! age, so an outage does not use it up.
+//! age, so an outage does not use it up. A spare also has a longest life, since deleted rows must go.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,6 +36,9 @@ pub const MAX_RESEND_WAIT: Duration = Duration::from_secs(30);
 /// A record lasts longer if this share of the time for collecting allows: five minutes by default.
 const RECORD_TIMES_PER_COLLECTION: u32 = 12;
 
+/// However short the time for collecting, a spare that is wanted outlasts a takeover and some resends.
+const MIN_SPARE_LIFE: Duration = MAX_RESEND_WAIT.saturating_mul(4);
+
 /// The pause between looks at the destinations, and the limit for one.
 const REVIEW_STEP: Duration = Duration::from_secs(2);
 const CONCURRENT_READS: usize = 128;
@@ -61,6 +64,8 @@ pub(crate) struct OutgoingCopies {
     /// Ends the pause before the next review. If each copy that waits made its own, a burst would
     /// read every destination's head hundreds of times.
     room_is_wanted: Notify,
+    /// A spare that does not say since when it has been kept counts from here.
+    started: Age,
 }
 
 #[derive(Default)]
@@ -76,7 +81,8 @@ struct Ledger {
 impl OutgoingCopies {
     pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, head: &Head) -> Arc<Self> {
         let (ledger, room_is_wanted) = Default::default();
-        let outgoing = Arc::new(Self { tenure, collector, ledger, room_is_wanted });
+        let started = tenure.age();
+        let outgoing = Arc::new(Self { tenure, collector, ledger, room_is_wanted, started });
         outgoing.follow(&head.copies);
         outgoing
     }
@@ -226,7 +232,8 @@ impl OutgoingCopies {
     async fn review(self: &Arc<Self>) -> Result<(), Error> {
         let ended = self.find_ended().await;
         let mut saved = self.tenure.head.lock().await;
-        let share = self.tenure.context.settings.collect_within() / RECORD_TIMES_PER_COLLECTION;
+        let collect_within = self.tenure.context.settings.collect_within();
+        let share = collect_within / RECORD_TIMES_PER_COLLECTION;
         let (lifetime, now) = (share.max(MAX_RESEND_WAIT), self.tenure.age());
         let (mut copies, latest) = (saved.head.copies.clone(), self.ledger.lock().heard.clone());
         copies.retain(|copy| {
@@ -236,6 +243,9 @@ impl OutgoingCopies {
             }
             now.0 < heard.0 + lifetime && !ended.contains(&copy.id)
         });
+        // The other half is for the destination to give up what it has staged, and for the collectors.
+        let longest = (collect_within / 2).max(MIN_SPARE_LIFE);
+        copies.expire_spares(|since| since.unwrap_or(self.started).0 + longest <= now.0);
         if copies == saved.head.copies {
             return Ok(());
         }

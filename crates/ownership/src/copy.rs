@@ -247,6 +247,7 @@ async fn stage(
 ) -> Result<(), Error> {
     let owner = &owned.owner;
     let mut snapshot = progress.unstaged.take().expect("a snapshot was chosen");
+    progress.unchanged_since = None;
     let description = snapshot.description.clone();
     let staged = tokio::select! {
         biased;

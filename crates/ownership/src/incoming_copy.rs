@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_host::{Instant, Task};
 use freshet_model::CopyRequest;
@@ -30,6 +31,8 @@ pub(crate) struct Progress {
     pub damage: Option<String>,
     /// When it was first found with nobody at work on it.
     idle_since: Option<Instant>,
+    /// Likewise, but attempts that stage nothing do not start it again.
+    pub unchanged_since: Option<Instant>,
 }
 
 /// A snapshot whose objects are held between attempts too. If the source is deleted, they are all that
@@ -57,9 +60,12 @@ impl IncomingCopy {
     }
 
     /// Abandons a copy that nobody has come back for, and says whether one is still under way.
-    pub fn expire_or_is_under_way(&self, now: Instant) -> bool {
+    /// Its rows may have been deleted from the source, so attempts that hang up keep it for a limited time.
+    pub fn expire_or_is_under_way(&self, now: Instant, collect_within: Duration) -> bool {
         let Ok(mut progress) = self.0.try_lock() else { return true };
-        if *progress.idle_since.get_or_insert(now) + MAX_RESEND_WAIT <= now {
+        let longest = (collect_within / 4).max(2 * MAX_RESEND_WAIT);
+        let unwanted = *progress.idle_since.get_or_insert(now) + MAX_RESEND_WAIT;
+        if unwanted.min(*progress.unchanged_since.get_or_insert(now) + longest) <= now {
             *progress = Progress::default();
         }
         progress.has_snapshot() || !progress.staged.is_empty()

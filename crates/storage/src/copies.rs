@@ -5,9 +5,13 @@
 //! the copy can be finished from them, whichever nodes have failed since. No query can see a spare.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_model::Name;
+use freshet_format::DecodeError;
+use freshet_format::envelope::{self, Stored};
+use freshet_model::{Name, Schema};
+use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
@@ -54,6 +58,26 @@ struct Spare {
     parts: BTreeSet<Part>,
     /// How to copy those parts.
     description: Bytes,
+}
+
+/// What this crate reads of a spare's description.
+#[derive(Serialize, Deserialize)]
+pub struct SpareSummary {
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) segments: Vec<SegmentInfo>,
+    /// The source's age when it was deleted. Earlier builds leave it out.
+    #[serde(default)]
+    kept_since: Option<Age>,
+}
+
+impl Stored for SpareSummary {
+    const MAGIC: [u8; 4] = *b"FRDS";
+}
+
+impl Spare {
+    fn summary(&self) -> Result<SpareSummary, DecodeError> {
+        envelope::decode(&self.description)
+    }
 }
 
 impl Copies {
@@ -111,6 +135,16 @@ impl Copies {
     /// Whether `part` is one of those.
     pub fn keeps(&self, part: Part) -> bool {
         self.spares.iter().any(|spare| spare.parts.contains(&part))
+    }
+
+    /// What each spare holds.
+    pub(crate) fn summaries(&self) -> impl Iterator<Item = Result<SpareSummary, DecodeError>> {
+        self.spares.iter().map(Spare::summary)
+    }
+
+    /// Forgets the spares that are too old. `is_too_old` is told since when each has been kept, if it says.
+    pub fn expire_spares(&mut self, is_too_old: impl Fn(Option<Age>) -> bool) {
+        self.spares.retain(|spare| !is_too_old(spare.summary().ok().and_then(|it| it.kept_since)));
     }
 
     /// Forgets the copies that `keep` rejects, and the spares that then serve none.

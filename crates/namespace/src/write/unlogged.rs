@@ -223,7 +223,7 @@ async fn swap(
                 }
                 // Nothing can be copied from a damaged namespace.
                 let describe = || Description::of(tenure, state, &saved.head.purging).ok();
-                head.copies.keep_spare(|| describe().map(Description::into_spare));
+                head.copies.keep_spare(|| describe().map(|it| it.into_spare(tenure.age())));
             }
             head.position = paused.end;
             head.replace_contents(documents.existing()?.map(Live::contents));

@@ -12,7 +12,7 @@ use freshet_search::Chunk;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
-use super::Round;
+use super::{Round, Verifier};
 use crate::errors::{damaged, missing};
 use crate::log::{Entry, Record, ends_too_soon, lost_entry, read_record};
 use crate::paths::Part;
@@ -92,6 +92,24 @@ impl Round<'_> {
         }
         self.check_end(next, false, start)?;
         Ok(Some(next))
+    }
+
+    /// Reads the entries that are kept for unfinished copies.
+    pub(super) async fn check_spare_entries(&mut self) -> Result<(), Error> {
+        let (Verifier { host, bucket, .. }, name, head) = (self.verifier, self.name, self.head);
+        let check = async |at: Position| match read_record(host, bucket, name, at).await? {
+            Some(Record::Entry(entry)) => entry.check_claim(name, &head.claims),
+            other => Err(lost_entry(name, at, other.is_some())),
+        };
+        let entry = |part| if let Part::Log(at) = part { Some(at) } else { None };
+        let entries = Vec::from_iter(head.copies.parts().filter_map(entry));
+        for batch in entries.chunks(CONCURRENT_READS) {
+            for (at, checked) in batch.iter().zip(join_all(batch.iter().map(|at| check(*at))).await)
+            {
+                self.note(Part::Log(*at), checked)?;
+            }
+        }
+        Ok(())
     }
 
     /// The head was read before the listing, so whatever it confirms was listed, or else collected.

@@ -161,6 +161,7 @@ impl Round<'_> {
             let read = read_checkpoint(self.verifier.bucket, self.name, id).await;
             self.note(Part::Checkpoint(id), read.map(drop))?;
         }
+        self.check_spare_entries().await?;
         self.check_segments().await
     }
 
@@ -214,7 +215,8 @@ impl Round<'_> {
                 Some(Part::Log(_)) if object.bytes == SEAL_BYTES => {}
                 Some(part) if self.sound.contains(&part) => {
                     found.bytes += object.bytes;
-                    found.entries += usize::from(matches!(part, Part::Log(_)));
+                    let is_in_log = matches!(part, Part::Log(at) if at >= self.head.position);
+                    found.entries += usize::from(is_in_log);
                 }
                 Some(part) if self.head.is_done_with(part) => found.orphans.push(object),
                 Some(_) => found.unfinished.push(object),

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Round;
 use crate::errors::{damaged, missing, unreachable, unreadable};
-use crate::paths::Part;
+use crate::paths::{self, Part};
 use crate::scrub::pieces;
 
 /// A segment is read in pieces of about this size, so that it is never held twice.
@@ -20,17 +20,22 @@ const PIECE_BYTES: u64 = 16 << 20;
 const CONCURRENT_PIECES: usize = 8;
 
 impl Round<'_> {
+    /// Those of the contents, and those that are kept for unfinished copies.
     pub(super) async fn check_segments(&mut self) -> Result<(), Error> {
-        let Some(contents) = &self.head.contents else { return Ok(()) };
-        let total_bytes =
-            contents.segments.iter().map(|info| info.bytes).fold(0, u64::saturating_add);
+        let spares: Result<Vec<_>, _> = self.head.copies.summaries().collect();
+        let spares = spares.map_err(|error| unreadable(&paths::head(self.name), error))?;
+        let states = spares.iter().map(|spare| (&spare.schema, &spare.segments));
+        let states = states.chain(self.head.contents.iter().map(|it| (&it.schema, &it.segments)));
+        let segments =
+            Vec::from_iter(states.flat_map(|(schema, all)| all.iter().map(move |it| (schema, it))));
+        let total_bytes = segments.iter().map(|(_, info)| info.bytes).fold(0, u64::saturating_add);
         let (progress, mut done_bytes) = (self.verifier.progress, 0u64);
         // Newest first, since those are merged away soonest.
-        for info in contents.segments.iter().rev() {
+        for (schema, info) in segments.into_iter().rev() {
             let part = Part::Segment(info.object);
             if !self.sound.contains(&part) {
                 let reached = |bytes| progress(done_bytes.saturating_add(bytes), total_bytes);
-                let checked = self.check_segment(&contents.schema, info, reached).await;
+                let checked = self.check_segment(schema, info, reached).await;
                 self.note(part, checked)?;
             }
             done_bytes = done_bytes.saturating_add(info.bytes);

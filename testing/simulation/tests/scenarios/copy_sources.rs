@@ -294,7 +294,6 @@ fn copies_that_are_refused_keep_no_deleted_source_from_being_purged() {
 
 /// Each attempt comes after the destination has discarded the last, and before the source has forgotten it.
 #[test]
-#[should_panic(expected = "known bug abandoned_copies_keep_a_spare")]
 fn copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_purged() {
     tell(
         |plan| plan.settings.purge_within = ms(900_000),
@@ -311,7 +310,30 @@ fn copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_p
             }
             assert_eq!(stalled.read().await, Answer::Absent, "no attempt was waited for");
             let kept = with_mark(client, "namespaces/tenant/", b"");
-            assert!(kept.is_empty(), "known bug abandoned_copies_keep_a_spare");
+            assert!(kept.is_empty(), "{kept:?}");
+            assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Absent);
+        },
+    );
+}
+
+/// Each attempt comes before the destination would discard what it has staged, and is too brief to swap that in.
+#[test]
+fn nor_do_they_keep_its_rows_among_the_destinations_objects() {
+    tell(
+        |plan| (plan.settings.purge_within, plan.lease) = (ms(300_000), Duration::ZERO),
+        async |client| {
+            let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+            client.perform(NAME, Operation::Delete).await;
+            drop(stall);
+            let world = &client.fleet.world;
+            let deadline =
+                world.now() + freshet_simulation::purge_deadline(&client.fleet.plan.settings);
+            while world.now() < deadline {
+                sleep(ms(20_000)).await;
+                stalled.attempt(Some(KEY), ms(50)).await;
+            }
+            assert_eq!(stalled.read().await, Answer::Absent, "no attempt was waited for");
+            assert_eq!(with_mark(client, "", b""), [""; 0]);
         },
     );
 }

@@ -1,10 +1,9 @@
 //! The last state of a deleted namespace, which its head keeps for an unfinished copy.
 
 use super::*;
-use crate::copies::{KEY, Stalled, adjust, copy, segments};
+use crate::copies::{KEY, Stalled, adjust, choose_destination, copy, segments};
 
 #[test]
-#[should_panic(expected = "known bug verify_skips_spares")]
 fn verify_names_a_lost_segment_that_only_an_unfinished_copy_needs() {
     tell(adjust, async |client| {
         let fleet = &client.fleet;
@@ -32,6 +31,33 @@ fn verify_names_a_lost_segment_that_only_an_unfinished_copy_needs() {
         rig.replace(&key, exact);
         assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Yes);
         assert_eq!(stalled.read().await, stalled.rows);
-        assert!(damage.iter().any(|it| it.contains(&key)), "known bug verify_skips_spares");
+        assert!(damage.iter().any(|it| it.contains(&key)), "{damage:?}");
+    });
+}
+
+#[test]
+fn verify_names_every_other_damage_to_a_spare_and_passes_a_sound_one() {
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        let rig = Rig { world: fleet.world.clone(), fleet: fleet.clone() };
+        create(client).await;
+        client.await_index(NAME).await;
+        let _unfolded = fleet.world.hold_log_reads(INDEXER);
+        client.perform(NAME, remove(3)).await;
+        let (name, node) = choose_destination(client);
+        let _stall = fleet.world.hold_uploads(node);
+        client.attempt(node, &name, &copy(), Some(KEY), ms(3_000)).await;
+        client.perform(NAME, Operation::Delete).await;
+        rig.kill_all_and_let_requests_land().await;
+        assert_eq!(rig.damage().await, [""; 0]);
+        let entry = rig.keys("namespaces/tenant/log/").pop_last().unwrap();
+        for key in [entry, segments(client, NAME).remove(0)] {
+            let exact = rig.world.storage.read(&key).unwrap();
+            for harm in [None, Some(flipped(&exact, exact.len() / 2)), Some(exact.slice(1..))] {
+                rig.replace(&key, harm);
+                assert!(rig.damage().await.iter().any(|it| it.contains(&key)), "{key}");
+            }
+            rig.replace(&key, Some(exact));
+        }
     });
 }
