@@ -1,5 +1,7 @@
 //! What must have happened, besides its PUT, before a change is acknowledged.
 
+use freshet_storage::head::HeadSummary;
+
 use super::*;
 
 const FLOOR: &str = "floors/tenant";
@@ -172,10 +174,12 @@ fn nor_is_the_resend_of_a_copy() {
         for _ in 0..2 {
             let attempt = rig.call("POST", path, copy.clone(), Some("key"));
             tokio::time::timeout(ms(8_000), attempt).await.unwrap_err();
-            assert!(rig.rows(NAME).await.is_ok(), "the first attempt saved its head");
+            let head = HeadSummary::decode(&rig.world.storage.read("heads/tenant").unwrap());
+            assert!(head.unwrap().exists, "the first attempt saved its head");
         }
         drop(refused);
         assert_eq!(rig.call("POST", path, copy, Some("key")).await.0, 200);
+        assert_eq!(rig.rows(NAME).await, Ok(json!([{"id": 0, "tenant": "source"}])));
     });
 }
 
