@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 172: 14 open, 10 partly fixed, 146 fixed, 2 refuted.
+There are 173: 10 open, 10 partly fixed, 151 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -17,21 +17,17 @@ There are 172: 14 open, 10 partly fixed, 146 fixed, 2 refuted.
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | open | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [paging](paging.md) | partly fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
-| [shown_ahead_of_the_floor](shown_ahead_of_the_floor.md) | open | wrong answer | A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
-| [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | open | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | open | lost service | Receipts that a node inherits can shut other keys out |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | open | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [small_port_fails_handover](small_port_fails_handover.md) | open | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | open | lost service | A witness that was away holds a request's old note against it |
-| [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | open | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | open | broken promise | The resend of a keyed update of a schema or of settings does not get its first answer |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Four small promises no longer hold to the letter, as the cost of worse bugs' fixes |
-| [verify_skips_spares](verify_skips_spares.md) | open | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
@@ -52,6 +48,7 @@ There are 172: 14 open, 10 partly fixed, 146 fixed, 2 refuted.
 | [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
+| [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
@@ -82,6 +79,7 @@ There are 172: 14 open, 10 partly fixed, 146 fixed, 2 refuted.
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
 | [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
+| [shown_ahead_of_the_floor](shown_ahead_of_the_floor.md) | fixed | wrong answer | A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed |
 | [signs_beside_a_near_row](signs_beside_a_near_row.md) | fixed | wrong answer | Signs ruled out too many rows when the nearest row was far nearer than the rest |
 | [slow_upload_outlasts_key](slow_upload_outlasts_key.md) | fixed | wrong answer | A slow upload outlasted the five minutes of its key, and was applied a second time |
 | [small_promises](small_promises.md) | fixed | wrong answer | A fusion ignored `top_k`, the legal tokenizer missed spellings of initials, and a schema at its limits was refused |
@@ -126,6 +124,7 @@ There are 172: 14 open, 10 partly fixed, 146 fixed, 2 refuted.
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
+| [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | fixed | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
@@ -156,6 +155,7 @@ There are 172: 14 open, 10 partly fixed, 146 fixed, 2 refuted.
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
+| [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
@@ -179,5 +179,6 @@ There are 172: 14 open, 10 partly fixed, 146 fixed, 2 refuted.
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
+| [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |
 <!-- end of bugs -->

@@ -1,9 +1,8 @@
 # A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_purged` in `testing/simulation/tests/scenarios/copy_sources.rs`
-- **Left:** If a source is deleted during a copy, and a client keeps resending that copy and hanging up before it ends, the source's rows stay in the bucket for as long as that goes on, past the deadline for purging. No query sees them. `copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_purged` is expected to fail.
+- **Test:** `copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_purged` and `nor_do_they_keep_its_rows_among_the_destinations_objects` in `testing/simulation/tests/scenarios/copy_sources.rs`
 
 ## How it showed
 
@@ -12,8 +11,20 @@ The copy never appeared, and the source's rows were still stored after the deadl
 
 ## Cause
 
-Each attempt that is given the spare renews the copy's record, and nothing limits how long a spare may last in all.
+Each attempt that is given the spare renewed the copy's record, and nothing limited how long a spare might last in all.
 
-## What was tried
+## Fix
 
-No fix has been tried. A limit on a spare's whole life would mend it, but would lose a copy that truly takes longer.
+A spare says when its source was deleted. It lasts for at most half an hour from then, or half of a `--purge-within` of under an hour, but for at least two minutes. A later resend gets a 404.
+
+Attempts that hung up even sooner kept the rows in another way: each renewed what the destination had staged. That now lasts for at most half as long after its staging has ended.
+
+Both tests failed without the fix. The first is the case that first showed it.
+
+## Cost
+
+A copy whose source was deleted is lost if it must begin again after that time. One that is still running holds its objects, and can finish.
+
+## Attempts to break it
+
+Nobody but its author has tried.

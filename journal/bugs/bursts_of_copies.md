@@ -17,7 +17,7 @@ It came with the fix to [source_deleted_during_copy](source_deleted_during_copy.
 With the fix, a debug build on quieter cores took 3.1, 4.4 and 13.1 s, and every branch got a 200.
 
 In the simulation, a copy into an empty namespace that is read-only was recorded before it was refused. A client that kept sending it kept a deleted source in the bucket for as long.
-One that keeps hanging up on a copy [still does](abandoned_copies_keep_a_spare.md).
+One that keeps hanging up on a copy [did too](abandoned_copies_keep_a_spare.md).
 
 ## Cause
 

@@ -1,9 +1,8 @@
 # Another cluster's entry, left over from a deleted namespace, makes its true head look old
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_collecting_it` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
-- **Left:** If another cluster's entry replaces the last one of a log, the namespace is deleted, and its owner dies before collecting that entry, the true head is taken for an old one. Requests to that name get 500s until [the guide's repair](../../docs/operations.md#repairing-a-namespace) is made. `deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_collecting_it` is expected to fail.
+- **Test:** `deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_collecting_it` and `another_clusters_head_and_floor_get_no_entry_collected` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
 
 ## How it showed
 
@@ -14,6 +13,18 @@ After a sweep, a query and a second deletion each got a 500, and `verify` said t
 
 An epoch's last entry rules a head out if another claim wrote it, unless the owner has replayed it. The owner that follows a deletion does not replay that entry, and cannot tell it from the log of an owner that a wrong head has forgotten.
 
-## What was tried
+## Fix
 
-No fix has been tried. To ignore such an entry would let that log be collected again, which loses data.
+A head now records how far the logs of its latest epochs were applied. A slot is written only once, so no forgotten owner's entry can have been in one that the head's own history filled.
+Another claim's entry there rules nothing out, provided that the head has a floor. The first test is the case that first showed it, with three variants. It failed without the fix.
+
+The head and its floor might both be another cluster's, and the entries ours. So the epoch's first listed entry decides. If that fits the head, the foreign one is collected. If it is foreign too, the head is ruled out,
+and [the guide's repair](../../docs/operations.md#repairing-a-namespace) applies. If there is no other, the entry stays in the bucket, and `verify` lists it among the objects that are not ours.
+
+## Cost
+
+A head has one more optional field, of a few bytes for each of up to 32 epochs. A listing reads one more entry for an epoch whose last one is foreign.
+
+## Attempts to break it
+
+Nobody but its author has tried. The second test puts another cluster's head and floor over a log of one entry and of three. Nothing is collected, but with one entry nothing is noticed either.

@@ -28,5 +28,5 @@ A listing for orphans reads one more entry for each epoch that has entries which
 ## Attempts to break it
 
 Nobody but its author has tried. `late_objects_of_any_earlier_owner_rule_out_nothing` and `either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor` look for false alarms.
-One is [staged, and open](foreign_entry_outlives_deletion.md). It takes two mishaps: another cluster's entry takes the place of an epoch's last one while its owner lives, the namespace is deleted, and the owner dies before it has collected that entry.
-The guide's repair then applies. By reading, an owner that believes an old head may fold and collect earlier entries that the true head needs, as it may merge away segments.
+One was [staged, and is fixed](foreign_entry_outlives_deletion.md). It took two mishaps: another cluster's entry takes the place of an epoch's last one while its owner lives, the namespace is deleted, and the owner dies before it has collected that entry.
+An owner that believed an old head could also [fold and collect earlier entries](old_head_gets_objects_collected.md) that the true head needed. That is fixed too.

@@ -1,21 +1,39 @@
 # A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_deletion_that_its_owner_has_shown_to_a_query_is_not_undone_by_an_older_head` and `nor_is_a_deletion_that_was_shown_from_the_head_alone` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
-- **Left:** A query can get a 404 for a namespace whose deletion is saved, but is not yet in the floor and so not acknowledged. If the bucket then puts the earlier head back, the rows return with no error. `a_deletion_that_its_owner_has_shown_to_a_query_is_not_undone_by_an_older_head` and `nor_is_a_deletion_that_was_shown_from_the_head_alone` are expected to fail.
+- **Test:** `a_deletion_that_its_owner_has_shown_to_a_query_is_not_undone_by_an_older_head`, `nor_is_a_deletion_that_was_shown_from_the_head_alone`, `a_deletion_is_shown_in_no_way_ahead_of_the_floor`, `nor_is_the_arrival_of_a_copy`, `nor_is_a_change_of_settings` and `a_follower_shows_no_deletion_ahead_of_the_floor` in `testing/simulation/tests/scenarios/damage/shown.rs`
 
 ## How it showed
 
 It was found by reading the fix to [unconfirmed_answers](unconfirmed_answers.md). In the simulation, an owner saved a deletion while its floor could not be raised, and answered a query with a 404.
 It was killed, the earlier head was put back, and the next query got the row. The same happened when the owner stopped in good order, and a new process gave the 404 from the head alone.
 
-The deletion was never acknowledged, so no acknowledged change is lost, but reads go backwards. By reading, a change of settings can be shown early in the same way. That was not staged.
+The deletion was never acknowledged, so no acknowledged change is lost, but reads go backwards. A copy's arrival, a change of `read_only`, and a deletion that a follower showed were then staged in the same way.
 
 ## Cause
 
-Only acknowledgments wait for the floor. A query sees a head as soon as it is saved, and an owner can release a head that its floor has not reached.
+Only acknowledgments waited for the floor. A query saw a head as soon as it was saved, and an owner could release a head that its floor had not reached.
 
-## What was tried
+## Fix
 
-No fix has been tried. Queries would have to wait for the floor after each such change, and so fail while it cannot be raised.
+Nothing that only a head records is shown until the floor has reached it.
+
+- An owner waits for the floor before it answers. A query, and a follower's question, wait only after a creation, a deletion or a copy. Metadata, the status of purging, a refusal and a copy's source also wait after a change of settings.
+- A floor says how often the contents had been replaced, so a new owner knows whether it must wait for its first swap of the floor. A handover waits for the floor, or becomes a release.
+- A follower whose probe finds the contents ahead of the floor forwards the query.
+- A node that finds a deletion ahead of the floor claims the namespace, where it used to answer from the head alone.
+- The list call raises a floor that disagrees with its head. A copy into a new name waits until that has a floor.
+
+All six tests failed without the fix. The first two are the cases that first showed it.
+
+A head of `2dae3d4` has no floor, and is shown at once, as before. That is part of [what is left of a wrong head](wrong_head.md).
+
+## Cost
+
+Queries wait for one more round trip after a creation, a deletion or a copy, and get a 503 for as long as the floor then cannot be raised. So do the first ones after a claim that finds the floor lost or damaged.
+Other queries make no further request and never wait. Heads and floors each have one more optional field.
+
+## Attempts to break it
+
+Nobody but its author has tried. The tests look at each change through the owner that made it and through the next one.

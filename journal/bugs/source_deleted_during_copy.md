@@ -48,4 +48,4 @@ With the record in the head, the case that first showed it passes on a debug bui
 
 Someone else then attacked that record. Larger [bursts of branches](bursts_of_copies.md) failed on real processes, and a refused copy could keep a spare for ever. The rest was only read, and nothing was found:
 a spare has every deletion of a row, a purge on request waits for it, and no collector or sweep takes its objects. A copy needs a key that can write to the source, so no key can block its copies or its purge that could not delete it.
-Two more were found by reading, were then staged, and are open: a client that keeps beginning a copy and hanging up [keeps its spare](abandoned_copies_keep_a_spare.md), and `verify` [does not read a spare's objects](verify_skips_spares.md).
+Two more were found by reading, were then staged, and are fixed: a client that kept beginning a copy and hanging up [kept its spare](abandoned_copies_keep_a_spare.md), and `verify` [did not read a spare's objects](verify_skips_spares.md).

@@ -30,4 +30,4 @@ A deletion, a copy or a change of settings reads the roster beside the swap of i
 
 ## Attempts to break it
 
-None yet by anyone but its author. A query can still show a deletion before the floor mentions it. So can a 404 that a node gives from the head alone, without claiming the namespace. Both were staged, and are [open](shown_ahead_of_the_floor.md).
+None yet by anyone but its author. A query could still show a deletion before the floor mentioned it. So could a 404 that a node gave from the head alone, without claiming the namespace. Both were staged, and are [fixed](shown_ahead_of_the_floor.md).

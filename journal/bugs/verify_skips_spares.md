@@ -1,9 +1,8 @@
 # `freshet verify` does not read what a deleted source keeps for an unfinished copy
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `verify_names_a_lost_segment_that_only_an_unfinished_copy_needs` in `testing/simulation/tests/scenarios/damage/spares.rs`
-- **Left:** `freshet verify` does not read the objects that a deleted namespace keeps for an unfinished copy, so it finds no damage if one is lost. The copy itself gets a 500 that names the object. `verify_names_a_lost_segment_that_only_an_unfinished_copy_needs` is expected to fail.
+- **Test:** `verify_names_a_lost_segment_that_only_an_unfinished_copy_needs` and `verify_names_every_other_damage_to_a_spare_and_passes_a_sound_one` in `testing/simulation/tests/scenarios/damage/spares.rs`
 
 ## How it showed
 
@@ -12,8 +11,17 @@ It came with the fix to [source_deleted_during_copy](source_deleted_during_copy.
 
 ## Cause
 
-`verify` reads the log, segments, receipts and checkpoint that the head names for the namespace as it is, and not the objects of its spares.
+`verify` read the log, segments, receipts and checkpoint that the head names for the namespace as it is, and not the objects of its spares.
 
-## What was tried
+## Fix
 
-No fix has been tried.
+`verify` checks a spare's segments like any others, against the schema in its description. It also reads the spare's log entries, and holds them against the head's claims.
+Both tests failed without the fix. The first is the case that first showed it.
+
+## Cost
+
+`verify` reads those objects.
+
+## Attempts to break it
+
+Nobody but its author has tried. The second test loses, flips and cuts a segment and an entry.

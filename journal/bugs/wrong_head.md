@@ -26,7 +26,7 @@ So the id of each object now holds its [claim's stamp](head_of_another_cluster.m
 the log nor the head has, shows that the head is old. `verify` checks that, and so does a claim that finds no floor, before it swaps anything. So does every listing for orphans, before any is collected.
 An owner that finds such an object gives the namespace up, and raises the floor so far that it refuses every head until an operator has put the right ones back.
 
-**What remains.** Beside its own floor, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state, takes writes, and may merge away segments that the true head shares.
+**What remains.** Beside its own floor, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state and takes writes, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).
 If the newer objects are lost too, the bucket is exactly what it once was, and nothing can notice. An old head of a copy's destination looks like a copy that was abandoned, unless a write or a claim has followed.
 A namespace of an earlier build has no floor until this build first opens it, and its head does not say whose it is. Another's head is then noticed only if it names a segment.
 
