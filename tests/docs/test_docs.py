@@ -108,11 +108,15 @@ def test_a_page_can_be_followed_after_the_readme(page, tmp_path, capfd):
         assert tag != "output" or shown in printed
 
 
-def test_the_operations_guide_starts_a_cluster_and_watches_it(tmp_path):
+def test_the_operations_guide_starts_a_cluster_and_watches_it(tmp_path, capfd):
     script = steps(OPERATIONS, re.compile(r"10\.0\.0\.7"))
     assert script.index("freshet node") < script.index("/admin/status")
     ports = {port: free_port() for port in ["8080", "8090"]}
     script = re.sub(r"(?:10\.0\.0\.7|0\.0\.0\.0):(\d+)", lambda match: f"127.0.0.1:{ports[match[1]]}", script)
     bucket = f"127.0.0.1:{free_port()}"
     setting_up = f"export PATH={shlex.quote(str(PROGRAMS))}:$PATH\nfreshet emulator --listen {bucket} --data bucket &\n"
+    # The first node is slow to start, so that a step which does not wait for it fails every time.
+    setting_up += 'freshet() { [ "$1" != node ] || sleep 2; command freshet "$@"; }\n'
     run(setting_up + script, tmp_path, AWS_ENDPOINT=f"http://{bucket}", AWS_ACCESS_KEY_ID="a", AWS_SECRET_ACCESS_KEY="b")
+    # A process that was started in the background can fail without failing the script.
+    assert re.search(rf"^INDEXER .*\n.*:{ports['8090']}$", capfd.readouterr().out, re.M)
