@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 173: 10 open, 10 partly fixed, 151 fixed, 2 refuted.
+There are 175: 11 open, 10 partly fixed, 152 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -21,6 +21,7 @@ There are 173: 10 open, 10 partly fixed, 151 fixed, 2 refuted.
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | open | lost service | Receipts that a node inherits can shut other keys out |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | open | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [shared_slowness](shared_slowness.md) | open | lost service | When the bucket turns slow for every process, healthy ones are evicted or withdraw |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [small_port_fails_handover](small_port_fails_handover.md) | open | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | open | lost service | A witness that was away holds a request's old note against it |
@@ -165,6 +166,7 @@ There are 173: 10 open, 10 partly fixed, 151 fixed, 2 refuted.
 | [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
 | [frozen_put_stays](frozen_put_stays.md) | fixed | broken promise | Rows that a frozen owner uploaded on waking were never purged |
 | [fuzz_evidence](fuzz_evidence.md) | fixed | broken promise | A failure of the fuzz tests left neither its seed nor its output behind |
+| [guide_loses_its_indexer](guide_loses_its_indexer.md) | fixed | broken promise | The operations guide's first commands could start a cluster with no indexer |
 | [import_keeps_dropped_column](import_keeps_dropped_column.md) | fixed | broken promise | A misspelt `--drop-column` failed an import of NDJSON only after the column was in |
 | [late_purge_after_a_storm](late_purge_after_a_storm.md) | fixed | broken promise | On crowded nodes, a purge waited for visits to namespaces that had nothing to purge |
 | [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |

@@ -259,6 +259,17 @@ mod tests {
         }
     }
 
+    /// The ring has just changed, so one peer's last word is from before the trouble.
+    #[test]
+    #[should_panic(expected = "known bug shared_slowness")]
+    fn a_process_does_not_withdraw_on_the_old_word_of_a_peer_that_it_no_longer_pings() {
+        let as_slow = Signs { bucket_delay: SLOW.delay, ..WELL };
+        assert_eq!(Story::default().live(4, SLOW, [1, 1], as_slow), Work);
+        let story = &mut Story::default();
+        story.check.on_ping(founder(2), ms(1), Some(WELL), at(0));
+        assert_eq!(story.live(4, SLOW, [1, 1], as_slow), Work, "known bug shared_slowness");
+    }
+
     #[test]
     fn a_moment_of_trouble_changes_nothing_and_a_relapse_keeps_a_process_away_for_longer() {
         let story = &mut Story::default();

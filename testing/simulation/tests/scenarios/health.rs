@@ -115,6 +115,26 @@ fn nobody_gives_way_when_the_bucket_refuses_them_all() {
     );
 }
 
+/// When calls turn slow, the first reply comes later to some processes than to others.
+#[test]
+#[should_panic(expected = "known bug shared_slowness")]
+fn nobody_is_evicted_when_the_bucket_turns_slow_for_them_all() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            let version = storage.roster().unwrap().version;
+            for _ in 0..30 {
+                for latency_ms in [500..=1_200, 100..=200] {
+                    storage.set_weather(Weather::fair(latency_ms));
+                    sleep(ms(10_000)).await;
+                }
+            }
+            assert_eq!(storage.roster().unwrap().version, version, "known bug shared_slowness");
+        },
+    );
+}
+
 /// The bucket refuses `victim` all but the roster, and `other` must then be able to write.
 async fn lose_the_bucket_for_a_while(client: &Client, victim: usize, other: usize) {
     let _refusal = client.fleet.world.refuse_all_but_the_roster(victim);
