@@ -65,4 +65,4 @@ These are the changes since `2dae3d4`.
 | join no letters by the case of the next word | One example, `J. P Morgan`, moves back among the expected failures, with the rule that it needed | As strict as before that rule, by reading, and a new test is added |
 | the first pause of a namespace that is set aside is 45 s | Pauses of 45 and 90 s, for 300 and 600 s | As strict, by reading: the figures are still exact, and follow the fix |
 | hold all connections to a sixth of the memory again | The earlier assertion is back | Stricter, by reading |
-| Say which nodes lack connections for a handover (not marked as a change of a test) | The control in an expected failure is a node of 8 GiB, for one of 4 GiB | It follows the lower default, and the open bug now covers both sizes. Not checked by anyone but its author |
+| Say which nodes lack connections for a handover (not marked as a change of a test) | The control in an expected failure is a node of 8 GiB, for one of 4 GiB | As strict about its open bug, by a second reading. The assertion that is expected to fail is the same: 4,096 connections against 12,000. The old control failed once the limit was halved, since 4 GiB then gave 8,192, and a control only shows that the assertion can hold. But it was also the one check that a node of 4 GiB, the least that the guide advises, has enough. That was given up and not fixed, and the bug's file says so. A fix that made 2 GiB enough would cover it again. 6 GiB, the file's threshold, would be a tighter control than 8 |

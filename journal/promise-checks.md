@@ -87,6 +87,18 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `69a4e38` | fourth | tight-lease0 | 903727 | 52 | 72,153 | 18,896 | 9,494 | 13,396 | 57 | W7, D2 | B6 (1), L7 (23) |
 | `69a4e38` | fourth | storm | 448530 | 111 | 68,259 | 16,656 | 4,028 | 21,141 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
 | `69a4e38` | fourth | long | 799125 | 9 | 53,185 | 13,925 | 99,548 | 12,983 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `69a4e38` | first | tight | 898575 | 48 | 70,171 | 17,003 | 7,954 | 14,824 | 54 | B14, W7, D2 | W4 (5), L2 (69), L3 (69), L7 (22) |
+| `69a4e38` | fourth | storm | 326505 | 90 | 65,562 | 16,244 | 4,946 | 20,259 | 53 | B11, B14, W7, L9, L10, L11, D2 | L7 (4) |
+| `69a4e38` | fourth | long --lease 1s | 791777 | 9 | 57,536 | 14,846 | 56,480 | 13,588 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `69a4e38` | fourth | starved --lease 1s | 718003 | 49 | 66,742 | 17,908 | 6,639 | 17,338 | 58 | B14, W7, D2 | none |
+| `69a4e38` | first | default | 649094 | 50 | 69,517 | 17,615 | 11,071 | 13,947 | 54 | B14, D1, D3, D4 | W4 (4), L2 (93), L3 (93) |
+| `69a4e38` | fourth | storm --lease 1s | 5944 | 104 | 72,944 | 18,666 | 3,100 | 17,596 | 53 | B11, B14, W7, L9, L10, L11, D2 | B6 (2) |
+| `69a4e38` | fourth | starved | 952486 | 46 | 62,669 | 15,981 | 9,301 | 18,854 | 57 | W7, D2 | B6 (1), L7 (2) |
+| `69a4e38` | fourth | keys | 940172 | 6 | 0 | 3 | 0 | 0 | 12 | 49 others | none |
+| `f357e41` | fourth | keys --lease 1s | 458528 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `f357e41` | fourth | tight | 891530 | 53 | 71,703 | 19,048 | 8,243 | 12,846 | 59 | W7, D2 | none |
+| `f357e41` | fourth | long | 581352 | 9 | 57,651 | 14,830 | 97,301 | 14,732 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `f357e41` | fourth | tight --lease 1s | 87821 | 52 | 77,934 | 20,912 | 7,898 | 12,660 | 57 | B14, W7, D2 | B6 (1) |
 
 <!-- end of runs -->
 
@@ -111,6 +123,10 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | L4, in `tight` 451273 | The run was killed on purpose, to try a time limit, and writes that were in flight had no answer. |
 | B6, in `tight-lease0` 903727 | A client with no header hung up on one node and resent through another. Its first write then showed after its second. That is the open bug [plain_resend](bugs/plain_resend.md). The record shows no node paused then. |
 | L7, in the same run | Harmless resends were still refused as deadly when a rolling restart began. That is what is left of [innocent_resend_refused](bugs/innocent_resend_refused.md). |
+| L7, in `storm` 326505 | A resend was given up when its owner was killed 8 s after another node, and was still refused when a rolling restart began 10 s later. That is [innocent_resend_refused](bugs/innocent_resend_refused.md) again. |
+| B6, in `starved` 952486 and `storm --lease 1s` 5944 | Three writes with no header landed after their resends and later changes: one over a lossy link, and two while clients were cut off from a node. That is [plain_resend](bugs/plain_resend.md). |
+| L7, in `starved` 952486 | One search outlasted its snapshot, as in [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). And a pin with no key got "outcome unknown" while an indexer restarted. The restart was not the cause: the pin had raced the deletion of its namespace. With no fault at all, 22 of 50 such races ended so, and none of 50 with a key. |
+| B6, in `tight --lease 1s` 87821 | An attempt with no header was sent to a node behind a lossy link, and landed after its resend and a later delete. That is [plain_resend](bugs/plain_resend.md). |
 
 ## What the first version reports now
 
@@ -125,6 +141,48 @@ Anyone who has the first version may run it on a later build. At `2ccaaba` it re
 | L10 | Reads waited for a copy that an outage had interrupted. That was [outage_waits_for_a_change](bugs/outage_waits_for_a_change.md). | No |
 | D2 | Two purges took over 240 s. That was [purge_waits_for_receipts](bugs/purge_waits_for_receipts.md). | No |
 | B6 | [plain_resend](bugs/plain_resend.md), as at `2dae3d4`. | Sometimes |
+
+At `69a4e38` it was run again, in `tight` and `default`. Every violation of W4 was that 400, and every one of L2 and L3 that 422. All 22 of L7 were one copy, whose client went on resending after "outcome unknown".
+
+## Checked by hand
+
+At `69a4e38` and `f357e41`, which have the same product code, someone who had written none of it tried the promises that the check does not judge. Each was tried once or a few times, on real processes and mostly without load.
+The commands of the README, the tutorial, and the pages on the API, the tools, moving and operations were pasted as they stand, but for those that install something, or need a container or a cloud. The guide's backup, its repairs and its upgrade from `2dae3d4` were followed too.
+
+| Result | Promises |
+|---|---|
+| Held in the cases tried, which leave out those of the open bugs | B15, W9-W18, Q15-Q21, Q23, Q24, Q26, N7-N10, N12, F2-F8, F10, L14, L18, L19, L21, D5-D8, K1-K6, K8, S1, S2, S4, S5, S7, S8, S11, T4-T7, T9 and T10. Of Q22, that no query is written down, and of Q25, the Python SDK |
+| Broken | B10, S3 and T3: a process that joined on an old roster carried it past its intact floor, so that a node which had slept through its eviction served a deleted row, in four runs of four. `verify` passed that roster. See [old_roster](bugs/old_roster.md) |
+| | L12: [shared_slowness](bugs/shared_slowness.md) |
+| | T8: [guide_loses_its_indexer](bugs/guide_loses_its_indexer.md) |
+| Not tried | B16, F9, L13, L15-L17, L20, K9, S6, S9 and S10 |
+
+These differ from the documents in small ways, and were left as they are:
+
+- Headers of 100,000 bytes that arrived at once were accepted, where the limit is 64 KiB (K7). Those of 130,000 got their 431.
+- A copy reports a later `deadline` for purging than its source, if that has a shorter time of its own: 12.5 hours for one. By reading, it is still rewritten when the source is.
+- `verify` says nothing of a lost floor, or of a lost or damaged object under `names/`. Neither fails a request.
+- A partial `delete_by_filter` of over 5,000,000 rows deleted 4,194,304, and said that rows remain. A whole one of 5,000,000 took 10 s, and on an overloaded machine got a 503.
+- `Accept-Encoding: *` gets no gzip. `freshet key` panics if it cannot print. A misspelt `FRESHET_*` variable is ignored, where a misspelt flag or line is refused.
+- A key at its `max_namespaces` still leaves an empty head and some tiny objects for each keyed write that is refused to a new name.
+
+Every test that [the list](../docs/promises.md) names exists, and their assertions were read against the promises. Those of T10 and L19 did not check theirs, K7's checks a far larger header, and W9 named the wrong test as expected to fail. The list now says so.
+
+## Promises that are weaker than they were
+
+The README and `docs/` at `f357e41` were compared with those of `2dae3d4`, and with the weakenings that were known then. These are neither back to their former words nor listed as open bugs:
+
+| Words | Since | Why they stay |
+|---|---|---|
+| The purge deadline is a day by default, where it was an hour | Before `2dae3d4` | It is a setting, whose shorter values cost more rewriting |
+| "Add the excess" to it, and it needs "an indexer that keeps up" | Before | No fixed time covers a rewrite of any size |
+| An orderly stop fails no request only if the others "have capacity to spare" | Before | A node without it must refuse |
+| Followers may read the bucket, and keyword queries wait for a takeover | Before | They cost only time |
+| A keyed write's answer can keep deleted ids past a deadline of under an hour, encrypted under a key that may be guessed | [purge_leaves_ids](bugs/purge_leaves_ids.md) | The resend is owed that answer. At `2dae3d4` the ids stayed in the clear |
+| A node that is too small for a backlog sets its namespace aside, though a larger node could serve it | The corrections | No fix was tried. It is only in [the known issues](../docs/known-issues.md) |
+| Pins that move together can pass a key's limit (K8) | Before | Likewise |
+
+The default lease, the 400, the 422, "outcome unknown", the new limits and the one full stop to upgrade were decided, and are in [the changelog](../CHANGELOG.md).
 
 ## What broke at `2dae3d4`
 
