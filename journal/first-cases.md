@@ -25,7 +25,7 @@ That covers every bug that has a case, in each of its forms, and the further cas
   On `1c6e50c` one failed with the same 503s. Another proved nothing: its node was evicted while the namespaces were being written, and a connection broke. Both passed when run again without the other cases. No run gave a wrong answer.
 - **[keyed_writes_after_a_stop](bugs/keyed_writes_after_a_stop.md)** proved nothing on `707c8d5`, because some of its 4,000 writes a second failed before the stop. It does not say with which status.
   It was left out of the run on `1c6e50c`. A copy that prints such failures ran on a development build of that commit instead, and had none, but its slowest write took 18.8 s.
-  On `69a4e38` it failed: the connections of 2 of 81,551 writes around the stop were closed unanswered. That looks like the open bug [small_port_fails_handover](bugs/small_port_fails_handover.md).
+  On `69a4e38` it failed: the connections of 2 of 81,551 writes around the stop were closed unanswered. That was [small_port_fails_handover](bugs/small_port_fails_handover.md), which has since been fixed.
 
 On `2ccaaba`, fifteen runs of the searches for new bugs passed too: a lying store, reused caches, large copies, late requests in four more forms, changing leases, cut links, flipped replies, odd JSON, and random vector searches and large namespaces.
 The random queries failed, because their model still has the old rules for conditions, scores and dropped words. They were run again with those rules mended, as below.

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 175: 11 open, 10 partly fixed, 152 fixed, 2 refuted.
+There are 175: 10 open, 10 partly fixed, 153 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -23,7 +23,6 @@ There are 175: 11 open, 10 partly fixed, 152 fixed, 2 refuted.
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | open | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [shared_slowness](shared_slowness.md) | open | lost service | When the bucket turns slow for every process, healthy ones are evicted or withdraw |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
-| [small_port_fails_handover](small_port_fails_handover.md) | open | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | open | lost service | A witness that was away holds a request's old note against it |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
@@ -153,6 +152,7 @@ There are 175: 11 open, 10 partly fixed, 152 fixed, 2 refuted.
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | refuted | lost service | With no grace period and a full link to the bucket, a query got a 503 during an orderly stop |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
+| [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |

@@ -31,6 +31,6 @@ A node of 4 GiB again has the 16,384 places of `2dae3d4`. On one of 1 GiB, a key
 
 The case was then run with the stop after 30 s, on a release build of `1c6e50c` and a machine with four to six times as much work as cores. With nodes of 4 GiB none of 83,555 writes failed, and the slowest took 4.1 s.
 With nodes of 2 GiB it did not pass. In one run writes failed before the stop. In the other their median was 2.5 s, and 10,180 connections were closed unanswered. Before the doubling, one such run had a median of 0.5 s and lost 11.
-A hold of 3 s at this rate needs 12,000 connections, so a port of 8,192 fills, and closes those on which a lagging client has sent nothing for a second. That cause is inferred, and [the bug is open](small_port_fails_handover.md).
+A hold of 3 s at this rate needs 12,000 connections, so a port of 8,192 fills, and closes those on which a lagging client has sent nothing for a second. That has since been [confirmed and fixed](small_port_fails_handover.md).
 
 At `69a4e38` the case that first showed it failed in another way: two connections were closed unanswered. That is listed as [small_port_fails_handover](small_port_fails_handover.md).

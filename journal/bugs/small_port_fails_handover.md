@@ -1,9 +1,8 @@
 # A small node closes connections while a handover holds writes at the reference rate
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_node_of_two_gibibytes_has_connections_for_a_handover_at_the_reference_rate` in `crates/freshet/src/serve/budget.rs`
-- **Left:** A node of under 6 GiB can have too few connections by default to hold 4,000 keyed writes a second through a handover, and then closes some unanswered. Nothing that was acknowledged is lost.
+- **Test:** `a_port_that_is_full_for_a_moment_closes_no_connection_unanswered` in `crates/freshet/tests/cluster/connections.rs`
 
 ## How it showed
 
@@ -11,9 +10,31 @@
 
 ## Cause
 
-This is inferred. The new owner holds writes for about 3 s while it reads their receipts, which takes 12,000 connections. A node has 2,048 for each GiB, and a full port closes those that have been silent for a second.
-The test checks only that arithmetic, since the case itself needs several cores for a minute.
+A handover holds writes for seconds, each on a connection of its own, so the port fills. A full port at once closed every connection that had been silent for a second. A busy client can take that long
+to send on a connection that it has just opened, or be about to reuse a kept one.
+A copy of the case showed both. Its router had 2 GiB, and its clients stalled for 1.1 s every few seconds. On `f357e41`, 17,570 new connections and 3,885 kept ones were closed unanswered.
 
-## What was considered
+## Fix
 
-The default was doubled, which the runs above had, and that was undone: each connection can be made to hold 80 KB, and [several keys then killed a node](unfinished_requests_fill_memory.md). Loading the receipts while the heir warms would shorten the hold.
+- **A full port makes room by its replies.** Each says `Connection: close`, which no request can cross. Newcomers wait in the kernel's queue, as before.
+- **An idle connection with a key is closed only once the port has been crowded for 3 s,** and it has been idle for as long. It is spared while strangers have over a quarter of the connections.
+- **A connection that has shown no key gets 3 s.** That falls to the old second once a quarter of the port has had to make room, which shows a flood.
+- The socket is read once more before it is closed, in case a request has just come.
+
+The limits on connections are the same, so [the memory that they can take](unfinished_requests_fill_memory.md) is too.
+The test fails with `f357e41` and passes with the fix. The copy of the case then lost none of 64,470 writes, on a debug build. The case itself passed on a debug build of the first draft below.
+
+## Cost
+
+When a flood begins, or idle connections fill the port and no reply frees one, a newcomer waits up to 3 s where it waited one. While the port is full, clients must connect again after each reply.
+A client that is silent for over 3 s in a crowded port can still have its next request cross the close, as at any limit on idle connections.
+Writes are held for as long as before, and a key that needs more than its `max_connections` meanwhile gets 429s.
+
+## What failed
+
+Doubling the default number of connections let several keys kill a node, and was undone.
+A first draft took strangers for a flood once they had crowded the port for 3 s. The stalling clients then still lost 452 writes.
+
+## Attempts to break it
+
+Only its author's. The three cases of [strangers](strangers.md) were run on a debug build and an overloaded machine. The two that fill a port passed. The third, which does not, ended in an eviction in one of eight runs.

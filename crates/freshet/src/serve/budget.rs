@@ -116,16 +116,6 @@ mod tests {
         assert_eq!(max_connections(8 * GIB), 16_384);
     }
 
-    /// Each write that a handover holds keeps a connection, and a full port closes some unanswered.
-    #[test]
-    #[should_panic(expected = "known bug small_port_fails_handover")]
-    fn a_node_of_two_gibibytes_has_connections_for_a_handover_at_the_reference_rate() {
-        let (writes_per_second, seconds_held) = (4_000, 3);
-        let has_room = |bytes| max_connections(bytes) >= writes_per_second * seconds_held;
-        assert!(has_room(8 * GIB));
-        assert!(has_room(2 * GIB), "known bug small_port_fails_handover");
-    }
-
     #[test]
     fn a_small_node_gets_small_pools_and_a_large_one_no_longer_takeovers() {
         let pools = |memory_bytes| {

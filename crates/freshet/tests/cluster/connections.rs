@@ -1,5 +1,7 @@
 //! Clients that hang up, or that send or read slowly.
 
+use std::time::{Duration, Instant};
+
 use freshet_emulator::Faults;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -30,7 +32,7 @@ async fn a_write_is_dropped_if_its_client_has_hung_up_whatever_bytes_follow_it()
         raw.0.shutdown().await.unwrap();
         // A node that has missed the hang-up holds the write, and applies it once it can.
         let ended = async { drop(raw.0.read_to_end(&mut Vec::new()).await) };
-        let _ = tokio::time::timeout(std::time::Duration::from_millis(500), ended).await;
+        let _ = tokio::time::timeout(Duration::from_millis(500), ended).await;
         server.set_faults(Faults::default());
         let _ = raw.0.read_to_end(&mut Vec::new()).await;
 
@@ -88,6 +90,50 @@ async fn a_flood_of_strangers_closes_no_connection_that_has_shown_a_key() {
     assert_eq!(tenant.status().await, Some(200));
 }
 
+/// Writes that a handover holds fill a port in the same way as these unfinished ones.
+#[tokio::test]
+async fn a_port_that_is_full_for_a_moment_closes_no_connection_unanswered() {
+    let cluster = Cluster::start(1, &["--max-connections=16"]).await;
+    let (url, key) = (&cluster.urls()[0], cluster.api_key());
+    let list = head("GET /v1/namespaces", key, 0, "");
+    let used = async || {
+        let mut raw = Raw::connect(url).await;
+        raw.send(&list).await;
+        assert_eq!(raw.status().await, Some(200));
+        raw
+    };
+    let (mut busy, kept, mut unused) = (used().await, used().await, used().await);
+    let lagging = Raw::connect(url).await;
+    tokio::time::sleep(Duration::from_millis(1200)).await;
+
+    let (filled, mut held) = (Instant::now(), Vec::new());
+    for _ in 0..32 {
+        let mut raw = Raw::connect(url).await;
+        raw.send(head("POST /v2/namespaces/t", key, 100, "")).await;
+        held.push(raw);
+        // Those that the node has not yet read would look like a flood of strangers.
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        busy.send(head("GET /livez", key, 0, "")).await;
+        let headers = busy.headers().await.expect("a connection in use is not closed");
+        if headers.contains("connection: close") {
+            break;
+        }
+    }
+    for mut raw in [kept, lagging] {
+        let _ = raw.0.write_all(list.as_bytes()).await;
+        let is_answered = raw.status().await == Some(200);
+        assert!(is_answered || filled.elapsed() >= Duration::from_secs(3), "closed unanswered");
+    }
+    assert!(held.len() < 32, "a full port makes room by its replies");
+    // A port that stays full does take back the places that nobody uses.
+    for _ in 0..8 {
+        let mut raw = Raw::connect(url).await;
+        raw.send(head("POST /v2/namespaces/t", key, 100, "")).await;
+        held.push(raw);
+    }
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), unused.status()).await, Ok(None));
+}
+
 #[tokio::test]
 async fn a_stopping_node_waits_for_a_write_that_is_still_arriving() {
     const PIECE_BYTES: usize = 1 << 20;
@@ -98,7 +144,7 @@ async fn a_stopping_node_waits_for_a_write_that_is_still_arriving() {
     let upload = async {
         for _ in 0..SECONDS {
             raw.send(vec![b' '; PIECE_BYTES]).await;
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
         raw.send(WRITE).await;
         raw.status().await

@@ -33,10 +33,15 @@ impl Raw {
 
     /// Reads a reply's headers. `None` if the connection ends first.
     pub async fn status(&mut self) -> Option<u16> {
+        self.headers().await?.split(' ').nth(1)?.parse().ok()
+    }
+
+    /// The same, as text.
+    pub async fn headers(&mut self) -> Option<String> {
         let mut head = String::new();
         while !head.ends_with("\r\n\r\n") {
             self.0.read_line(&mut head).await.ok().filter(|bytes| *bytes > 0)?;
         }
-        head.split(' ').nth(1)?.parse().ok()
+        Some(head)
     }
 }

@@ -94,7 +94,13 @@ async fn serve_http(
         }
         let sweep = *sweeps.borrow();
         if connection.has_overstayed(site.host.now(), sweep) {
-            return;
+            // A request may have come that no thread has noticed yet.
+            connection.recheck();
+            if futures::poll!(http.as_mut()).is_ready()
+                || connection.has_overstayed(site.host.now(), sweep)
+            {
+                return;
+            }
         }
         if connection.opened < sweep.opened_before {
             http.as_mut().graceful_shutdown();

@@ -118,6 +118,11 @@ impl Connection {
         }
     }
 
+    /// Makes the next read ask the kernel.
+    pub(super) fn recheck(&self) {
+        self.lookout.recheck();
+    }
+
     /// `None` while a request is being answered.
     pub(super) fn set_idle_since(&self, time: Option<Instant>) {
         let mut state = self.state.lock();

@@ -1,4 +1,8 @@
 //! Accepts connections, knows how long each may have waited, and closes the port gracefully.
+//!
+//! A client cannot tell what became of a request that crosses the closing of its connection. So a full port
+//! leaves newcomers in the kernel's queue, and makes room by ending connections with their replies, which is
+//! safe. It closes silent ones only after some seconds, and spares those with a key in a flood of strangers.
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
@@ -23,8 +27,15 @@ use crate::{IndexerNode, Node};
 const ACCEPT_BACKLOG: i32 = 8192;
 /// How often an idle port looks at its queue, and a full one for room.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// When the port is full, a connection that has been idle, or keyless, for this long makes room.
-const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Strangers are what fills a port if they have more than one in this many of its connections.
+const STRANGERS_ONE_IN: usize = 4;
+/// Those then make room once they have shown no key for this long. Any other connection does once it has
+/// been idle, and the port crowded, for this long. A client that is busy can take over a second to send.
+const CROWDED_TIMEOUT: Duration = Duration::from_secs(3);
+/// Once that share of the port has had to make room, they are a flood, and each gets only this.
+const FLOODED_TIMEOUT: Duration = Duration::from_secs(1);
+/// A port is crowded until it has not been full for this long.
+const CROWDING_ENDS_AFTER: Duration = Duration::from_secs(1);
 /// Before idle connections are closed, requests already on their way get this long to arrive.
 const CLOSING_NOTICE: Duration = Duration::from_millis(500);
 const LAST_REQUESTS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -45,9 +56,29 @@ struct Port {
 }
 
 /// Whose connections leave no room for another.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Crowd {
     Strangers,
     Everybody,
+}
+
+/// A spell in which one crowd fills the port.
+struct Crowding {
+    crowd: Crowd,
+    began: Instant,
+    last_full: Instant,
+    /// How many connections have ended while room was being made.
+    ended: usize,
+}
+
+impl Crowding {
+    /// Notes that the port is full, in the `latest` spell or in a new one.
+    fn note_full(latest: &mut Option<Self>, crowd: Crowd, now: Instant) -> &mut Self {
+        latest.take_if(|it| it.crowd != crowd || now - it.last_full >= CROWDING_ENDS_AFTER);
+        let spell = latest.get_or_insert(Self { crowd, began: now, last_full: now, ended: 0 });
+        spell.last_full = now;
+        spell
+    }
 }
 
 impl Server {
@@ -149,12 +180,13 @@ impl Server {
 
 impl Port {
     async fn accept(self: Arc<Self>, mut listener: Listener) {
+        let mut crowding = None;
         loop {
             self.sweep_after_pause();
             let place = match self.take_place() {
                 Ok(place) => place,
                 Err(crowd) => {
-                    self.make_room(crowd).await;
+                    self.make_room(crowd, &mut crowding).await;
                     continue;
                 }
             };
@@ -170,7 +202,7 @@ impl Port {
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
-                    self.make_room(Crowd::Everybody).await;
+                    self.make_room(self.crowd(), &mut crowding).await;
                 }
             }
         }
@@ -178,16 +210,24 @@ impl Port {
 
     /// Anybody can make a connection hold memory, so only those with a key go beyond `max_strangers`.
     fn take_place(&self) -> Result<OwnedSemaphorePermit, Crowd> {
-        let ServerSettings { max_connections, max_strangers, .. } = self.site.settings;
-        let taken = max_connections as usize - self.places.available_permits();
-        let place = self.places.clone().try_acquire_owned().map_err(|_| Crowd::Everybody)?;
-        if taken >= max_strangers as usize && self.site.is_memory_tight() {
-            return Err(Crowd::Everybody);
-        }
-        if taken >= max_strangers as usize + self.site.trusted_connections() {
+        let (taken, max_strangers) = (self.taken(), self.site.settings.max_strangers as usize);
+        if taken >= max_strangers + self.site.trusted_connections() {
             return Err(Crowd::Strangers);
         }
-        Ok(place)
+        if taken >= max_strangers && self.site.is_memory_tight() {
+            return Err(self.crowd());
+        }
+        self.places.clone().try_acquire_owned().map_err(|_| self.crowd())
+    }
+
+    fn taken(&self) -> usize {
+        self.site.settings.max_connections as usize - self.places.available_permits()
+    }
+
+    fn crowd(&self) -> Crowd {
+        let taken = self.taken();
+        let strangers = taken.saturating_sub(self.site.trusted_connections());
+        if strangers > taken / STRANGERS_ONE_IN { Crowd::Strangers } else { Crowd::Everybody }
     }
 
     /// Connections from before a pause can start no write, so clients should not keep them.
@@ -200,15 +240,26 @@ impl Port {
         }
     }
 
-    async fn make_room(&self, crowd: Crowd) {
+    async fn make_room(&self, crowd: Crowd, crowding: &mut Option<Crowding>) {
         metrics::counter!("freshet_connection_limit_reached_total").increment(1);
-        let uptime = self.site.host.now() - Instant::default();
-        let before = Instant::after_boot(uptime.saturating_sub(CROWDED_IDLE_TIMEOUT));
-        self.sweeps.send_modify(|sweep| match crowd {
-            Crowd::Strangers => sweep.keyless_before = before,
-            Crowd::Everybody => sweep.idle_before = before,
-        });
+        let now = self.site.host.now();
+        let ago = |span| Instant::after_boot((now - Instant::default()).saturating_sub(span));
+        let (spell, taken) = (Crowding::note_full(crowding, crowd, now), self.taken());
+        self.site.wants_room.store(crowd == Crowd::Everybody, Relaxed);
+        match crowd {
+            Crowd::Strangers => {
+                let is_flood = spell.ended > taken / STRANGERS_ONE_IN;
+                let limit = if is_flood { FLOODED_TIMEOUT } else { CROWDED_TIMEOUT };
+                self.sweeps.send_modify(|sweep| sweep.keyless_before = ago(limit));
+            }
+            Crowd::Everybody if now - spell.began >= CROWDED_TIMEOUT => {
+                self.sweeps.send_modify(|sweep| sweep.idle_before = ago(CROWDED_TIMEOUT));
+            }
+            Crowd::Everybody => {}
+        }
         sleep(POLL_INTERVAL).await;
+        self.site.wants_room.store(false, Relaxed);
+        spell.ended += taken.saturating_sub(self.taken());
     }
 }
 

@@ -56,6 +56,8 @@ pub(super) struct Site {
     pub(super) closing: AtomicBool,
     /// A request has been answered since then, and since this was last cleared.
     pub(super) has_late_request: AtomicBool,
+    /// The port is full, so each reply ends its connection.
+    pub(super) wants_room: AtomicBool,
     /// Each connection that has shown a key holds a clone, which counts it.
     trusted: Arc<()>,
 }
@@ -69,7 +71,7 @@ pub(super) struct Process {
 
 impl Site {
     pub(super) fn new(host: Host, settings: ServerSettings) -> Self {
-        let (closing, has_late_request) = Default::default();
+        let (closing, has_late_request, wants_room) = Default::default();
         Self {
             opened: host.now(),
             host,
@@ -77,6 +79,7 @@ impl Site {
             process: OnceLock::new(),
             closing,
             has_late_request,
+            wants_room,
             trusted: Arc::default(),
         }
     }
@@ -114,7 +117,7 @@ impl Site {
             self.has_late_request.store(true, Relaxed);
         }
         let is_unwanted = response.status() == 429 && connection.is_over_limit();
-        if spent || is_unwanted || is_closing {
+        if spent || is_unwanted || is_closing || self.wants_room.load(Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
