@@ -60,12 +60,17 @@ async fn a_full_port_does_not_cut_off_a_reply_that_is_still_going_out() {
         .send(head("POST /v2/namespaces/t/query", cluster.api_key(), QUERY.len(), close) + QUERY)
         .await;
     assert_eq!(reader.status().await, Some(200));
-    // These come later, so by the time that one has had to make room, so would the reader have.
-    let mut strangers = Vec::new();
+    // This comes later, so by the time that it has had to make room, so would the reader have.
+    let mut idle = Raw::connect(url).await;
+    idle.send(head("GET /v1/namespaces", cluster.api_key(), 0, "")).await;
+    assert_eq!(idle.status().await, Some(200));
+    let mut crowd = Vec::new();
     for _ in 0..16 {
-        strangers.push(Raw::connect(url).await);
+        let mut raw = Raw::connect(url).await;
+        raw.send(head("POST /v2/namespaces/t", cluster.api_key(), 100, "")).await;
+        crowd.push(raw);
     }
-    assert_eq!(strangers[0].status().await, None);
+    assert_eq!(idle.status().await, None);
     let mut body = Vec::new();
     reader.0.read_to_end(&mut body).await.unwrap();
     assert!(serde_json::from_slice::<serde_json::Value>(&body).is_ok(), "{} bytes", body.len());
