@@ -21,7 +21,7 @@ from about 12 s on, and they took 0.15-0.2 s. Both were normal within 15 s of th
 | Suspicion | What was tried | Outcome |
 |---|---|---|
 | Messages between peers are charged to nobody until they are whole | 18 writes of 100 MiB through three routers of 4 GiB to an owner of 1 GiB; replies of 50 and 150 MiB from two owners of 4 GiB through a router of 1 GiB | The writes killed the owner, which is [fixed](bugs/arriving_messages_fill_memory.md). The replies took the router to only 0.33 GiB, but now have the same bound |
-| Receipts that list ids are charged to nobody, and one key can shut others out | They were charged, but only once they existed | [Fixed](bugs/receipts_fill_memory.md): they are reserved first. Inherited receipts [can still overfill the pool](bugs/inherited_receipts_crowd.md) |
+| Receipts that list ids are charged to nobody, and one key can shut others out | They were charged, but only once they existed | [Fixed](bugs/receipts_fill_memory.md): they are reserved first. Inherited receipts [no longer take other keys' room](bugs/inherited_receipts_crowd.md) |
 | The blocks of cold queries are charged to nobody | A node of 1 GiB with no cache disk. Up to 48 queries at once for the rows of a namespace of 1.3 GB, and up to 200 regular expressions over one of 0.5 GB | Not reproduced: its peak was 381 MiB, and the queries got 413, 429 or 503. The machine was overloaded, so few scans got far. By reading, a query that has had its turn may go on to pin more than it was charged |
 | A key's limit on pins is overshot | 20 pins at once | Reproduced, and [fixed](bugs/pins_pass_their_limit.md) |
 | A key's limit on namespaces is overshot | 40 first writes at once, with `max_namespaces = 3` | 29 were taken, and in another run 39. The next got a 403. [That is documented](../docs/access.md#limits-for-one-key), and was left: namespaces have different owners, so an exact count would need one more object to agree on |

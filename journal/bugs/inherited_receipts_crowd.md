@@ -1,9 +1,8 @@
 # Receipts that a node inherits can shut other keys out
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool` in `crates/governor/src/tests.rs`
-- **Left:** If the receipts that a node inherits in a takeover fill its memory for them, other keys that hold over a 64th of that memory get 429s for changes with a key or a retry count, for up to five minutes.
+- **Test:** `receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool` and `inherited_receipts_count_for_everybody_while_memory_is_tight_and_leave_no_room_behind` in `crates/governor/src/tests.rs`
 
 ## How it showed
 
@@ -13,6 +12,19 @@ By reading the fix of [receipts_fill_memory](receipts_fill_memory.md), and then 
 
 A new owner must keep every receipt that it inherits, so those are charged but never refused. While the pool is over its limit, each key may have only a 64th of it.
 
-## What was considered
+## Fix
 
-No fix was built. Dropping receipts would let a duplicate be applied, and giving the other keys their usual shares beside a full pool could take the node past `--memory`. Both are worse than a 429.
+The pool knows which receipts were inherited. They count against the share of the key that they are charged to, but not against what is free, so other keys have the room that they had before the takeover.
+They are the oldest, so they are the first to be given back.
+
+That could take a node past `--memory`, so it holds only while the process, as the kernel measures it, is not tight. Otherwise they count in full, as before.
+
+The first test failed as long as inherited receipts were charged like any others. The bug was never shown on real processes, and the fix has not been either.
+
+## Cost
+
+After a takeover, receipts can take a whole pool beside those that were inherited, for five minutes. Keys that write to the same namespace are still each charged for all of its receipts.
+
+## Attempts to break it
+
+None yet.

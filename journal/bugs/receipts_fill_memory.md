@@ -29,4 +29,4 @@ By reading, that lasts until the receipts expire, and inherited receipts can do 
 Every key may now have receipts up to a 64th of the pool, whatever the others hold. Each key can pass a full pool by that much, and by one receipt for each namespace that it writes at once.
 A second reviewer, who only read the code, found that a key with more than a 64th of the pool is still refused while another overfills it, that a key is charged for all the receipts of a namespace that it shares, and that the excess is one receipt for each namespace written at the same time, since the check reserves nothing.
 
-The ids that a receipt lists are now reserved before its write is logged. So no key can overfill the pool by writing: it gets a 429, or a 413 if the ids alone are more than one key may have. Only inherited receipts still can.
+The ids that a receipt lists are now reserved before its write is logged. So no key can overfill the pool by writing: it gets a 429, or a 413 if the ids alone are more than one key may have. Only [inherited receipts](inherited_receipts_crowd.md) still can.

@@ -122,6 +122,8 @@ impl Drop for Load {
 struct Ledger {
     limit_bytes: u64,
     held_bytes: u64,
+    /// The part of those that was [inherited](Reservation::inherit).
+    inherited_bytes: u64,
     by_tenant: BTreeMap<Tenant, u64>,
 }
 
@@ -131,19 +133,20 @@ impl Ledger {
     }
 
     /// Whether `tenant` may have `more`, for a reservation that then comes to `total_bytes`, and whose
-    /// request holds `other_bytes` besides.
+    /// request holds `other_bytes` besides. Of what the pool holds, `ignored_bytes` count as free.
     fn check(
         &self,
         tenant: Tenant,
         more: u64,
         total_bytes: u64,
         other_bytes: u64,
+        ignored_bytes: u64,
     ) -> Result<(), Refusal> {
         if total_bytes.saturating_add(other_bytes) > self.largest_bytes() {
             return Err(Refusal::Never { limit_bytes: self.largest_bytes() });
         }
         let own_bytes = self.by_tenant.get(&tenant).unwrap_or(&0) + more;
-        let free_bytes = self.limit_bytes.saturating_sub(self.held_bytes + more);
+        let free_bytes = self.limit_bytes.saturating_sub(self.held_bytes - ignored_bytes + more);
         let share = if total_bytes <= SMALL_BYTES { SHARE_OF_FREE_IF_SMALL } else { SHARE_OF_FREE };
         if own_bytes > free_bytes.saturating_mul(share) { Err(Refusal::NotNow) } else { Ok(()) }
     }
@@ -166,8 +169,12 @@ impl Ledger {
 impl Governor {
     /// Pools of these sizes, and for receipts half as much as for backlogs.
     pub fn new(request_bytes: u64, backlog_bytes: u64) -> Self {
-        let ledger =
-            |limit_bytes| Ledger { limit_bytes, held_bytes: 0, by_tenant: BTreeMap::new() };
+        let ledger = |limit_bytes| Ledger {
+            limit_bytes,
+            held_bytes: 0,
+            inherited_bytes: 0,
+            by_tenant: BTreeMap::new(),
+        };
         let ledgers = [request_bytes, backlog_bytes, backlog_bytes / 2].map(ledger).map(Mutex::new);
         Self(Arc::new(Shared {
             ledgers,
@@ -185,6 +192,7 @@ impl Governor {
             pool,
             tenant,
             bytes: AtomicU64::new(0),
+            inherited_bytes: AtomicU64::new(0),
             other_bytes: 0,
         }
     }
@@ -256,6 +264,8 @@ pub struct Reservation {
     tenant: Tenant,
     /// Beyond what is uncharged, it changes only under the ledger's lock.
     bytes: AtomicU64,
+    /// The part of those that was [inherited](Self::inherit). It changes only under the ledger's lock.
+    inherited_bytes: AtomicU64,
     /// What the same request holds in other reservations, for as long as this one grows.
     other_bytes: u64,
 }
@@ -310,7 +320,17 @@ impl Reservation {
         self.add_in(&mut self.governor.ledger(self.pool).lock(), more);
     }
 
-    /// Returns up to `bytes`.
+    /// Adds `more` receipts that came with a namespace. No rule has limited them, so they count against
+    /// their own key's share, but leave other keys the room that they had, unless memory is tight.
+    pub fn inherit(&self, more: u64) {
+        assert_eq!(self.pool, Pool::Receipts, "only receipts are inherited");
+        let mut ledger = self.governor.ledger(self.pool).lock();
+        self.add_in(&mut ledger, more);
+        self.inherited_bytes.fetch_add(more, Relaxed);
+        ledger.inherited_bytes += more;
+    }
+
+    /// Returns up to `bytes`, beginning with those that were inherited, which are the oldest.
     pub fn shrink(&self, bytes: u64) {
         let if_free = |held: u64| (self.charged(held) == 0).then(|| held.saturating_sub(bytes));
         if self.bytes.fetch_update(Relaxed, Relaxed, if_free).is_ok() {
@@ -321,6 +341,9 @@ impl Reservation {
         let (Ok(before) | Err(before)) = self.bytes.fetch_update(Relaxed, Relaxed, subtract);
         let returned = self.charged(before) - self.charged(before.saturating_sub(bytes));
         ledger.subtract(self.tenant, returned);
+        let inherited_bytes = returned.min(self.inherited_bytes.load(Relaxed));
+        self.inherited_bytes.fetch_sub(inherited_bytes, Relaxed);
+        ledger.inherited_bytes -= inherited_bytes;
     }
 
     /// Grows or shrinks to `bytes`.
@@ -375,7 +398,9 @@ impl Reservation {
             return Ok(());
         }
         let after = self.charged(before.saturating_add(more));
-        ledger.check(self.tenant, after - self.charged(before), after, self.other_bytes)?;
+        let ignored_bytes = if self.governor.is_tight() { 0 } else { ledger.inherited_bytes };
+        let charged = after - self.charged(before);
+        ledger.check(self.tenant, charged, after, self.other_bytes, ignored_bytes)?;
         let has_large_backlogs = || {
             self.pool == Pool::Backlogs && own_bytes() > ledger.limit_bytes / TIGHT_BACKLOG_ONE_IN
         };

@@ -135,16 +135,32 @@ fn a_key_that_overfills_the_pool_of_receipts_shuts_no_modest_key_out() {
     assert!(modest.check(0).is_err());
 }
 
-/// A new owner forces what it inherits on the pool, since it must keep every receipt.
+/// A new owner must keep every receipt, however many it inherits.
 #[test]
-#[should_panic(expected = "known bug inherited_receipts_crowd")]
 fn receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool() {
     let governor = Governor::new(1 << 30, 128 << 20);
     let [heir, other] = [1, 2].map(|key| governor.reserve(Pool::Receipts, Tenant(key)));
     other.force(2 << 20);
     assert!(other.check(0).is_ok());
-    heir.force(65 << 20);
-    assert!(other.check(0).is_ok(), "known bug inherited_receipts_crowd");
+    heir.inherit(65 << 20);
+    assert!(other.check(0).is_ok());
+}
+
+#[test]
+fn inherited_receipts_count_for_everybody_while_memory_is_tight_and_leave_no_room_behind() {
+    let governor = Governor::new(1 << 30, 128 << 20);
+    let [heir, other] = [1, 2].map(|key| governor.reserve(Pool::Receipts, Tenant(key)));
+    heir.inherit(65 << 20);
+    assert!(other.grow(40 << 20).is_ok() && other.check(9 << 20).is_err());
+    assert!(heir.check(0).is_err());
+    governor.set_tight(true);
+    assert!(other.check(0).is_err());
+    governor.set_tight(false);
+    heir.force(20 << 20);
+    heir.shrink(65 << 20);
+    assert!(other.check(0).is_err(), "what is left was not inherited");
+    drop(heir);
+    assert!(other.check(0).is_ok());
 }
 
 #[test]
