@@ -5,6 +5,8 @@ use super::*;
 
 const DEADLY: &str = "deadly";
 const NODES: usize = 7;
+/// Unlike a small write, this does not prove harmless until it is answered.
+const CHANGE: Operation = Operation::SetReadOnly(false);
 
 /// Runs `requests`, kills each node that starts to copy a segment, and counts those.
 async fn count_victims(client: &Client, requests: impl Future<Output = ()>) -> usize {
@@ -145,7 +147,7 @@ fn a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_be
             fleet.kill(bystander);
             sleep(ms(60_000)).await;
             assert_eq!(fleet.holders(name), [owner]);
-            let write = upsert(client, [1], 0);
+            let write = CHANGE;
             let send = |count| client.send_numbered(door, name, &write, count, CALM_PATIENCE);
             let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
             let kill = async {
@@ -200,7 +202,7 @@ fn the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_chan
             client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
             client.fleet.kill(ranked(client)[2]);
             client.fleet.settle().await;
-            let write = upsert(client, [1], 0);
+            let write = CHANGE;
             lose_owner_with_resend(client, &write, 1, |owner| client.fleet.kill(owner)).await;
             client.fleet.settle().await;
             assert_resend_is_answered(client, &write, 2).await;
@@ -213,7 +215,7 @@ fn nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it() {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
-            let write = upsert(client, [1], 0);
+            let write = CHANGE;
             for count in 1..=2 {
                 client.insist(1_000 + count, DEADLY, &upsert(client, [0], 0)).await;
                 let pause = |owner| client.fleet.computer(owner).unwrap().pause();
@@ -253,7 +255,8 @@ fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied()
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
-            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
+            let (fleet, write) = (&client.fleet, Operation::SetReadOnly(true));
+            client.insist(1_000, DEADLY, &upsert(client, [0], 0)).await;
             let send = |count| {
                 let door = ranked(client).pop().unwrap();
                 client.send_numbered(door, DEADLY, &write, count, CALM_PATIENCE)
@@ -261,8 +264,8 @@ fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied()
             assert!(matches!(send(0).await, Attempt::Answered(_)));
             lose_owner_with_resend(client, &write, 1, |owner| fleet.kill(owner)).await;
             fleet.settle().await;
-            // The resend would now undo another write, so it is told that the outcome is unknown.
-            client.insist(1_001, DEADLY, &upsert(client, [1], 1)).await;
+            // The resend would now undo another change, so it is told that the outcome is unknown.
+            client.insist(1_001, DEADLY, &CHANGE).await;
             assert!(!matches!(send(2).await, Attempt::Answered(_)));
             client.insist(1_002, DEADLY, &write).await;
             sleep(ms(60_000)).await;
@@ -279,7 +282,7 @@ fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
-            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
+            let (fleet, write) = (&client.fleet, CHANGE);
             client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
             let nodes = ranked(client);
             let (owner, witness, door) = (nodes[0], nodes[3], nodes[NODES - 1]);
