@@ -118,7 +118,7 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | W4, in `long --lease 1s` 84592 | Two late resends were given up as deadly, five times each, over a minute after their calls had got a 200. No node had died: some had been evicted in a partition. That was [innocent_resend_refused](bugs/innocent_resend_refused.md) too. |
 | L7, in `storm` 322174 | As in 586320, on a build from before that fix. |
 | W4, in `storm --lease 1s` 938754 | One late resend of a copy, sent five times, was given up as deadly. Nodes had been killed during its call, but the call had then ended with "outcome unknown", which did not clear its notes as a 200 does. Nothing was applied twice. See [innocent_resend_refused](bugs/innocent_resend_refused.md#attempts-to-break-it). |
-| W4, in `starved` 463927 | Another late resend was given up five times, 30 s after its call had got a 200 while a node was paused. That is the open bug [witness_misses_acquittal](bugs/witness_misses_acquittal.md). |
+| W4, in `starved` 463927 | Another late resend was given up five times, 30 s after its call had got a 200 while a node was paused. That was [witness_misses_acquittal](bugs/witness_misses_acquittal.md). |
 | B6, in `starved --lease 1s` 414366 | A write with no header landed after its resend and a later delete. That is the open bug [plain_resend](bugs/plain_resend.md). |
 | L4, in `tight` 451273 | The run was killed on purpose, to try a time limit, and writes that were in flight had no answer. |
 | B6, in `tight-lease0` 903727 | A client with no header hung up on one node and resent through another. Its first write then showed after its second. That is the open bug [plain_resend](bugs/plain_resend.md). The record shows no node paused then. |

@@ -1,9 +1,8 @@
 # A witness that was away holds a request's old note against it
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
 - **Test:** `the_death_of_a_node_that_had_answered_is_not_held_against_a_request` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** If a node is paused or cut off while an SDK's resend is answered, and nodes die in the next five minutes, a further resend of the same bytes can be given up as deadly, with a final 503. Nothing is lost or applied twice.
 
 ## How it showed
 
@@ -17,4 +16,20 @@ The record does not show which notes the witnesses held, so the test stages this
 
 ## Fix
 
-None was tried. The router could repeat its message, or a witness could drop its notes when it is evicted. The second would let a deadly request kill more nodes.
+Witnesses remember for five minutes which nodes had a request before it was served. A router drops a note if any witness says so of its node. A new attempt at that node erases the memory, so the new note counts.
+No clocks are compared, since the witness that was away may have been frozen.
+
+The test fails without the fix and passes with it. The run that first showed the bug cannot be replayed.
+
+## Cost
+
+A witness keeps up to 10,000 such memories, and forgets some at random beyond that. An old note still counts if all the other witnesses have forgotten, or have been restarted.
+If a node has served some bytes, the same bytes kill it within five minutes, and a witness misses the note of that attempt, then that death does not count.
+
+## What failed
+
+Two other ways were weighed. A router that repeats its message may die first. A witness that drops its notes when it is evicted would let a deadly request kill more nodes.
+
+## Attempts to break it
+
+None yet.

@@ -75,6 +75,8 @@ pub(crate) enum Message {
     Report,
     /// Answered with what the witness has [`Recalled`].
     Note(Note),
+    /// The sender has lived to see the end of these, its own incarnations. Answered with nothing.
+    Outlived(Vec<Incarnation>),
     /// Answered with the [`Steps`] of the query that has this id, here or at the `onward` node.
     Steps { request: u64, onward: Option<Incarnation> },
 }
@@ -94,6 +96,8 @@ pub(crate) struct Note {
     pub(crate) fingerprint: u64,
     pub(crate) node: Incarnation,
     pub(crate) stage: Stage,
+    #[serde(default)]
+    pub(crate) retry_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -104,7 +108,7 @@ pub(crate) enum Stage {
     NotSent,
     /// It has come back, or was withdrawn.
     Back,
-    /// It has been served, so whatever became of the nodes that had it before was not its doing.
+    /// It has been served, or has proved harmless, so whatever becomes of the nodes that had it is not its doing.
     Served,
     /// The node has died, and the client has been told not to send it again.
     GivenUp,
@@ -117,6 +121,26 @@ pub(crate) struct Recalled {
     pub(crate) holders: Vec<(Incarnation, Duration)>,
     /// If there are any holders, the last nodes that were lost, with how long ago that was.
     pub(crate) lost: Vec<(Member, Duration)>,
+    /// If there are any holders, the incarnations that are known not to have died.
+    #[serde(default)]
+    pub(crate) survivors: Vec<Incarnation>,
+    /// The nodes that had it before it was served, and not since. Another witness may have missed that.
+    #[serde(default)]
+    pub(crate) acquitted: Vec<Incarnation>,
+    /// The retry count with which it was first given up, if it has been.
+    #[serde(default)]
+    pub(crate) given_up_at: Option<u8>,
+}
+
+impl Recalled {
+    /// Adds what another witness recalls.
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.holders.extend(other.holders);
+        self.lost.extend(other.lost);
+        self.survivors.extend(other.survivors);
+        self.acquitted.extend(other.acquitted);
+        self.given_up_at = self.given_up_at.max(other.given_up_at);
+    }
 }
 
 impl Wire for Recalled {}
@@ -190,7 +214,7 @@ impl Wire for Message {
     fn body(&mut self) -> Option<&mut Bytes> {
         match self {
             Self::Request { request, .. } => Some(&mut request.body),
-            Self::Probe | Self::Report | Self::Note(_) | Self::Steps { .. } => None,
+            _ => None,
         }
     }
 }

@@ -17,6 +17,7 @@ use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
 use http::request::Parts as Head;
 use http::{HeaderName, Response};
+use tokio::sync::Notify;
 
 use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
@@ -27,7 +28,7 @@ use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
 use crate::meters::{self, Meter};
 use crate::owner::{Owner, compress};
 use crate::reply::Reply;
-use crate::routing::{Arrival, Router, Way};
+use crate::routing::{Arrival, Router, Suspects, Way};
 use crate::running::Running;
 use crate::status::{self, Report, Traffic};
 use crate::{gzip, identity, listing};
@@ -178,6 +179,7 @@ impl Node {
         while self.0.in_flight.load(Relaxed) > 0 && host.now() < deadline {
             host.sleep(LAST_REQUESTS_POLL).await;
         }
+        self.0.router.suspects.survivors().announce_exit().await;
         self.cluster().leave().await;
     }
 
@@ -338,6 +340,10 @@ impl Node {
             Message::Request { request, attempt, onward } => (request, attempt, onward),
             Message::Probe => return Some(Bytes::new()),
             Message::Note(note) => return Some(self.0.router.suspects.witness(note).encode()),
+            Message::Outlived(nodes) => {
+                self.0.router.suspects.survivors().hear(nodes);
+                return Some(Bytes::new());
+            }
             Message::Steps { request, onward: Some(to) } => {
                 let taken = Box::pin(self.0.router.relay.steps(request, Way::to(to))).await;
                 return Some(Steps { taken }.encode());
@@ -360,12 +366,29 @@ impl Node {
                 let attempt = Attempt { holders, ..attempt };
                 Box::pin(self.0.router.relay.send(&request, attempt, Way::to(to), now)).await
             }
-            None if !attempt.trusts_clocks && self.cluster().has_lease() => {
-                Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
+            None if Suspects::is_watched(&request) => {
+                let run = |only_waits| self.attempt(&request, attempt, now, only_waits);
+                Box::pin(self.0.router.suspects.watch_work(&request, run)).await
             }
-            None => self.owner().attempt(&request, attempt, now).await,
+            None => self.attempt(&request, attempt, now, None).await,
         };
         Some(outcome.encode())
+    }
+
+    /// Runs an attempt that a peer has sent.
+    async fn attempt(
+        &self,
+        request: &Request,
+        attempt: Attempt,
+        arrived: Instant,
+        only_waits: Option<Arc<Notify>>,
+    ) -> Outcome {
+        let owner = self.owner();
+        if !attempt.trusts_clocks && self.cluster().has_lease() {
+            Box::pin(owner.attempt_without_lease(request, attempt, arrived, only_waits)).await
+        } else {
+            owner.attempt(request, attempt, arrived, only_waits).await
+        }
     }
 
     fn report(&self, now: Instant) -> Report {
@@ -476,7 +499,7 @@ mod tests {
         let sizes = [
             size_of_result(|| Node::serve(any(), any(), any(), any(), any())),
             size_of_result(|| Node::answer_router(any(), any(), any())),
-            size_of_result(|| Owner::attempt(any(), any(), any(), any())),
+            size_of_result(|| Owner::attempt(any(), any(), any(), any(), any())),
         ];
         assert!(sizes.iter().all(|size| *size <= MAX_FUTURE_BYTES), "{sizes:?}");
     }

@@ -27,7 +27,7 @@ use freshet_storage::head::Contents;
 use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
-use tokio::sync::{OwnedRwLockReadGuard, mpsc};
+use tokio::sync::{Notify, OwnedRwLockReadGuard, mpsc};
 
 use super::queue::Reply;
 use super::sequencer::Draft;
@@ -47,6 +47,9 @@ const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
 /// How long replies that wrote nothing wait for their proof.
 const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
+/// To send an entry of up to this size takes no memory or time to speak of.
+const SMALL_ENTRY_BYTES: u64 = 1 << 20;
+
 pub(super) type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
 
 /// Replies, and the entry that they wait for.
@@ -57,17 +60,23 @@ pub(super) struct Commit {
 }
 
 impl Commit {
-    /// Sends the entry at once, without waiting for earlier ones.
+    /// Sends the entry at once, without waiting for earlier ones. The `watchers` are told when a small
+    /// one [only waits](crate::Call::only_waits).
     pub fn send(
         tenure: &Arc<Tenure>,
         collector: &Arc<Collector>,
         draft: Option<Draft>,
         mut replies: Replies,
+        watchers: Vec<Arc<Notify>>,
         unsettled: OwnedRwLockReadGuard<()>,
     ) -> Self {
+        if draft.is_none() {
+            watchers.iter().for_each(|it| it.notify_one());
+        }
         let append = draft.map(|draft| {
             let position = draft.position;
-            let append = tenure.share().scope(append(tenure.clone(), collector.clone(), draft));
+            let append = append(tenure.clone(), collector.clone(), draft, watchers);
+            let append = tenure.share().scope(append);
             if planted("ack-out-of-order") {
                 return acknowledge_unordered(tenure, position, append, &mut replies);
             }
@@ -139,6 +148,7 @@ async fn append(
     tenure: Arc<Tenure>,
     collector: Arc<Collector>,
     draft: Draft,
+    watchers: Vec<Arc<Notify>>,
 ) -> Result<Committed, Error> {
     let host = &tenure.context.host;
     let (position, schema, reserved_bytes) =
@@ -164,9 +174,12 @@ async fn append(
     tenure.feed.send_entry(position, &schema, &body);
 
     let key = Part::Log(position).key(&tenure.name);
-    let chunk_schema = schema.clone();
+    let (chunk_schema, is_small) = (schema.clone(), entry.backlog_bytes <= SMALL_ENTRY_BYTES);
     let chunk = async {
         let chunk = host.compute(Lane::Write, move || Chunk::new(&chunk_schema, changes)).await;
+        if is_small {
+            watchers.iter().for_each(|it| it.notify_one());
+        }
         chunk.map_err(|error| damaged(&key, error))
     };
     // The marker goes first: if we died with only the entry stored, no sweep would ever find it.

@@ -15,7 +15,9 @@ mod peers;
 mod progress;
 mod relay;
 mod routes;
+mod survivors;
 mod suspects;
+mod witness;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -35,7 +37,8 @@ use self::progress::{Next, Progress};
 use self::relay::Relay;
 pub(crate) use self::relay::Way;
 use self::routes::{Route, Routes};
-use self::suspects::{Suspects, Verdict};
+pub(crate) use self::suspects::Suspects;
+use self::suspects::Verdict;
 use crate::admission::{Refusals, too_many_queries};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
@@ -378,8 +381,12 @@ impl Router {
         }
         let way = (!is_local).then(|| self.relay.way_to(target.node));
         let held_since = if planted("route-after-pause") { now } else { progress.connected };
+        let run = |only_waits| self.owner.attempt(request, attempt, progress.received, only_waits);
         let mut sending = pin!(match way {
-            None => Either::Left(self.owner.attempt(request, attempt, progress.received).boxed()),
+            None if Suspects::is_watched(request) => {
+                Either::Left(self.suspects.watch_work(request, run).boxed())
+            }
+            None => Either::Left(run(None).boxed()),
             Some(way) => Either::Right(self.relay.send(request, attempt, way, held_since)),
         });
         let first_asking =

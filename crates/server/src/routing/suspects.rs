@@ -9,31 +9,36 @@
 //! For an SDK's resend the first of those may have left no note, so a node that could have had it, and
 //! that died just before, stands in. A first attempt is never refused for what another request did, and
 //! costs nothing here unless it is hedged.
+//!
+//! A death does not count if there is evidence against it: the request has been served, or a node has done
+//! all the work on it, or the process [outlived](super::survivors) the incarnation that had it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{Cluster, Incarnation, Member, Role, Service};
-use freshet_host::{Host, Instant};
+use freshet_cluster::{Cluster, Incarnation, Role, Service};
+use freshet_host::Host;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
+use tokio::sync::Notify;
 
 use super::losses::{CALL_LIMIT, Fate, earlier_victims, fate_of_lost, loss_of};
+use super::survivors::Survivors;
+use super::witness::Witness;
+use crate::endpoint::Operation;
 use crate::forward::{Message, Note, Recalled, Request, Stage, Wire};
 
 /// The namespace's best-ranked nodes. Enough that some outlive the request's two victims.
 const WITNESSES: usize = 4;
-/// Longer than all the attempts of one call of an SDK.
-const REMEMBERED_FOR: Duration = Duration::from_secs(300);
-/// The same once the request has been given up. The SDKs stop at once, and a client that goes on for
-/// longer than this means to, so an innocent request is not shut out for minutes.
-const REFUSED_FOR: Duration = Duration::from_secs(10);
+/// After its first refusal, so many more resends of a request are refused, in case replies were lost.
+/// That is all that an SDK sends. A client that still insists is held until the notes expire.
+const REFUSED_RESENDS: u8 = 4;
+/// A process that has passed its memory may be killed this much later.
+const DEATH_FOLLOWS_WITHIN: Duration = Duration::from_millis(100);
 /// Most hedges are answered sooner, and so need no note.
 const NOTE_HEDGE_AFTER: Duration = Duration::from_millis(50);
-/// Beyond so many notes, no more are kept until some have expired.
-const MAX_NOTES: usize = 10_000;
 /// How much of each end of a body tells it from others.
 const SAMPLE_BYTES: usize = 4 << 10;
 
@@ -45,26 +50,15 @@ pub(crate) struct Suspects {
 struct Shared {
     host: Host,
     cluster: Cluster,
-    memory: Mutex<Memory>,
-}
-
-#[derive(Default)]
-struct Memory {
-    /// By the request's fingerprint and its node.
-    notes: BTreeMap<(u64, Incarnation), Kept>,
-    next_pruning: Instant,
-}
-
-struct Kept {
-    sent: Instant,
-    expires: Instant,
+    witness: Mutex<Witness>,
+    survivors: Survivors,
 }
 
 /// Whether an attempt may go to a node.
 pub(super) enum Verdict {
     /// It may. The witnesses forget it when this is dropped.
     Send(Option<Noted>),
-    /// Not before it is known whether the nodes that had it are dead.
+    /// Not before it is known whether the nodes that had it are dead, or their notes have expired.
     Wait,
     /// It has cost two nodes.
     GiveUp,
@@ -79,7 +73,12 @@ pub(super) struct Noted {
 
 impl Suspects {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
-        Self { shared: Arc::new(Shared { host, cluster, memory: Mutex::default() }) }
+        let survivors = Survivors::new(host.clone(), cluster.clone());
+        Self { shared: Arc::new(Shared { host, cluster, witness: Mutex::default(), survivors }) }
+    }
+
+    pub(crate) fn survivors(&self) -> &Survivors {
+        &self.shared.survivors
     }
 
     /// The witness's side.
@@ -119,16 +118,19 @@ impl Suspects {
         if request.retry_count == Some(0) {
             recalled = Recalled::default();
         }
-        recalled.holders.retain(|(node, _)| *node != target);
+        recalled.holders.retain(|(node, _)| *node != target && !recalled.acquitted.contains(node));
+        let silent = silent.iter().copied().filter(|node| !recalled.acquitted.contains(node));
+        let silent = &Vec::from_iter(silent);
         if silent.len() < 2 && recalled.holders.is_empty() {
             return Verdict::Send(noted);
         }
-        recalled.lost.extend(self.shared.lost_nodes());
+        self.shared.add_losses(&mut recalled);
         let victims = self.victims(request, silent, &recalled).await;
         let dead = || victims.iter().filter(|(_, fate)| **fate == Fate::Dead);
+        let insists = |first: u8| request.retry_count > Some(first.saturating_add(REFUSED_RESENDS));
         if victims.len() < 2 {
             Verdict::Send(noted)
-        } else if dead().count() < 2 {
+        } else if dead().count() < 2 || recalled.given_up_at.is_some_and(insists) {
             Verdict::Wait
         } else {
             noted.inspect(|noted| dead().for_each(|(node, _)| noted.send(*node, Stage::GivenUp)));
@@ -173,7 +175,38 @@ impl Suspects {
             };
             (fate != Fate::Alive).then_some((node, fate))
         };
-        join_all(nodes.into_iter().map(fate)).await.into_iter().flatten().collect()
+        let nodes = nodes.into_iter().filter(|node| !recalled.survivors.contains(node));
+        join_all(nodes.map(fate)).await.into_iter().flatten().collect()
+    }
+
+    /// Whether the node that runs `request` should [watch its work](Self::watch_work).
+    pub(crate) fn is_watched(request: &Request) -> bool {
+        request.operation == Operation::Write && request.retry_count > Some(0)
+    }
+
+    /// Has `run` make an attempt on this node. A write spends most of its time waiting for the bucket. If
+    /// the node lives to see it do so, the write is harmless, and the witnesses are told without delay.
+    pub(crate) async fn watch_work<F: Future>(
+        &self,
+        request: &Request,
+        run: impl FnOnce(Option<Arc<Notify>>) -> F,
+    ) -> F::Output {
+        let (shared, only_waits) = (&self.shared, Arc::new(Notify::new()));
+        let me = shared.cluster.view().me;
+        let acquit = async {
+            only_waits.notified().await;
+            shared.host.sleep(DEATH_FOLLOWS_WITHIN).await;
+            if let Some(me) = me {
+                let note = note_of(request, me, Stage::Served);
+                shared.tell(&shared.witnesses(request, &[]), note).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            outcome = run(Some(only_waits.clone())) => outcome,
+            never = acquit => never,
+        }
     }
 
     /// Awaits the `race` of a first attempt on two nodes. If this is one of them, the request may kill
@@ -207,12 +240,10 @@ impl Suspects {
         silent: &[Incarnation],
         node: Incarnation,
     ) -> (Option<Noted>, Recalled) {
-        let view = self.shared.cluster.view();
-        let ranked = view.ranked(&request.name, Role::Node).into_iter().map(|it| it.incarnation);
-        let witnesses = ranked.filter(|it| !silent.contains(it)).take(WITNESSES).collect();
+        let witnesses = self.shared.witnesses(request, silent);
         // A node that is dead already must not be noted even for a moment, in which it would count.
         let stage = if self.is_alive(node).await { Stage::Sent } else { Stage::NotSent };
-        let note = Note { fingerprint: fingerprint(request), node, stage };
+        let note = note_of(request, node, stage);
         // Made first, so that the note is taken back even if the client hangs up meanwhile.
         let noted = Noted { shared: self.shared.clone(), witnesses, note };
         let recalled = self.shared.tell(&noted.witnesses, note).await;
@@ -251,41 +282,27 @@ impl Drop for Noted {
 }
 
 impl Shared {
-    fn witness(&self, Note { fingerprint, node, stage }: Note) -> Recalled {
-        let (now, mut memory) = (self.host.now(), self.memory.lock());
-        if now >= memory.next_pruning {
-            memory.notes.retain(|_, kept| kept.expires > now);
-            memory.next_pruning = now + Duration::from_secs(1);
+    fn witness(&self, note: Note) -> Recalled {
+        let mut recalled = self.witness.lock().hear(note, self.host.now());
+        if recalled.holders.iter().any(|(holder, _)| *holder != note.node) {
+            self.add_losses(&mut recalled);
         }
-        let key = (fingerprint, node);
-        match stage {
-            Stage::Sent if memory.notes.len() >= MAX_NOTES => {}
-            Stage::Sent => {
-                memory.notes.insert(key, Kept { sent: now, expires: now + REMEMBERED_FOR });
-            }
-            Stage::Back => drop(memory.notes.remove(&key)),
-            Stage::NotSent | Stage::Served => {}
-            Stage::GivenUp => {
-                memory
-                    .notes
-                    .entry(key)
-                    .and_modify(|it| it.expires = it.expires.min(now + REFUSED_FOR));
-            }
-        }
-        let is_alike = |((noted, _), _): &(&(u64, Incarnation), &Kept)| *noted == fingerprint;
-        let (from_here, before) = (memory.notes.range(key..), memory.notes.range(..key).rev());
-        let alike = from_here.take_while(is_alike).chain(before.take_while(is_alike));
-        let holders = Vec::from_iter(alike.map(|((_, holder), kept)| (*holder, now - kept.sent)));
-        if matches!(stage, Stage::Served) {
-            holders.iter().for_each(|(holder, _)| _ = memory.notes.remove(&(fingerprint, *holder)));
-        }
-        let is_suspect = holders.iter().any(|(holder, _)| *holder != node);
-        Recalled { holders, lost: if is_suspect { self.lost_nodes() } else { Vec::new() } }
+        recalled
     }
 
-    fn lost_nodes(&self) -> Vec<(Member, Duration)> {
+    /// Adds what this node knows of those that have left the roster.
+    fn add_losses(&self, recalled: &mut Recalled) {
         let (view, now) = (self.cluster.view(), self.host.now());
-        view.lost_nodes.iter().map(|(node, seen)| (node.clone(), now - *seen)).collect()
+        recalled
+            .lost
+            .extend(view.lost_nodes.iter().map(|(node, seen)| (node.clone(), now - *seen)));
+        recalled.survivors.extend(self.survivors.known());
+    }
+
+    fn witnesses(&self, request: &Request, silent: &[Incarnation]) -> Vec<Incarnation> {
+        let view = self.cluster.view();
+        let ranked = view.ranked(&request.name, Role::Node).into_iter().map(|it| it.incarnation);
+        ranked.filter(|it| !silent.contains(it)).take(WITNESSES).collect()
     }
 
     /// All that those of the witnesses recall who answer in time.
@@ -300,11 +317,15 @@ impl Shared {
         };
         let mut all = Recalled::default();
         for recalled in join_all(witnesses.iter().copied().map(tell)).await.into_iter().flatten() {
-            all.holders.extend(recalled.holders);
-            all.lost.extend(recalled.lost);
+            all.merge(recalled);
         }
         all
     }
+}
+
+fn note_of(request: &Request, node: Incarnation, stage: Stage) -> Note {
+    let retry_count = request.retry_count.unwrap_or(0);
+    Note { fingerprint: fingerprint(request), node, stage, retry_count }
 }
 
 /// The same for every attempt at a request, and cheap however large that is. A wrong match costs at

@@ -230,22 +230,149 @@ fn nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it() {
     );
 }
 
+/// Kills two owners in turn, each while it holds a resend of `write`.
+async fn kill_two_owners_with(client: &Client, write: &Operation) {
+    client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+    for count in 1..=2 {
+        lose_owner_with_resend(client, write, count, |owner| client.fleet.kill(owner)).await;
+        client.fleet.settle().await;
+        client.insist(1_001 + count, DEADLY, &upsert(client, [0], 0)).await;
+    }
+}
+
 #[test]
-#[should_panic(expected = "known bug innocent_resend_refused")]
 fn a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason() {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
-            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
-            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
-            for count in 1..=2 {
-                lose_owner_with_resend(client, &write, count, |owner| fleet.kill(owner)).await;
-                fleet.settle().await;
-                client.insist(1_001 + count, DEADLY, &upsert(client, [0], 0)).await;
-            }
+            let write = upsert(client, [1], 0);
+            kill_two_owners_with(client, &write).await;
+            assert_resend_is_answered(client, &write, 3).await;
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug innocent_resend_refused")]
+fn a_harmless_resend_outlives_two_owners_that_are_killed_before_they_are_done_with_it() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let write = CHANGE;
+            kill_two_owners_with(client, &write).await;
             let door = ranked(client).pop().unwrap();
             let attempt = client.send_numbered(door, DEADLY, &write, 3, CALM_PATIENCE).await;
             assert!(matches!(attempt, Attempt::Answered(_)), "known bug innocent_resend_refused");
+        },
+    );
+}
+
+#[test]
+fn a_client_that_insists_after_five_refusals_is_held_until_its_request_may_be_sent_again() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let write = CHANGE;
+            kill_two_owners_with(client, &write).await;
+            let (door, began) = (ranked(client).pop().unwrap(), client.fleet.world.now());
+            for count in 3..8 {
+                let attempt = client.send_numbered(door, DEADLY, &write, count, ms(60_000)).await;
+                assert!(!matches!(attempt, Attempt::Answered(_)));
+                sleep(ms(100)).await;
+            }
+            assert_resend_is_answered(client, &write, 8).await;
+            assert!(client.fleet.world.now() - began > ms(10_000));
+        },
+    );
+}
+
+#[test]
+fn a_small_write_whose_nodes_die_as_they_finish_their_work_on_it_kills_no_third() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
+            for count in 1..=2 {
+                client.insist(1_000 + count, DEADLY, &upsert(client, [0], 0)).await;
+                let (owner, door) = (fleet.holders(DEADLY)[0], ranked(client).pop().unwrap());
+                fleet.world.storage.take_requests();
+                let is_entry =
+                    |it: &world::Request| it.verb == Verb::Put && it.key.contains("deadly/log/");
+                let kill = async {
+                    while !fleet.world.storage.take_requests().iter().any(is_entry) {
+                        sleep(ms(5)).await;
+                    }
+                    fleet.kill(owner);
+                };
+                tokio::join!(client.send_numbered(door, DEADLY, &write, count, ms(60_000)), kill);
+                fleet.settle().await;
+            }
+            let door = ranked(client).pop().unwrap();
+            let attempt = client.send_numbered(door, DEADLY, &write, 3, CALM_PATIENCE).await;
+            assert!(!matches!(attempt, Attempt::Answered(_)));
+        },
+    );
+}
+
+#[test]
+fn a_large_write_whose_nodes_die_as_they_send_it_to_the_bucket_kills_no_third() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, upsert(client, [BALLAST_ID], 0));
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            // This one could have had the first attempt.
+            fleet.kill(ranked(client)[0]);
+            fleet.settle().await;
+            client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
+            lose_owner_with_resend(client, &write, 1, |owner| fleet.kill(owner)).await;
+            fleet.settle().await;
+            let door = ranked(client).pop().unwrap();
+            let attempt = client.send_numbered(door, DEADLY, &write, 2, CALM_PATIENCE).await;
+            assert!(!matches!(attempt, Attempt::Answered(_)));
+        },
+    );
+}
+
+/// Kills the owner while it holds the second resend of `write`. That one death must not stop the third.
+async fn assert_one_more_death_is_borne(client: &Client, write: &Operation) {
+    client.fleet.settle().await;
+    client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
+    lose_owner_with_resend(client, write, 2, |owner| client.fleet.kill(owner)).await;
+    client.fleet.settle().await;
+    assert_resend_is_answered(client, write, 3).await;
+}
+
+#[test]
+fn a_node_that_exits_in_good_order_is_not_held_against_a_request() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let (fleet, nodes, write) = (&client.fleet, ranked(client), CHANGE);
+            // Its router dies, so nobody takes back the note that the owner has it.
+            lose_owner_with_resend(client, &write, 1, |_| fleet.kill(nodes[NODES - 1])).await;
+            fleet.stop(nodes[0]).await;
+            assert_one_more_death_is_borne(client, &write).await;
+        },
+    );
+}
+
+#[test]
+fn a_node_that_outlived_its_eviction_is_not_held_against_a_request_when_it_is_killed_later() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let (fleet, owner, write) = (&client.fleet, ranked(client)[0], CHANGE);
+            let pause = |owner| fleet.computer(owner).unwrap().pause();
+            drop(lose_owner_with_resend(client, &write, 1, pause).await);
+            fleet.settle().await;
+            sleep(ms(1_000)).await;
+            fleet.kill(owner);
+            // Its second incarnation could stand in for the first attempt's victim until then.
+            sleep(ms(40_000)).await;
+            assert_one_more_death_is_borne(client, &write).await;
         },
     );
 }
@@ -277,7 +404,6 @@ fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied()
 }
 
 #[test]
-#[should_panic(expected = "known bug witness_misses_acquittal")]
 fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
     tell(
         |plan| plan.nodes = NODES,
@@ -315,7 +441,7 @@ fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
             tokio::join!(send(3), kill);
             fleet.settle().await;
             let attempt = send(4).await;
-            assert!(matches!(attempt, Attempt::Answered(_)), "known bug witness_misses_acquittal");
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
         },
     );
 }

@@ -1,0 +1,104 @@
+//! What a witness remembers of the resends that routers have told it of.
+//!
+//! Any message may be missed. So a witness remembers not only where a request is, but also where it was
+//! before it was served, which overrules the note of another witness that was away at the time.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use freshet_cluster::{Incarnation, RosterVersion};
+use freshet_host::Instant;
+
+use crate::forward::{Note, Recalled, Stage};
+
+/// Longer than all the attempts of one call of an SDK.
+const REMEMBERED_FOR: Duration = Duration::from_secs(300);
+/// The same once the request has been given up. The SDKs stop at once, and a client that goes on for
+/// longer than this means to, so an innocent request is not shut out for minutes.
+const REFUSED_FOR: Duration = Duration::from_secs(10);
+/// Beyond so many notes, no more are kept until some have expired. As many past ones are kept.
+const MAX_NOTES: usize = 10_000;
+
+/// A request's fingerprint and its node.
+type Key = (u64, Incarnation);
+
+#[derive(Default)]
+pub(super) struct Witness {
+    notes: BTreeMap<Key, Kept>,
+    past: BTreeMap<Key, Past>,
+    next_pruning: Instant,
+}
+
+/// A node has the request.
+struct Kept {
+    sent: Instant,
+    expires: Instant,
+    given_up_at: Option<u8>,
+}
+
+/// A node had it.
+struct Past {
+    expires: Instant,
+    is_served: bool,
+}
+
+impl Witness {
+    /// Takes in `note`, and gives all that is known of its request.
+    pub(super) fn hear(&mut self, note: Note, now: Instant) -> Recalled {
+        self.prune(now);
+        let (key, alike) = ((note.fingerprint, note.node), keys_of(note.fingerprint));
+        match note.stage {
+            Stage::Sent => {
+                self.past.remove(&key);
+                if self.notes.len() < MAX_NOTES {
+                    let kept = Kept { sent: now, expires: now + REMEMBERED_FOR, given_up_at: None };
+                    self.notes.insert(key, kept);
+                }
+            }
+            Stage::NotSent => {}
+            Stage::Back => self.close(key, now),
+            Stage::Served => {
+                let held = Vec::from_iter(self.notes.range(alike.clone()).map(|(key, _)| *key));
+                held.into_iter().chain([key]).for_each(|key| self.close(key, now));
+                self.past.range_mut(alike.clone()).for_each(|(_, past)| past.is_served = true);
+            }
+            Stage::GivenUp => {
+                if let Some(kept) = self.notes.get_mut(&key) {
+                    kept.expires = kept.expires.min(now + REFUSED_FOR);
+                    kept.given_up_at.get_or_insert(note.retry_count);
+                }
+            }
+        }
+        let notes = self.notes.range(alike.clone());
+        let served = self.past.range(alike).filter(|(_, past)| past.is_served);
+        Recalled {
+            given_up_at: notes.clone().filter_map(|(_, kept)| kept.given_up_at).max(),
+            holders: notes.map(|((_, node), kept)| (*node, now - kept.sent)).collect(),
+            acquitted: served.map(|((_, node), _)| *node).collect(),
+            ..Recalled::default()
+        }
+    }
+
+    fn close(&mut self, key: Key, now: Instant) {
+        self.notes.remove(&key);
+        if self.past.len() >= MAX_NOTES {
+            // Fingerprints are hashes, so this forgets no request in particular.
+            self.past.pop_first();
+        }
+        self.past.entry(key).or_insert(Past { expires: now + REMEMBERED_FOR, is_served: false });
+    }
+
+    fn prune(&mut self, now: Instant) {
+        if now >= self.next_pruning {
+            self.notes.retain(|_, kept| kept.expires > now);
+            self.past.retain(|_, past| past.expires > now);
+            self.next_pruning = now + Duration::from_secs(1);
+        }
+    }
+}
+
+fn keys_of(fingerprint: u64) -> RangeInclusive<Key> {
+    let key = |end| (fingerprint, Incarnation { admitted: RosterVersion(end), token: end });
+    key(0)..=key(u64::MAX)
+}
