@@ -22,7 +22,7 @@ A copy of the case showed both. Its router had 2 GiB, and its clients stalled fo
 - The socket is read once more before it is closed, in case a request has just come.
 
 The limits on connections are the same, so [the memory that they can take](unfinished_requests_fill_memory.md) is too.
-The test fails with `f357e41` and passes with the fix. The copy of the case then lost none of 64,470 writes, on a debug build. The case itself passed on a debug build of the first draft below.
+The test fails with `f357e41` and passes with the fix. The copy of the case then lost none of 64,470 writes, on a debug build. The case itself passed too: no write failed, and the slowest took 3.6 s.
 
 ## Cost
 
