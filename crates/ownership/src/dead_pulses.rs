@@ -2,7 +2,7 @@
 //!
 //! A running process changes its pulse once a second. The node that has been a member for longest reads
 //! them all once an hour, and deletes those that have not changed since its last look. A process that was
-//! only paused for that long writes its pulse again.
+//! only paused for that long writes its pulse again, once a peer that has its own has vouched for the store.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -46,6 +46,9 @@ async fn delete_unchanged(bucket: &Bucket, last: &Versions) -> Result<Versions, 
     let seen: Versions = listed.map(read).buffered(CONCURRENT_READS).try_collect().await?;
     let unchanged = seen.iter().filter(|(key, tag)| last.get(*key) == Some(*tag));
     let keys = Vec::from_iter(unchanged.map(|(key, _)| key.clone()));
-    bucket.delete(&keys).await.map_err(unreachable)?;
+    // If not even ours has changed, the bucket takes no writes. Nobody would be left to vouch for it.
+    if keys.len() < seen.len() {
+        bucket.delete(&keys).await.map_err(unreachable)?;
+    }
     Ok(seen)
 }

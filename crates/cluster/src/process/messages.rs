@@ -21,6 +21,8 @@ pub(super) enum Request {
     ReadChallenge(u64),
     /// Does your store hold my pulse? If your roster shows me as `me`, it does.
     ReadPulse { first_token: u64, me: Option<Incarnation> },
+    /// Does your store hold this challenge, and your own latest pulse too?
+    Vouch(u64),
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

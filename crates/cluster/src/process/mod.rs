@@ -227,6 +227,9 @@ impl Cluster {
         if self.shared.lock().0.trust != Trust::Sound {
             return Err(Error::Unavailable("the bucket's roster cannot be trusted".into()));
         }
+        if self.shared.lock().0.pulse.is_missing {
+            return Err(Error::Unavailable("the bucket may be a copy: see the node's log".into()));
+        }
         if self.is_in_outage() {
             return Err(Error::Unavailable("the bucket is unreachable".into()));
         }

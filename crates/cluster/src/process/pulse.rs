@@ -8,6 +8,10 @@
 //! than it has saved. It also [reads](check) the pulse before it acknowledges a change, so it acknowledges
 //! none in that second. No request can tell a copy that is exactly current from the original.
 //!
+//! A copy may also lack the pulses, and then looks like the original after somebody deleted them. So a
+//! process that misses its pulse serves nothing until it finds that again, or until a peer *vouches* for
+//! the store, by finding both its own pulse and a new object of ours there.
+//!
 //! The object also shows which store the process runs on. See [`super::locality`].
 
 use std::sync::Arc;
@@ -21,8 +25,10 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::challenge::{self, Verdict};
-use super::state::Shared;
-use crate::PULSES_PREFIX;
+use super::messages::{Reply, Request};
+use super::state::{Shared, Trust};
+use super::{locality, reader};
+use crate::{Member, PULSES_PREFIX};
 
 /// Google Cloud Storage takes one write a second to a key.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -37,6 +43,9 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// Between the reads that changes wait for. With the bucket's time limit it bounds those in flight.
 const CHECK_SPACING: Duration = Duration::from_millis(10);
 const PULSES_PER_PAGE: usize = 100;
+
+const MISSING: &str = "this process's pulse is gone, and no peer has its own. If the endpoint leads \
+    to a copy of the bucket, mend that. If `roster-pulses/` was only deleted, restart any one process";
 
 #[derive(Serialize, Deserialize)]
 struct Beat {
@@ -90,7 +99,7 @@ impl Pulse {
         let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
         let beat = envelope::encode(&Beat { count: self.sent, lease: shared.trusted_lease });
         if let Ok(tag) = shared.bucket.put_once(&key, beat, when).await {
-            (shared.lock().0.pulse.saved, self.tag) = (self.sent, Some(tag));
+            self.go_on_from(shared, self.sent, Some(tag));
             return Ok(());
         }
         // Most likely an attempt of ours was saved, and its reply was lost. A replica may refuse all writes.
@@ -98,18 +107,31 @@ impl Pulse {
         for _ in 0..READS_BEFORE_STOPPING {
             let Ok(found) = shared.bucket.get_once(&key).await else { return Ok(()) };
             let beat = found.as_ref().and_then(|it| envelope::decode::<Beat>(&it.body).ok());
-            let is_sound = match &beat {
-                Some(beat) => beat.count >= saved,
-                // Someone may have deleted it here, or left it out of a copy. Only peers can say which.
-                None => self.tag.is_none() || !is_apart_from_peers(shared).await,
+            let count = match beat {
+                Some(beat) if beat.count >= saved => beat.count,
+                Some(_) => continue,
+                None if self.tag.is_none() => saved,
+                None => {
+                    shared.miss_pulse();
+                    match ask_peers(shared).await {
+                        Some(Verdict::SameStore { .. }) => saved,
+                        Some(Verdict::OtherStore) => continue,
+                        None => {
+                            reader::report(MISSING);
+                            return Ok(());
+                        }
+                    }
+                }
             };
-            if is_sound {
-                shared.lock().0.pulse.saved = beat.map_or(saved, |beat| beat.count);
-                self.tag = found.map(|object| object.tag);
-                return Ok(());
-            }
+            self.go_on_from(shared, count, found.map(|object| object.tag));
+            return Ok(());
         }
         Err(WentBack)
+    }
+
+    fn go_on_from(&mut self, shared: &Shared, count: u64, tag: Option<Tag>) {
+        let checks = &mut shared.lock().0.pulse;
+        (checks.saved, checks.is_missing, self.tag) = (count, false, tag);
     }
 }
 
@@ -137,20 +159,40 @@ async fn read_at(shared: Arc<Shared>, due: Instant) -> Result<bool, Unreachable>
     Ok(beat.is_some_and(|beat| beat.count >= saved))
 }
 
-/// Whether a member that used to share our store cannot find what we write to it now.
-async fn is_apart_from_peers(shared: &Shared) -> bool {
+/// What some members say of the store that lacks our pulse. `None` if none of them can tell.
+async fn ask_peers(shared: &Shared) -> Option<Verdict> {
     let (view, token) = (shared.view.load_full(), shared.host.random());
-    let confirmed = shared.lock().0.confirmed.clone();
-    let peers = confirmed.iter().filter(|it| Some(**it) != view.me);
-    let peers = Vec::from_iter(peers.filter_map(|it| view.member(*it)).take(MAX_ASKED));
+    let others = view.roster.members.iter().filter(|it| Some(it.incarnation) != view.me);
+    let mut peers = Vec::from_iter(others);
+    let first = token as usize % peers.len().max(1);
+    peers.rotate_left(first);
+    peers.truncate(MAX_ASKED);
     if peers.is_empty() || challenge::write(&shared.bucket, token).await.is_err() {
-        return false;
+        return None;
     }
-    let ask = |peer| challenge::ask(&*shared.transport, peer, &view.roster.secret, token);
-    let verdicts =
-        join_all(peers.iter().map(|it| shared.host.timeout(ANSWER_LIMIT, ask(it)))).await;
+    let ask = async |peer: &Member| {
+        let request = Request::Vouch(token);
+        let call = challenge::send(&*shared.transport, peer, &view.roster.secret, &request);
+        let verdict = shared.host.timeout(ANSWER_LIMIT, call).await.ok()?.ok()?;
+        // A member that never shared our store says nothing by not sharing it now.
+        let is_confirmed = shared.lock().0.confirmed.contains(&peer.incarnation);
+        (is_confirmed || matches!(verdict, Verdict::SameStore { .. })).then_some(verdict)
+    };
+    let verdicts = join_all(peers.into_iter().map(ask)).await;
     challenge::delete(&shared.bucket, token).await;
-    verdicts.iter().any(|verdict| matches!(verdict, Ok(Ok(Verdict::OtherStore))))
+    verdicts.into_iter().flatten().max_by_key(|it| matches!(it, Verdict::OtherStore))
+}
+
+/// Answers a peer that misses its pulse, and has written the challenge `token` since.
+pub(super) async fn vouch(shared: &Arc<Shared>, token: u64) -> Reply {
+    // In the other order, we could find our pulse in the original and then the challenge in the copy.
+    let reply = locality::answer(shared, &challenge::key(token), None).await;
+    let has_stopped = shared.lock().0.trust == Trust::Lost;
+    match reply {
+        Reply::ChallengeAbsent => reply,
+        _ if !has_stopped && matches!(check(shared).await, Ok(true)) => reply,
+        _ => Reply::Declined,
+    }
 }
 
 pub(super) async fn delete(shared: &Shared) {

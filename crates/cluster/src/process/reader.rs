@@ -109,7 +109,7 @@ fn distrust(shared: &Shared, reason: &str) -> bool {
     false
 }
 
-fn report(reason: &str) {
+pub(super) fn report(reason: &str) {
     metrics::counter!("freshet_roster_distrusted_total").increment(1);
     tracing::error!(reason, "the roster cannot be trusted");
 }

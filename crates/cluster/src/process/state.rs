@@ -81,6 +81,8 @@ pub(super) struct State {
 pub(super) struct Checks {
     /// The highest count that the store is known to have held.
     pub(super) saved: u64,
+    /// The store lacks it, and no peer has vouched for that store yet.
+    pub(super) is_missing: bool,
     /// The read that has yet to be sent, which a new caller may join.
     pub(super) next: Option<future::Shared<Task<Result<bool, Unreachable>>>>,
     pub(super) next_due: Instant,
@@ -190,13 +192,17 @@ impl Shared {
             return;
         }
         state.trust = Trust::Sound;
-        state.lease.on_reply(sent, now);
+        // Without our pulse we count as cut off, but still need to know which members to ask.
+        let proves = !state.pulse.is_missing;
+        if proves {
+            state.lease.on_reply(sent, now);
+        }
         let before = self.view.load().me;
         if roster.version > self.view.load().roster.version {
             state.tag = tag;
             self.advance(&mut state, roster.clone(), now);
         }
-        if let Some(me) = self.view.load().me.filter(|&me| roster.member(me).is_some()) {
+        if let Some(me) = self.view.load().me.filter(|&me| proves && roster.member(me).is_some()) {
             let mut proof = state.lease.proof(me, sent);
             if planted("lease-from-reply") {
                 proof = state.lease.proof(me, now);
@@ -253,6 +259,13 @@ impl Shared {
     pub(super) fn stop_for_good(&self) {
         let (mut state, _) = self.lock();
         state.trust = Trust::Lost;
+        self.proof.store(None);
+    }
+
+    /// The store may be a copy. We prove nothing until that is settled.
+    pub(super) fn miss_pulse(&self) {
+        let (mut state, _) = self.lock();
+        state.pulse.is_missing = true;
         self.proof.store(None);
     }
 

@@ -142,7 +142,7 @@ pub(super) async fn rejoin(shared: Arc<Shared>) {
     }
 }
 
-pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
+pub(super) async fn answer(shared: &Arc<Shared>, body: &[u8]) -> Bytes {
     let reply = match envelope::decode(body) {
         Ok(Request::Ping(version)) => {
             shared.hear_of(version);
@@ -163,6 +163,7 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
         Ok(Request::ReadPulse { first_token, me }) => {
             locality::answer(shared, &pulse::key(first_token), me).await
         }
+        Ok(Request::Vouch(token)) => pulse::vouch(shared, token).await,
         Err(_) => Reply::Declined,
     };
     envelope::encode(&reply)

@@ -141,16 +141,58 @@ fn a_node_that_is_led_to_a_copy_without_pulses_stops() {
     tell(|_| {}, async |client| assert!(!write_to_a_copy_without_pulses(client, false).await));
 }
 
+/// It comes back by itself once the endpoints are mended, which the story's last read shows.
 #[test]
-#[should_panic(expected = "known bug endpoint_leads_to_copy")]
 fn a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| {
+                assert!(!write_to_a_copy_without_pulses(client, true).await);
+                sleep(ms(5_000)).await;
+                succeed(client, client.any_node(), remove(2)).await;
+            },
+        );
+    }
+}
+
+fn pulses(client: &Client) -> Vec<String> {
+    let keys = client.fleet.world.storage.objects.contents().into_keys();
+    keys.filter(|key| key.starts_with(PULSES_PREFIX)).collect()
+}
+
+#[test]
+fn one_pulse_that_is_left_brings_the_others_back_with_no_restart() {
     tell(
-        |_| {},
+        |plan| plan.nodes = 8,
         async |client| {
-            let goes_on = write_to_a_copy_without_pulses(client, true).await;
-            assert!(!goes_on, "known bug endpoint_leads_to_copy: the cluster runs on the copy");
+            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+            for body in [None, Some("damaged".into())] {
+                pulses(client)[1..].iter().for_each(|key| storage.overwrite(key, body.clone()));
+                sleep(ms(15_000)).await;
+                succeed(client, owner, upsert(client, [1], 0)).await;
+                assert_eq!(pulses(client).len(), 9);
+            }
         },
     );
+}
+
+/// The oldest node takes a pulse that has not changed for an hour to be a dead process's.
+#[test]
+fn a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.indexers) = (1, 0);
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let (owner, _) = create(&client).await;
+        world.storage.throttle(PULSES_PREFIX, ms(100_000_000));
+        sleep(ms(7_300_000)).await;
+        world.storage.throttle("", ms(0));
+        sleep(ms(5_000)).await;
+        succeed(&client, owner, remove(1)).await;
+    });
+    told.unwrap();
 }
 
 #[test]
