@@ -195,29 +195,25 @@ fn a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart() {
     told.unwrap();
 }
 
+/// With none left, the store cannot be told from a copy. A restart is the operator's word that it is not.
 #[test]
 fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
     tell(
         |_| {},
         async |client| {
             let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
-            let pulses = || {
-                Vec::from_iter(
-                    storage
-                        .objects
-                        .contents()
-                        .into_keys()
-                        .filter(|key| key.starts_with(PULSES_PREFIX)),
-                )
-            };
             for body in [None, Some("damaged".into())] {
-                pulses().iter().for_each(|key| storage.overwrite(key, body.clone()));
+                pulses(client).iter().for_each(|key| storage.overwrite(key, body.clone()));
+                sleep(ms(5_000)).await;
+                assert!(!is_answered(&client.try_once(owner, NAME, READ, ms(1_000)).await));
+                client.fleet.stop(INDEXER).await;
+                client.fleet.start(INDEXER);
                 sleep(ms(5_000)).await;
                 succeed(client, owner, upsert(client, [1], 0)).await;
-                assert_eq!(pulses().len(), 4);
+                assert_eq!(pulses(client).len(), 4);
             }
             client.fleet.stop(owner).await;
-            assert_eq!(pulses().len(), 3);
+            assert_eq!(pulses(client).len(), 3);
         },
     );
 }
