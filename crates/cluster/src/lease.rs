@@ -119,6 +119,12 @@ impl Lease {
         self.answered = self.answered.max(sent);
     }
 
+    /// Whether a read that was `sent` is so long after the last one to be answered that a successor
+    /// could have come, and acknowledged a write, in between.
+    pub(crate) fn follows_gap(&self, sent: Instant) -> bool {
+        sent > self.answered + self.cut_off_after().max(self.trusted)
+    }
+
     /// Time for which we did not run says nothing of the bucket. The lease runs out regardless.
     pub(crate) fn on_stall(&mut self, stall: Duration, now: Instant) {
         self.silent_since = now.min(self.silent_since + stall);

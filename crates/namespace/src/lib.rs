@@ -22,6 +22,7 @@ mod feed;
 mod floor_keeper;
 mod follow;
 mod head_change;
+mod head_check;
 mod holds;
 mod index;
 mod inherited_receipts;

@@ -41,11 +41,12 @@ use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::feed::Feed;
 use crate::floor_keeper::FloorKeeper;
+use crate::head_check::{HeadCheck, Owner};
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
 
 /// How long one attempt at a proof may take.
-const PROOF_LIMIT: Duration = Duration::from_secs(10);
+pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
 /// How a tenure ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +100,7 @@ pub struct Tenure {
     pub(crate) floor: FloorKeeper,
     /// It shows the eviction of every earlier owner that did not step down.
     first_roster: RosterVersion,
+    head_check: HeadCheck,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     pub(crate) overlap: OnceLock<Overlap>,
@@ -139,6 +141,7 @@ impl Tenure {
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
             first_roster: context.cluster.view().roster.version,
+            head_check: HeadCheck::new(replica.first_blind_spots),
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
@@ -189,7 +192,7 @@ impl Tenure {
     }
 
     /// Shows that whatever was read of the replica *before* the call was fresh, and may be shown.
-    pub async fn prove(&self, deadline: Instant) -> Result<(), Failure> {
+    pub async fn prove(&self, deadline: Instant) -> Result<(), Error> {
         self.prove_aspect(Aspect::Settings, deadline).await
     }
 
@@ -198,13 +201,16 @@ impl Tenure {
         &self,
         aspect: Aspect,
         deadline: Instant,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), Error> {
         self.await_floor(aspect, deadline).await?;
         if planted("no-proof") {
             return Ok(());
         }
-        self.context.cluster.prove(self.incarnation, deadline).await?;
-        // Second, so that the view is at least as new as the roster that the proof rests on.
+        self.context.cluster.prove(self.incarnation, deadline).await.map_err(unavailable)?;
+        if self.head_check.is_due(&self.context) {
+            Box::pin(self.check_head(deadline)).await?;
+        }
+        // Last, so that the view is at least as new as the roster that the proof rests on.
         self.overlap.get().map_or(Ok(()), |overlap| self.check_overlap(*overlap))
     }
 
@@ -225,12 +231,29 @@ impl Tenure {
         raised.map_err(|_| Error::Unsettled("the change could not be read back".into()))
     }
 
+    async fn check_head(&self, deadline: Instant) -> Result<(), Error> {
+        let check = self.head_check.run(&self.context, &self.name, self.epoch, &self.claims);
+        let owner = self.context.cluster.wait_for_bucket(deadline, check).await;
+        let owner = owner.ok_or_else(|| unavailable(NoProof::TimedOut))??;
+        if owner == Owner::Us {
+            return Ok(());
+        }
+        // If we are giving the namespace up, a new owner is no surprise, and the ending is not ours to say.
+        if self.replica.stop() && !self.is_in_overlap() {
+            self.end(Ending::Untidy);
+            if owner == Owner::Successor {
+                self.context.cluster.note_deposed(self.incarnation);
+            }
+        }
+        Err(no_longer_owner())
+    }
+
     /// Whether the swap of a handover may have been sent.
     pub fn is_in_overlap(&self) -> bool {
         self.overlap.get().is_some()
     }
 
-    fn check_overlap(&self, Overlap { successor, until }: Overlap) -> Result<(), Failure> {
+    fn check_overlap(&self, Overlap { successor, until }: Overlap) -> Result<(), Error> {
         let mut is_successor_shown = self.context.cluster.view().member(successor).is_some();
         if planted("overlap-without-successors-proof") {
             is_successor_shown = true;
@@ -244,7 +267,7 @@ impl Tenure {
         }
         // Neither can become true again. Once we have stopped, requests wait for the swap.
         self.replica.stop();
-        Err(no_longer_owner().into())
+        Err(no_longer_owner())
     }
 
     /// Fails while the owner must be silent. Call it *before* reading the state for a reply.
@@ -410,14 +433,18 @@ impl Tenure {
     }
 
     /// What an answer needs that changes nothing, but may acknowledge an earlier attempt which was
-    /// saved and never confirmed.
-    pub(crate) async fn prove_and_confirm(&self, deadline: Instant) -> Result<(), Failure> {
-        let confirmed = self.context.cluster.wait_for_bucket(deadline, self.confirm_saved());
-        let confirmed = async {
-            let confirmed = Box::pin(confirmed).await.and_then(Result::ok);
-            confirmed.ok_or_else(|| unavailable(NoProof::TimedOut).into())
+    /// saved and never confirmed. That is all that the attempt itself needed, so no lease serves.
+    pub(crate) async fn prove_and_confirm(&self, deadline: Instant) -> Result<(), Error> {
+        let cluster = &self.context.cluster;
+        let unreplaced = async {
+            cluster.prove_without_lease(self.incarnation, deadline).await.map_err(unavailable)?;
+            self.prove(deadline).await
         };
-        futures::try_join!(self.prove(deadline), confirmed).map(drop)
+        let confirmed = async {
+            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved())).await;
+            confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
+        };
+        futures::try_join!(unreplaced, confirmed).map(drop)
     }
 
     /// When a purge is next due, as a time of day. The caller holds the head's lock.

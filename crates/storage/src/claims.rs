@@ -111,7 +111,7 @@ impl Claims {
     }
 
     /// That of the claim of `epoch`, if it is known.
-    pub(crate) fn stamp_of(&self, epoch: Epoch) -> Option<Stamp> {
+    pub fn stamp_of(&self, epoch: Epoch) -> Option<Stamp> {
         self.0.iter().find(|claim| claim.epoch == epoch).map(|claim| claim.stamp)
     }
 

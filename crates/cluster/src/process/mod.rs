@@ -18,6 +18,7 @@ mod upgrade;
 mod watcher;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -141,6 +142,20 @@ impl Cluster {
         roster_floor::raise(&self.shared, version).await
     }
 
+    /// Counts the times when this process could have been evicted, and an older roster put back, without
+    /// its noticing: it read no roster for a while, or the roster's floor was of no use. Call it after a proof.
+    pub fn blind_spots(&self) -> u64 {
+        self.shared.blind_spots.load(Ordering::SeqCst)
+    }
+
+    /// A successor has claimed what `incarnation` owned, so no roster that shows that is the latest.
+    pub fn note_deposed(&self, incarnation: Incarnation) {
+        let view = self.view();
+        if view.me == Some(incarnation) {
+            self.shared.hear_of(RosterVersion(view.roster.version.0.saturating_add(1)));
+        }
+    }
+
     /// Waits for a proof that has not expired at the time `asked`.
     async fn prove_at(
         &self,
@@ -227,7 +242,7 @@ impl Cluster {
         if self.shared.lock().0.trust != Trust::Sound {
             return Err(Error::Unavailable("the bucket's roster cannot be trusted".into()));
         }
-        if self.shared.lock().0.pulse.is_missing {
+        if self.shared.lock().0.pulse.missing_since.is_some() {
             return Err(Error::Unavailable("the bucket may be a copy: see the node's log".into()));
         }
         if self.is_in_outage() {

@@ -131,7 +131,7 @@ impl Pulse {
 
     fn go_on_from(&mut self, shared: &Shared, count: u64, tag: Option<Tag>) {
         let checks = &mut shared.lock().0.pulse;
-        (checks.saved, checks.is_missing, self.tag) = (count, false, tag);
+        (checks.saved, checks.missing_since, self.tag) = (count, None, tag);
     }
 }
 

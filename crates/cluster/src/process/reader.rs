@@ -33,7 +33,12 @@ fn leased(shared: &Shared, now: Instant) -> Option<Incarnation> {
 /// Renews the proof, and its [clearance](roster_floor).
 async fn renew(shared: Arc<Shared>, sent: Instant, needs_floor: bool) {
     if needs_floor {
-        futures::join!(read(&shared), roster_floor::read(&shared, sent));
+        let (is_sound, lacks_floor) =
+            futures::join!(read(&shared), roster_floor::read(&shared, sent));
+        // A process from before an adoption must leave the new cluster's floor alone.
+        if is_sound && lacks_floor {
+            roster_floor::replace(&shared).await;
+        }
     } else if read(&shared).await {
         let (state, now) = shared.lock();
         if let Some(me) = leased(&shared, now) {
@@ -84,7 +89,7 @@ pub(super) async fn read(shared: &Shared) -> bool {
     if roster.version < heard_of {
         return distrust(
             shared,
-            "a peer or its floor has seen a newer one: see `freshet adopt --force`",
+            "a peer, its floor or a head has seen a newer one: see `freshet adopt --force`",
         );
     }
     if roster.version < expected {

@@ -8,7 +8,10 @@
 //! A lease spares that read for as long as it never runs out. A successor acknowledges nothing until
 //! it has seen the eviction after its quarantine, by when the lease would have run out.
 //!
-//! A floor that is missing, damaged or from before an adoption says nothing, and is replaced.
+//! A floor that is missing, damaged, another cluster's or lower than it was cannot rule a rollback out.
+//! Refusing then would let one stray object stop a sound cluster. So it counts as a *blind spot*, after
+//! which each owner looks at its head before it answers. Such a floor is replaced by one with a new
+//! origin, which is a blind spot in turn for a node that slept through both the loss and the repair.
 
 use freshet_bucket::{Object, Swapped, Unreachable};
 use freshet_format::envelope::{self, Stored};
@@ -26,6 +29,9 @@ struct RosterFloor {
     /// A digest of the roster's secret, which adoption changes.
     cluster: u64,
     version: RosterVersion,
+    /// Drawn by whoever found no usable floor, and kept by all who raise it. Earlier builds drop it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin: Option<u64>,
 }
 
 impl Stored for RosterFloor {
@@ -37,18 +43,43 @@ fn cluster_of(roster: &Roster) -> u64 {
     words.iter().fold(0, |digest, word| digest ^ u64::from_le_bytes(*word))
 }
 
-fn version_in(object: Option<&Object>, roster: &Roster) -> RosterVersion {
-    let floor = object.and_then(|it| envelope::decode::<RosterFloor>(&it.body).ok());
-    floor.filter(|it| it.cluster == cluster_of(roster)).map_or(RosterVersion(0), |it| it.version)
+/// The floor, if it is the roster's and has not gone back from the version `seen` before it was read.
+fn usable(object: Option<&Object>, roster: &Roster, seen: RosterVersion) -> Option<RosterFloor> {
+    let floor = envelope::decode::<RosterFloor>(&object?.body).ok()?;
+    (floor.cluster == cluster_of(roster) && floor.version >= seen).then_some(floor)
 }
 
-/// One read, which is `sent` beside a read of the roster.
-pub(super) async fn read(shared: &Shared, sent: Instant) {
-    let Ok(object) = shared.bucket.get_once(ROSTER_FLOOR_KEY).await else { return };
+/// One read, which is `sent` beside a read of the roster. Says whether the floor needs [`replace`].
+pub(super) async fn read(shared: &Shared, sent: Instant) -> bool {
+    let seen = shared.lock().0.floor;
+    let Ok(object) = shared.bucket.get_once(ROSTER_FLOOR_KEY).await else { return false };
     let view = shared.view.load_full();
-    match version_in(object.as_ref(), &view.roster) {
-        version if version > view.roster.version => shared.hear_of(version),
-        _ => view.me.into_iter().for_each(|me| shared.clear(&shared.lock().0, me, sent)),
+    let floor = usable(object.as_ref(), &view.roster, seen);
+    let (mut state, _) = shared.lock();
+    let is_same = floor.as_ref().is_some_and(|floor| {
+        state.floor_origin.replace(floor.origin).is_none_or(|known| known == floor.origin)
+    });
+    if !is_same {
+        shared.note_blind_spot();
+    }
+    match floor {
+        Some(RosterFloor { version, .. }) if version > view.roster.version => {
+            drop(state);
+            shared.hear_of(version);
+        }
+        _ => {
+            state.floor = floor.as_ref().map_or(state.floor, |it| it.version.max(state.floor));
+            view.me.into_iter().for_each(|me| shared.clear(&state, me, sent));
+        }
+    }
+    floor.is_none()
+}
+
+/// Writes a floor if there is no usable one. The caller has just found the roster sound.
+pub(super) async fn replace(shared: &Shared) {
+    // The next read tries again.
+    if let Ok(_turn) = shared.raising_floor.try_lock() {
+        let _ = swap_up_to(shared, RosterVersion(0)).await;
     }
 }
 
@@ -58,23 +89,32 @@ pub(super) async fn raise(shared: &Shared, wanted: RosterVersion) -> Result<(), 
         return Ok(());
     }
     let _turn = shared.raising_floor.lock().await;
+    if shared.lock().0.floor >= wanted {
+        return Ok(());
+    }
+    swap_up_to(shared, wanted).await
+}
+
+async fn swap_up_to(shared: &Shared, wanted: RosterVersion) -> Result<(), Unreachable> {
     for _ in 0..MAX_SWAPS {
-        if shared.lock().0.floor >= wanted {
-            return Ok(());
-        }
+        let seen = shared.lock().0.floor;
         let object = shared.bucket.get(ROSTER_FLOOR_KEY).await?;
         let roster = &shared.view.load_full().roster;
-        let mut version = version_in(object.as_ref(), roster);
-        if version < wanted {
-            version = roster.version;
-            let body = envelope::encode(&RosterFloor { cluster: cluster_of(roster), version });
-            let tag = object.map(|it| it.tag);
-            let Swapped::Saved(_) = shared.bucket.swap(ROSTER_FLOOR_KEY, tag.as_ref(), body).await
-            else {
-                continue;
-            };
-        }
-        shared.lock().0.floor = version;
+        let version = match usable(object.as_ref(), roster, seen) {
+            Some(floor) if floor.version >= wanted => floor.version.min(roster.version),
+            floor => {
+                let origin = floor.map_or_else(|| Some(shared.host.random()), |it| it.origin);
+                let (cluster, version) = (cluster_of(roster), roster.version);
+                let body = envelope::encode(&RosterFloor { cluster, version, origin });
+                let tag = object.map(|it| it.tag);
+                match shared.bucket.swap(ROSTER_FLOOR_KEY, tag.as_ref(), body).await {
+                    Swapped::Saved(_) => version,
+                    Swapped::NotSaved | Swapped::Unknown(_) => continue,
+                }
+            }
+        };
+        let (mut state, _) = shared.lock();
+        state.floor = state.floor.max(version);
         return Ok(());
     }
     Err(Unreachable("the roster's floor could not be raised".into()))

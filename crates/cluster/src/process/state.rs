@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -28,6 +29,9 @@ use crate::{
 
 /// Timers fire a little late even on an idle machine.
 const MIN_STALL: Duration = Duration::from_millis(10);
+/// A process that has missed its pulse for this long counts as cut off, so that sound peers evict it.
+/// Peers that were led to the same copy have noticed by then, and leave the copy's roster alone.
+const CUT_OFF_WITHOUT_PULSE: Duration = Duration::from_secs(3);
 
 pub(super) struct Shared {
     pub(super) host: Host,
@@ -44,6 +48,8 @@ pub(super) struct Shared {
     pub(super) proof: ArcSwapOption<Proof>,
     /// What a proof needs beside it. See [`super::roster_floor`].
     clearance: ArcSwapOption<Proof>,
+    /// See [`crate::Cluster::blind_spots`].
+    pub(super) blind_spots: AtomicU64,
     pub(super) raising_floor: AsyncMutex<()>,
     /// Wakes all who wait for a roster read to be answered.
     pub(super) answered: Notify,
@@ -57,8 +63,10 @@ pub(super) struct State {
     pub(super) tag: Tag,
     /// The newest version that a peer or the roster's floor has mentioned.
     pub(super) heard_of: RosterVersion,
-    /// What the roster's floor is known to have reached.
+    /// What the roster's floor is known to have reached, up to the view's version.
     pub(super) floor: RosterVersion,
+    /// The origin of the last usable floor that was read, once one has been.
+    pub(super) floor_origin: Option<Option<u64>>,
     /// The newest version that a head says has admitted its owner, until a read has been judged by it.
     pub(super) expected: RosterVersion,
     pub(super) trust: Trust,
@@ -81,8 +89,8 @@ pub(super) struct State {
 pub(super) struct Checks {
     /// The highest count that the store is known to have held.
     pub(super) saved: u64,
-    /// The store lacks it, and no peer has vouched for that store yet.
-    pub(super) is_missing: bool,
+    /// Since when the store has lacked it, with no peer to vouch for that store.
+    pub(super) missing_since: Option<Instant>,
     /// The read that has yet to be sent, which a new caller may join.
     pub(super) next: Option<future::Shared<Task<Result<bool, Unreachable>>>>,
     pub(super) next_due: Instant,
@@ -134,6 +142,7 @@ impl Shared {
             tag,
             heard_of: view.roster.version,
             floor: RosterVersion(0),
+            floor_origin: None,
             delegated: Vec::new(),
             expected: view.roster.version,
             trust: Trust::Sound,
@@ -156,6 +165,7 @@ impl Shared {
             trusted_lease: state.lease.trusted(),
             proof: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
             clearance: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
+            blind_spots: AtomicU64::new(0),
             raising_floor: AsyncMutex::default(),
             state: Mutex::new(state),
             views: watch::Sender::new(view.clone()),
@@ -192,9 +202,12 @@ impl Shared {
             return;
         }
         state.trust = Trust::Sound;
-        // Without our pulse we count as cut off, but still need to know which members to ask.
-        let proves = !state.pulse.is_missing;
-        if proves {
+        // Without our pulse we prove nothing, but still need to know which members to ask.
+        let proves = state.pulse.missing_since.is_none();
+        if state.pulse.missing_since.is_none_or(|since| now < since + CUT_OFF_WITHOUT_PULSE) {
+            if state.lease.follows_gap(sent) {
+                self.note_blind_spot();
+            }
             state.lease.on_reply(sent, now);
         }
         let before = self.view.load().me;
@@ -262,10 +275,15 @@ impl Shared {
         self.proof.store(None);
     }
 
+    /// Call it before storing the proof or the clearance that ends the blind spot.
+    pub(super) fn note_blind_spot(&self) {
+        self.blind_spots.fetch_add(1, Ordering::SeqCst);
+    }
+
     /// The store may be a copy. We prove nothing until that is settled.
     pub(super) fn miss_pulse(&self) {
-        let (mut state, _) = self.lock();
-        state.pulse.is_missing = true;
+        let (mut state, now) = self.lock();
+        state.pulse.missing_since.get_or_insert(now);
         self.proof.store(None);
     }
 

@@ -27,7 +27,7 @@ use tokio::sync::{Mutex as AsyncMutex, Notify};
 
 use crate::failure::no_longer_owner;
 use crate::state::{State, TailEntry};
-use crate::tenure::{Ending, Tenure};
+use crate::tenure::{Ending, PROOF_LIMIT, Tenure};
 
 /// Garbage that falls due within this share of the grace period is deleted in one request.
 const DELETIONS_PER_GRACE: u32 = 8;
@@ -37,9 +37,6 @@ const MAX_GARBAGE: usize = 1 << 20;
 
 /// The least pause between deletions, however short the grace period.
 const MIN_PAUSE: Duration = Duration::from_millis(100);
-
-/// How long one attempt to confirm this node's membership may take.
-const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
 /// Deletes what one owner has replaced or abandoned, and keeps its marker.
 pub struct Collector {

@@ -57,6 +57,8 @@ pub struct Replica {
     scans: Arc<SharedScans>,
     usage: Arc<Usage>,
     tuning: Tuning,
+    /// The process's count of them when the replica was made, which is before any claim that it serves.
+    pub(crate) first_blind_spots: u64,
 }
 
 impl Replica {
@@ -72,6 +74,7 @@ impl Replica {
             scans: Arc::new(SharedScans::new(context.host.clone(), usage.clone())),
             usage,
             tuning: Tuning::default(),
+            first_blind_spots: context.cluster.blind_spots(),
             context,
             name,
         }

@@ -14,11 +14,9 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created};
-use freshet_cluster::NoProof;
 use freshet_host::{Lane, Task, planted, planted_cost};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
@@ -38,14 +36,11 @@ use crate::head_change::{HeadChange, change_head};
 use crate::planted::acknowledge_unordered;
 use crate::replica::{Committed, Update};
 use crate::state::{Documents, TailEntry};
-use crate::tenure::Tenure;
+use crate::tenure::{PROOF_LIMIT, Tenure};
 
 /// Entries that are sent and not applied. At the default commit interval this rides out a commit that takes a second.
 pub(super) const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
-
-/// How long replies that wrote nothing wait for their proof.
-const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
 /// To send an entry of up to this size takes no memory or time to speak of.
 const SMALL_ENTRY_BYTES: u64 = 1 << 20;
@@ -131,15 +126,9 @@ fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
         if planted("skipped-write-unproved") {
             return replies.into_iter().for_each(|(reply, result)| _ = reply.send(result));
         }
-        let Context { host, cluster, .. } = &*tenure.context;
-        let (proof, confirmed) = futures::join!(
-            cluster.prove(tenure.incarnation, deadline),
-            host.until(deadline, tenure.confirm_saved()),
-        );
-        let confirmed = confirmed.ok().and_then(Result::ok).ok_or(NoProof::TimedOut);
-        let proof = proof.and(confirmed);
+        let proof = tenure.prove_and_confirm(deadline).await;
         for (reply, result) in replies {
-            let _ = reply.send(proof.map_err(unavailable).and(result));
+            let _ = reply.send(proof.clone().and(result));
         }
     });
 }

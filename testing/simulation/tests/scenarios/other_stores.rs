@@ -1,5 +1,6 @@
 //! A copy of the bucket, or a roster that was put back, is not the bucket.
 
+use bytes::Bytes;
 use freshet_bucket::{Precondition, Store};
 use freshet_cluster::{Adoption, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Role, adopt};
 
@@ -279,20 +280,109 @@ fn a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_
 }
 
 #[test]
-#[should_panic(expected = "known bug old_roster")]
 fn so_it_does_if_the_rosters_floor_is_gone_too() {
     tell(
         |_| {},
         async |client| {
             let is_stale = answer_after_a_rollback(client, false, true).await;
+            assert!(!is_stale, "the deleted row is returned");
+        },
+    );
+}
+
+/// Like [`answer_after_a_rollback`] with no peer left, but the owner's clock may stop too. The floor becomes what
+/// `harm` makes of two earlier ones: one from before the roster that is put back, and that roster's own.
+async fn is_stale_after_a_rollback(
+    client: &Client,
+    is_frozen: bool,
+    harm: fn([Option<Bytes>; 2]) -> Option<Bytes>,
+) -> bool {
+    let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+    let (owner, other) = create(client).await;
+    let oldest_floor = storage.read(ROSTER_FLOOR_KEY);
+    fleet.stop(INDEXER).await;
+    fleet.start(INDEXER);
+    client.await_index(NAME).await;
+    sleep(ms(60_000)).await;
+    succeed(client, owner, READ).await;
+    let (older, older_floor) = (storage.read(ROSTER_KEY), storage.read(ROSTER_FLOOR_KEY));
+    let computer = fleet.computer(owner).unwrap();
+    let asleep = if is_frozen { computer.freeze() } else { computer.pause() };
+    sleep(ms(5_000)).await;
+    succeed(client, other, remove(1)).await;
+    fleet.addresses().filter(|it| *it != owner).for_each(|it| fleet.kill(it));
+    sleep(ms(1_000)).await;
+    let latest = storage.read(ROSTER_KEY);
+    storage.overwrite(ROSTER_KEY, older);
+    storage.overwrite(ROSTER_FLOOR_KEY, harm([oldest_floor, older_floor]));
+    drop(asleep);
+    // After the longer wait it has evicted its peers, and written a floor of its own.
+    sleep(ms(fleet.world.dice.within(0..=1) * 10_000)).await;
+    let attempt = client.attempt(owner, NAME, &READ, None, ms(5_000)).await;
+    fleet.kill(owner);
+    sleep(ms(1_000)).await;
+    storage.overwrite(ROSTER_KEY, latest);
+    storage.overwrite(ROSTER_FLOOR_KEY, None);
+    matches!(attempt, Attempt::Answered(Answer::Rows(rows)) if rows.len() == 20)
+}
+
+#[test]
+fn a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| assert!(!is_stale_after_a_rollback(client, false, |[_, it]| it).await),
+        );
+    }
+}
+
+#[test]
+fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still() {
+    for harm in [|_| None, |_| Some("damaged".into()), |[oldest, _]: [Option<Bytes>; 2]| oldest] {
+        tell(
+            |plan| plan.lease = ms(0),
+            async |client| assert!(!is_stale_after_a_rollback(client, true, harm).await),
+        );
+    }
+}
+
+/// Its clock, and every object that a warm query reads, are just as if it had never stopped.
+#[test]
+#[should_panic(expected = "known bug old_roster")]
+fn so_it_does_if_the_floor_is_put_back_exactly_as_it_knew_it() {
+    tell(
+        |plan| plan.lease = ms(0),
+        async |client| {
+            let is_stale = is_stale_after_a_rollback(client, true, |[_, it]| it).await;
             assert!(!is_stale, "known bug old_roster: the deleted row is returned");
+        },
+    );
+}
+
+#[test]
+fn a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head() {
+    tell(
+        |plan| plan.lease = ms(0),
+        async |client| {
+            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+            client.await_index(NAME).await;
+            storage.overwrite(ROSTER_FLOOR_KEY, None);
+            for _ in 0..2 {
+                succeed(client, owner, READ).await;
+                sleep(ms(2_000)).await;
+            }
+            storage.take_requests();
+            succeed(client, owner, READ).await;
+            let mut requests = storage.take_requests().into_iter();
+            assert!(!requests.any(|it| it.verb == Verb::Get && it.key == "heads/tenant"));
+            assert!(storage.read(ROSTER_FLOOR_KEY).is_some());
+            assert_eq!(client.fleet.holders(NAME), [owner]);
         },
     );
 }
 
 /// The floor is sound and current, but it is of a cluster that the sleeper has never heard of.
 #[test]
-#[should_panic(expected = "known bug old_roster")]
 fn a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it() {
     const OPERATOR: usize = 9;
     tell(
@@ -325,7 +415,7 @@ fn a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it() {
             let attempt = client.attempt(owner, NAME, &READ, None, ms(5_000)).await;
             let is_stale =
                 matches!(attempt, Attempt::Answered(Answer::Rows(rows)) if rows.len() == 20);
-            assert!(!is_stale, "known bug old_roster: the deleted row is returned");
+            assert!(!is_stale, "the deleted row is returned");
             storage.overwrite(ROSTER_KEY, latest);
         },
     );

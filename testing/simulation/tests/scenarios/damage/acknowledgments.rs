@@ -231,3 +231,58 @@ fn a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back() {
     });
     told.unwrap();
 }
+
+/// The first attempt waits for a read of the roster. The second finds the change made, and has a lease.
+#[test]
+fn nor_does_it_acknowledge_the_resend_of_such_a_change() {
+    for (change, key) in [
+        (Operation::Delete, Some(1)),
+        (Operation::Delete, None),
+        (Operation::SetReadOnly(true), None),
+    ] {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            (plan.indexers, plan.lease) = (0, ms(4_000));
+            let client = Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            let (owner, other) = create(&client).await;
+            let _unaware = world.cut(Place::Roster, Place::Process(owner));
+            let _alone = world.sever(Place::Process(owner), Place::Processes);
+            let _kept_out = world.refuse_roster_swaps(owner);
+            world.evict(owner);
+            let (head, seal) = ("heads/tenant", slot(NAME, 1, 1));
+            let older = world.storage.read(head);
+            let resend = async {
+                world.wait_for(ms(5_000), || world.storage.read(&seal).is_some()).await.unwrap();
+                world.storage.overwrite(head, older.clone());
+                client.attempt(owner, NAME, &change, key, ms(800)).await;
+                assert_ne!(world.storage.read(head), older, "the swap was saved");
+                client.attempt(owner, NAME, &change, key, ms(5_000)).await
+            };
+            let (attempt, ()) = tokio::join!(resend, succeed(&client, other, READ));
+            assert!(!is_answered(&attempt), "its successor goes on without {change:?}");
+        });
+        told.unwrap();
+    }
+}
+
+/// It would otherwise be held for as long as a proof may take.
+#[test]
+fn a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unreachable() {
+    tell(
+        |_| {},
+        async |client| {
+            let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+            let nothing = Operation::Write(Batch { patches: vec![99], ..Batch::default() });
+            succeed(client, owner, nothing.clone()).await;
+            let cuts =
+                client.fleet.addresses().map(|it| world.sever(Place::Process(it), Place::Bucket));
+            let (cuts, began) = (Vec::from_iter(cuts), world.now());
+            let attempt = client.attempt(owner, NAME, &nothing, None, ms(30_000)).await;
+            assert!(!is_answered(&attempt) && world.now() - began < ms(6_000));
+            drop(cuts);
+            sleep(ms(10_000)).await;
+            succeed(client, owner, nothing).await;
+        },
+    );
+}
