@@ -116,6 +116,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
+| Availability | If every pulse is deleted, the cluster refuses until one process is restarted | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
 | Availability | A query whose reads only trickle is held for up to 58 s, where it was 12. One that advances is held for up to five minutes more | [long_cold_query](bugs/long_cold_query.md) |
 | Availability | Without a lease, an overloaded node's queries wait up to 0.2 s longer. An SDK's repeat of a write waits up to 20 s for room before its 429. An overloaded link refuses some cold queries that would just have been answered | [bursts_stay_overloaded](bugs/bursts_stay_overloaded.md), [repeat_told_unknown](bugs/repeat_told_unknown.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
@@ -141,7 +142,8 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Availability | A job that keeps being lost waits until some indexer has lived as long as its pause, and one restart no longer ends a long pause | [two_deadly_jobs](bugs/two_deadly_jobs.md) |
 | Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |
 | Requests | While requests wait for a proof, a node reads the roster's floor as often as the roster. That is a new object | [old_roster](bugs/old_roster.md) |
-| Requests | A change that changes nothing reads the pulse, and a change of the head reads the roster, with a lease too | [unconfirmed_answers](bugs/unconfirmed_answers.md) |
+| Requests | A change that changes nothing reads the pulse and the roster, and a change of the head reads the roster, with a lease too | [unconfirmed_answers](bugs/unconfirmed_answers.md) |
+| Requests | After a pause or an outage of over 0.8 s, or the loss of the roster's floor, the next request to each open namespace waits for two GETs | [old_roster](bugs/old_roster.md) |
 | Requests | One PUT a second for each process's pulse | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Requests | Up to one PUT in each round trip for the floor of each namespace that is being written, and up to one GET of the pulse for each entry. With a lease too, a node reads the roster up to 100 times a second while writes wait. A claim makes two more GETs and a PUT, and a takeover 26 more GETs in each round trip | [wrong_head](bugs/wrong_head.md), [lost_middle_entry](bugs/lost_middle_entry.md) |
 | Requests | Each fold of SDK writes stores an object of receipts, whose expiry swaps the head. A keyed or resent refusal takes a PUT | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [late_attempt_without_receipt](bugs/late_attempt_without_receipt.md) |

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
-- **Left:** If an old roster is put back under a running cluster, and its floor is lost, goes back too, or was replaced after an adoption, a node that slept through both that and its own eviction can answer from old state until it hears from a peer. `so_it_does_if_the_rosters_floor_is_gone_too` and `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it` are expected to fail.
+- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `so_it_does_if_the_rosters_floor_is_gone_too`, `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it`, `a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too`, `a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still`, `a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
+- **Left:** If a node is frozen together with its clock and is evicted, and then both the roster and its floor are put back exactly as it last read them, it can answer from old state until it hears from a peer. So can a node that is evicted, replaced and put back in that way between two of its reads of the roster, under 0.8 s apart. `so_it_does_if_the_floor_is_put_back_exactly_as_it_knew_it` is expected to fail.
 
 ## How it showed
 
@@ -23,13 +23,25 @@ A node that slept through everything, and that hears from no peer, reads the ver
 Whoever swaps the roster raises that, and a new owner makes sure of it before it acknowledges a change. A query needs a read of the floor beside that of the roster, and a higher version there counts like one that a peer has mentioned.
 So a cluster that starts on an old roster now refuses all requests, until it is adopted. With a lease, a node reads the floor only while something waits for a proof, or once its lease has run out.
 
-If the floor goes back too, every object that a query reads is as the node last knew it. Only the namespace's own objects could tell it more. That would take one more read for each
-namespace and round of queries, and so one for nearly every query where there are many namespaces. It was not built, since the brief allows a warm query no read of its own.
+The floor may be lost too, or go back, or be that of a cluster that was adopted since. But a successor claims a namespace's head before it acknowledges anything. So a process counts its *blind spots*:
+
+- a gap between two answered reads of the roster that is longer than 0.8 s and than its lease, as after a pause or an outage;
+- a floor that is missing, damaged, another cluster's, or lower than it was;
+- a floor with a new *origin*, a random number that is drawn by whoever replaces such a floor. That tells a node which slept through the repair too.
+
+After each, an owner answers only once it has read its own claim in the head. If it finds a successor's there, although its roster still shows it, that roster is old, and is distrusted.
+No floor stops a sound cluster: its owners find their claims, and the floor is replaced. All this only withholds answers or ends a tenure, as a crash would, so the models of ownership are unchanged.
+
+### Why the rest stays
+
+In what is left, the node's clock, its peers' silence and both objects that a warm query reads are just as they would be had it never stopped. In that other history it must answer, and the brief allows the query
+no read of its own. A third shared object would only add one to the list of those that must be put back. The same goes for the head, since a restore of the whole bucket is [a copy that is exactly current](endpoint_leads_to_copy.md).
 
 ## Cost
 
 While queries or writes wait for a proof, a node makes twice the reads: up to 200 a second, about $100 a month more. A query without a lease waits for the later of two replies.
 Each change of the roster takes one more GET and PUT, and each node a GET before its next new namespace acknowledges a change. The floor is a new kind of object, of under 100 bytes.
+After a blind spot, the next request to each open namespace waits for one more round trip, in which its head and its floor are read. While the roster's floor is unusable and cannot be written, every request does.
 
 ## Attempts to break it
 
@@ -39,6 +51,5 @@ With the roster's floor, these were run on real processes and gave the right row
 on an old roster and on a lost one, and a new cluster founded beside a leftover floor. `doctor` passed, and so did rolling restarts that turn the lease on and off.
 In the simulation, a floor that could not be written for 200 s held up only the writes of new owners, and they were normal when tried 30 s later.
 
-A floor that was written *after* an adoption says nothing to a node from before it. So it counts as lost for a node that sleeps through an adoption, if the earlier roster is then put back.
-That was staged in the simulation, with `adopt --force` and no peer left, and the node returned a deleted row.
+A floor that was lost, or written *after* an adoption, said nothing to a sleeping node, which returned a deleted row. Both were staged in the simulation, and led to the look at the head.
 To refuse on such a floor was weighed and dropped: one stray floor of another cluster would then stop every node of a sound one.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_change_that_finds_itself_made_is_not_acknowledged_ahead_of_the_floor`, `nor_is_the_resend_of_a_copy`, `the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged`, `a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
+- **Test:** `a_change_that_finds_itself_made_is_not_acknowledged_ahead_of_the_floor`, `nor_is_the_resend_of_a_copy`, `the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged`, `a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back`, `nor_does_it_acknowledge_the_resend_of_such_a_change`, `a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unreachable` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
 
 ## How it showed
 
@@ -25,9 +25,15 @@ A change of the head waits for a read of the roster, as an entry does. All this 
 
 ## Cost
 
-A change that changes nothing takes a GET of the pulse, and so a round trip with a lease too. It gets a 503 while the floor is behind and cannot be raised.
+A change that changes nothing takes a GET of the pulse and a read of the roster, and so a round trip with a lease too. It gets a 503 while the floor is behind and cannot be raised.
 A deletion, a copy or a change of settings reads the roster beside the swap of its floor. If its owner is evicted just then, its outcome is unknown.
 
 ## Attempts to break it
 
-None yet by anyone but its author. A query could still show a deletion before the floor mentioned it. So could a 404 that a node gave from the head alone, without claiming the namespace. Both were staged, and are [fixed](shown_ahead_of_the_floor.md).
+Someone else broke it by combining the second and the fourth case, in the simulation. With a lease, the deposed owner's first attempt waited for the roster in vain. But the resend found the change made,
+and was acknowledged on the lease alone, while the successor went on without it. An answer that changes nothing now waits for a read of the roster too, whatever the lease.
+
+The two functions that gave such answers are now one. The one for writes had held them for 10 s in an outage, and now refuses as soon as the bucket counts as unreachable.
+These were only read, and showed nothing: a repeat that shares an entry with new writes, receipts of a namespace that does not exist, a creation, and the lifting of a damaged namespace's hold.
+
+A query could still show a deletion before the floor mentioned it. So could a 404 that a node gave from the head alone, without claiming the namespace. Both were staged, and are [fixed](shown_ahead_of_the_floor.md).
