@@ -115,6 +115,7 @@ pub fn parse_schema_update(body: &[u8]) -> Result<WriteRequest, Error> {
     WriteRequest::new(Operations {
         schema: Some(declarations(parse_body(body)?)?),
         create_namespace: Some(false),
+        returns_schema: true,
         ..Operations::default()
     })
 }
@@ -184,6 +185,7 @@ impl WriteBody<'_> {
                     .map(|by_filter| (by_filter, patch.0))
             });
         Ok(Operations {
+            returns_schema: false,
             schema: self.schema.map(declarations).transpose()?,
             metric: self.distance_metric.map(Metric::from),
             shards: None,

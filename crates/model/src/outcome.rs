@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Computed, Document, Id, Measure, MeasuredRecall, Name, Scalar, Schema};
@@ -29,6 +30,10 @@ pub struct WriteOutcome {
     pub rows_remaining: bool,
     /// The size of what was written.
     pub logical_bytes: u64,
+    /// For an update under a key: what its reply says of the namespace, encoded. Receipts are packed, which
+    /// freezes the stored fields, so this is kept in a receipt of its own.
+    #[serde(skip)]
+    pub description: Option<Bytes>,
 }
 
 /// One ranked document, cut down to the query's projection.
@@ -121,7 +126,7 @@ pub struct Size {
 }
 
 /// A description of a namespace. Times are milliseconds since 1970.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metadata {
     /// Its schema.
     pub schema: Arc<Schema>,
@@ -160,7 +165,7 @@ pub enum PurgeChange {
 }
 
 /// How the purging of a namespace's deleted and overwritten rows stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PurgeStatus {
     /// Each leaves the bucket within about this time.
     pub within: Duration,
@@ -171,7 +176,7 @@ pub struct PurgeStatus {
 }
 
 /// What was asked for a pinned namespace, and what it has.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pinning {
     /// The least number of replicas to keep warm.
     pub replicas: usize,
@@ -180,7 +185,7 @@ pub struct Pinning {
 }
 
 /// A namespace's replicas, its owner included.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PinningStatus {
     /// Those that are ready or warming.
     pub replicas: usize,

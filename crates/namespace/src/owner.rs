@@ -9,8 +9,8 @@ use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
-    CopyRequest, Error, Metadata, MetadataUpdate, PurgeChange, PurgeStatus, QueryOutcome, Recall,
-    WriteOutcome,
+    CopyRequest, Error, Metadata, MetadataUpdate, Pinning, PinningStatus, PurgeChange, PurgeStatus,
+    QueryOutcome, Recall, Schema, WriteOutcome,
 };
 use freshet_storage::copies::CopyId;
 use freshet_storage::encrypted_answers::alias;
@@ -18,6 +18,7 @@ use freshet_storage::head::{Aspect, SavedHead};
 use freshet_storage::indexer::Indexer;
 use freshet_storage::position::Position;
 use freshet_storage::purging::AT_ONCE;
+use serde::de::DeserializeOwned;
 
 use crate::call::Call;
 use crate::collect::Collector;
@@ -33,7 +34,7 @@ use crate::purge;
 use crate::replica::{Replica, Update, measure_recall};
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
-use crate::write::{FirstBinding, Identity, Writer};
+use crate::write::{FirstBinding, Identity, Writer, described};
 
 /// A namespace that this node may answer for and change.
 pub struct Owner {
@@ -112,23 +113,52 @@ impl Owner {
         Ok(metadata)
     }
 
-    /// Changes the namespace's settings. Once it is read-only, no write commits.
+    /// Changes the namespace's settings. Once it is read-only, no write commits. The reply gives
+    /// `status` as that of any pinning.
     pub async fn update_metadata(
         &self,
         call: &Call,
         identity: Identity,
         update: MetadataUpdate,
-    ) -> Result<(Metadata, usize), Failure> {
-        self.writer.update_metadata(call, identity, update).await?;
-        Ok(self.metadata_after_update(call).await?)
+        status: PinningStatus,
+    ) -> Result<Metadata, Failure> {
+        let describe_after = |MetadataUpdate { pinned_replicas, read_only }| {
+            let mut metadata = self.replica.summary_after_update()?.metadata;
+            let replicas = pinned_replicas.map_or(self.tenure.pinned_replicas(), usize::from);
+            metadata.pinning = (replicas > 0).then_some(Pinning { replicas, status });
+            metadata.properties.read_only = read_only.unwrap_or(metadata.properties.read_only);
+            Ok::<_, Error>(metadata)
+        };
+        let describe = || describe_after(update).ok();
+        let outcome = self.writer.update_metadata(call, identity, update, describe).await?;
+        Ok(self
+            .reply_to_update(call, &outcome, || describe_after(MetadataUpdate::default()))
+            .await?)
     }
 
-    /// Describes the namespace to a client whose update this owner has just answered, and says how
-    /// many replicas are pinned.
-    pub async fn metadata_after_update(&self, call: &Call) -> Result<(Metadata, usize), Error> {
-        let read = (self.replica.summary_after_update()?.metadata, self.tenure.pinned_replicas());
+    /// The reply to an update of the schema, which this owner has just answered with `outcome`.
+    pub async fn schema_after_update(
+        &self,
+        call: &Call,
+        outcome: &WriteOutcome,
+    ) -> Result<Arc<Schema>, Error> {
+        let present = || Ok(self.replica.summary_after_update()?.metadata.schema);
+        self.reply_to_update(call, outcome, present).await
+    }
+
+    /// The description that came with `outcome`. Failing that, the `present` one, which may show a later change.
+    async fn reply_to_update<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        outcome: &WriteOutcome,
+        present: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if let Some(description) = described(outcome) {
+            return Ok(description);
+        }
+        let description = present()?;
         self.tenure.await_floor_after_change(call.deadline).await?;
-        Ok(read)
+        Ok(description)
     }
 
     /// Says how the purging of deleted rows stands.
@@ -144,8 +174,14 @@ impl Owner {
         change: PurgeChange,
     ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
-        self.writer.change_purging(call, identity, change).await?;
-        Ok(purge::status_after_change(&self.tenure, call.deadline).await?)
+        let (tenure, is_keyed) = (&self.tenure, matches!(identity, Identity::Keyed { .. }));
+        // Read first, since the head's lock can be slow to come, and writes are paused meanwhile.
+        let before = if is_keyed { Some(purge::read(tenure, call.deadline).await?) } else { None };
+        let describe = || before.map(|before| purge::foresee(tenure, before, change));
+        match described(&self.writer.change_purging(call, identity, change, describe).await?) {
+            Some(status) => Ok(status),
+            None => Ok(purge::status_after_change(tenure, call.deadline).await?),
+        }
     }
 
     /// Compares approximate with exact search, on one snapshot.

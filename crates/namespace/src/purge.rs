@@ -8,6 +8,7 @@ use freshet_storage::purging::{Purging, wait_ms};
 
 use crate::failure::Failure;
 use crate::settings::Settings;
+use crate::state::Documents;
 use crate::tenure::Tenure;
 
 /// Refuses a time that is over the operator's, or that sweeps could not keep to for a namespace that
@@ -20,12 +21,32 @@ pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(
     Ok(())
 }
 
-/// How purging stands, with every change that has been acknowledged.
-pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
+/// What the head says of purging, and the documents that go with it. No proof vouches for them yet.
+pub(crate) async fn read(
+    tenure: &Tenure,
+    deadline: Instant,
+) -> Result<(Purging, Documents), Error> {
     let saved = tenure.context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
     let saved = saved.ok_or_else(|| unavailable("the namespace's head is being changed"))?;
-    let (purging, documents) = (saved.head.purging.clone(), tenure.replica.documents()?);
-    drop(saved);
+    Ok((saved.head.purging.clone(), tenure.replica.documents()?))
+}
+
+/// How purging will stand after `change`, given what was [`read`].
+pub(crate) fn foresee(
+    tenure: &Tenure,
+    (mut purging, documents): (Purging, Documents),
+    change: PurgeChange,
+) -> PurgeStatus {
+    if let PurgeChange::Within(time) = change {
+        purging.within = time;
+    }
+    let status = describe(tenure, &purging, &documents.with_hidden_rows());
+    PurgeStatus { is_purging: status.is_purging || change == PurgeChange::Now, ..status }
+}
+
+/// How purging stands, with every change that has been acknowledged.
+pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
+    let (purging, documents) = read(tenure, deadline).await?;
     tenure.prove(deadline).await?;
     let with_hidden_rows = documents.with_hidden_rows();
     documents.into_live(&tenure.name)?;

@@ -278,7 +278,8 @@ impl TailEntry {
         let upserts =
             changes.upserts.iter().map(|document| backlog_bytes(&document.id, Some(document)));
         let deletes = changes.deletes.iter().map(|id| backlog_bytes(id, None));
-        let backlog_bytes = upserts.chain(deletes).chain(null_bytes.map(u64::from)).sum();
+        let others = receipts.iter().map(Receipt::backlog_bytes).chain(null_bytes.map(u64::from));
+        let backlog_bytes = upserts.chain(deletes).chain(others).sum();
         Self {
             position: *position,
             backlog_bytes,

@@ -12,7 +12,7 @@ use freshet_host::{Host, Instant};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning,
-    PurgeChange, PurgeStatus, QueryOutcome, Recall, Size, WriteOutcome,
+    PinningStatus, PurgeChange, PurgeStatus, QueryOutcome, Recall, Schema, Size, WriteOutcome,
 };
 use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
@@ -290,40 +290,39 @@ impl Namespaces {
         // Read first, so that the proof which follows covers it too.
         let replicas = owned.owner.tenure().pinned_replicas();
         let metadata = owned.for_request().metadata(call).await?;
-        Ok(self.with_pinning(&owned, replicas, metadata))
+        let status = self.pinning_status(&owned);
+        Ok(Metadata { pinning: (replicas > 0).then_some(Pinning { replicas, status }), ..metadata })
     }
 
-    fn with_pinning(&self, owned: &Owned, replicas: usize, metadata: Metadata) -> Metadata {
-        let status = owned.plan.lock().status(self.registry.context.host.wall_time());
-        Metadata { pinning: (replicas > 0).then_some(Pinning { replicas, status }), ..metadata }
+    fn pinning_status(&self, owned: &Owned) -> PinningStatus {
+        owned.plan.lock().status(self.registry.context.host.wall_time())
     }
 
-    /// Applies a schema update, and then describes the namespace.
+    /// Applies a schema update, and gives the schema after it.
     pub async fn update_schema(
         &self,
         call: &Call,
         update: Arc<WriteRequest>,
         identity: Identity,
-    ) -> Result<Metadata, Failure> {
-        let (_, owned) = Box::pin(self.open_and_write(call, update, identity)).await?;
+    ) -> Result<Arc<Schema>, Failure> {
+        let (outcome, owned) = Box::pin(self.open_and_write(call, update, identity)).await?;
         let owned = owned.ok_or_else(|| not_found(&call.name))?;
-        Ok(owned.owner.metadata_after_update(call).await?.0)
+        Ok(owned.owner.schema_after_update(call, &outcome).await?)
     }
 
-    /// Changes the namespace's settings, and then describes it.
+    /// Changes the namespace's settings, and describes it after that.
     pub async fn update_metadata(
         &self,
         call: &Call,
         update: MetadataUpdate,
         identity: Identity,
     ) -> Result<Metadata, Failure> {
-        if update == MetadataUpdate::default() {
+        if update == MetadataUpdate::default() && !matches!(identity, Identity::Keyed { .. }) {
             return self.metadata(call).await;
         }
         let owned = self.open_to_change(call, identity).await?;
-        let owner = owned.for_request();
-        let (metadata, replicas) = owner.update_metadata(call, identity, update).await?;
-        Ok(self.with_pinning(&owned, replicas, metadata))
+        let status = self.pinning_status(&owned);
+        owned.for_request().update_metadata(call, identity, update, status).await
     }
 
     /// Says how the purging of deleted rows stands.

@@ -275,8 +275,8 @@ impl Owner {
                 let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
                 self.check_writable(work)?;
                 let identity = self.identity(work).await;
-                let metadata = namespaces.update_schema(call, Arc::new(update), identity).await?;
-                api::render_schema(&metadata.schema)
+                let schema = namespaces.update_schema(call, Arc::new(update), identity).await?;
+                api::render_schema(&schema)
             }
             Operation::UpdateMetadata => {
                 let (update, _memory) = self.parse(work, api::parse_metadata_update).await?;

@@ -6,19 +6,28 @@
 //! under a second hash instead. Whoever can guess the key can read the answer too.
 //!
 //! Nobody can guess a random key, so its answer is always encrypted, and no purge has to wait for it.
+//!
+//! The reply to an update describes the namespace. That description is kept in a second receipt, which is
+//! saved with the first and expires with it. It is always encrypted, since it may outlive the namespace.
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::digest::{Digest, SHA256, digest};
+use bytes::Bytes;
 use freshet_format::encoding;
 use freshet_model::{Error, WriteOutcome};
 
+use crate::age::Age;
 use crate::errors::damaged;
 use crate::receipts::{Applied, Receipt, Refusal, RequestHash};
 
 /// The hash under which the encrypted receipt of `key` is filed.
 pub fn alias(key: RequestHash) -> RequestHash {
-    let digest = derive("alias", key);
-    RequestHash(u128::from_le_bytes(std::array::from_fn(|index| digest.as_ref()[index])))
+    derive_hash("alias", key)
+}
+
+/// The hash under which the description in the answer to `key` is filed.
+pub fn description_alias(key: RequestHash) -> RequestHash {
+    derive_hash("description", key)
 }
 
 /// Leaves a receipt as it is if it holds no ids.
@@ -29,24 +38,47 @@ pub fn encrypt(receipt: Receipt, is_key_random: bool) -> Receipt {
     }
     let mut bytes = Vec::new();
     encoding::write(answer, &[], &mut bytes);
-    // One key can get different answers over time, and no two may share a nonce.
-    let nonce = digest(&SHA256, &[derive("nonce", receipt.hash).as_ref(), &bytes].concat());
-    let nonce: [u8; NONCE_LEN] = std::array::from_fn(|index| nonce.as_ref()[index]);
-    cipher(receipt.hash)
-        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
-        .expect("an answer is far shorter than the cipher's limit");
-    let answer = [&nonce[..], &bytes].concat().into();
+    let answer = seal(receipt.hash, bytes);
     let applied = Applied::Encrypted { request: *request, answer, is_key_random };
     Receipt { hash: alias(receipt.hash), issued: receipt.issued, applied }
 }
 
 /// Reads the answer of an [`Applied::Encrypted`].
 pub fn decrypt(key: RequestHash, answer: &[u8]) -> Result<Result<WriteOutcome, Refusal>, Error> {
+    encoding::read(&open(key, answer)?, &[]).map_err(|error| damaged("a receipt", error))
+}
+
+/// The second receipt of `key`. It is of a kind that earlier builds read, and they never look it up.
+pub fn encrypt_description(key: RequestHash, description: &[u8], issued: Age) -> Receipt {
+    let (hash, answer) = (description_alias(key), seal(key, description.to_vec()));
+    // It holds no ids, so no purge need wait for it.
+    let applied = Applied::Encrypted { request: hash, answer, is_key_random: true };
+    Receipt { hash, issued, applied }
+}
+
+/// Reads what [`encrypt_description`] kept.
+pub fn decrypt_description(key: RequestHash, applied: &Applied) -> Result<Option<Bytes>, Error> {
+    let Applied::Encrypted { answer, .. } = applied else { return Ok(None) };
+    Ok(Some(open(key, answer)?.into()))
+}
+
+fn seal(key: RequestHash, mut bytes: Vec<u8>) -> Bytes {
+    // One key can get different answers over time, and no two may share a nonce.
+    let nonce = digest(&SHA256, &[derive("nonce", key).as_ref(), &bytes].concat());
+    let nonce: [u8; NONCE_LEN] = std::array::from_fn(|index| nonce.as_ref()[index]);
+    cipher(key)
+        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
+        .expect("an answer is far shorter than the cipher's limit");
+    [&nonce[..], &bytes].concat().into()
+}
+
+fn open(key: RequestHash, sealed: &[u8]) -> Result<Vec<u8>, Error> {
     let read = || {
-        let (nonce, encrypted) = answer.split_first_chunk()?;
+        let (nonce, encrypted) = sealed.split_first_chunk()?;
         let (nonce, mut bytes) = (Nonce::assume_unique_for_key(*nonce), encrypted.to_vec());
-        let plain = cipher(key).open_in_place(nonce, Aad::empty(), &mut bytes).ok()?;
-        encoding::read(plain, &[]).ok()
+        let length = cipher(key).open_in_place(nonce, Aad::empty(), &mut bytes).ok()?.len();
+        bytes.truncate(length);
+        Some(bytes)
     };
     read().ok_or_else(|| damaged("a receipt", "its key does not decrypt its answer"))
 }
@@ -54,6 +86,11 @@ pub fn decrypt(key: RequestHash, answer: &[u8]) -> Result<Result<WriteOutcome, R
 fn cipher(key: RequestHash) -> LessSafeKey {
     let key = UnboundKey::new(&CHACHA20_POLY1305, derive("cipher", key).as_ref());
     LessSafeKey::new(key.expect("a SHA-256 is as long as the cipher's key"))
+}
+
+fn derive_hash(purpose: &str, key: RequestHash) -> RequestHash {
+    let digest = derive(purpose, key);
+    RequestHash(u128::from_le_bytes(std::array::from_fn(|index| digest.as_ref()[index])))
 }
 
 fn derive(purpose: &str, RequestHash(key): RequestHash) -> Digest {

@@ -157,6 +157,17 @@ impl Receipt {
         }
     }
 
+    /// What it adds to the backlog. Other receipts are small, or come with the rows that they list. But a
+    /// tiny request can leave the [description](crate::encrypted_answers) of a large schema.
+    pub fn backlog_bytes(&self) -> u64 {
+        match &self.applied {
+            Applied::Encrypted { request, answer, .. } if *request == self.hash => {
+                answer.len().saturating_sub(MAX_REFUSAL_BYTES) as u64
+            }
+            _ => 0,
+        }
+    }
+
     /// About the memory that it takes.
     pub fn memory_bytes(&self) -> usize {
         let held_bytes = match &self.applied {

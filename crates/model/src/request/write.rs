@@ -42,6 +42,8 @@ pub struct Operations {
     pub delete_condition: Option<Expression>,
     /// `return_affected_ids`
     pub return_affected_ids: bool,
+    /// Whether the reply is the schema, as it is for an update of that alone.
+    pub returns_schema: bool,
 }
 
 /// The documents that a by-filter operation asks for.
@@ -82,6 +84,11 @@ impl WriteRequest {
             || operations.delete_by_filter.is_some()
             || operations.upsert_condition.is_some()
             || operations.delete_condition.is_some()
+    }
+
+    /// See [`Operations::returns_schema`].
+    pub fn returns_schema(&self) -> bool {
+        self.0.returns_schema
     }
 
     /// Whether it could create its namespace, or make it larger.

@@ -17,6 +17,7 @@ use freshet_storage::age::Age;
 use freshet_storage::encrypted_answers::{alias, decrypt};
 use freshet_storage::receipts::{Applied, Effect, Receipt, Refusal, RequestHash};
 
+use super::descriptions;
 use super::identity::Identity;
 use super::receipt_table::ReceiptTable;
 
@@ -39,7 +40,10 @@ pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
         Identity::Anonymous => return Ok(Verdict::Apply),
         Identity::Keyed { key, request, .. } => match find_key(table, key, now) {
             Some(Applied::Answered { request: first, answer }) if *first == request => {
-                return Ok(Verdict::Repeat(answer.clone().map_err(Error::from)));
+                return Ok(Verdict::Repeat(match answer.clone() {
+                    Ok(outcome) => Ok(descriptions::restore(table, key, outcome, now)?),
+                    Err(refusal) => Err(refusal.into()),
+                }));
             }
             Some(Applied::Encrypted { request: first, answer, .. }) if *first == request => {
                 return Ok(Verdict::Repeat(decrypt(key, answer)?.map_err(Error::from)));
@@ -123,7 +127,9 @@ pub(super) fn issue(
     let (hash, applied) = match identity {
         Identity::Anonymous => return None,
         Identity::Keyed { key, request, .. } => {
-            (key, Applied::Answered { request, answer: answer.cloned() })
+            // The description has a receipt of its own.
+            let answer = answer.map(|it| WriteOutcome { description: None, ..it.clone() });
+            (key, Applied::Answered { request, answer })
         }
         Identity::Numbered { request, retry_count } => {
             let effect = answer.ok().filter(|_| is_change).map(Effect::of);

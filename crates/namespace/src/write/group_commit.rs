@@ -19,6 +19,7 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, OwnedMutexGuard, RwLock, mpsc};
 
 use super::bind::bind;
 use super::commit::{Commit, Replies};
+use super::descriptions;
 use super::duplicates::{Answer, Verdict, ambiguous, judge};
 use super::identity::Identity;
 use super::lookups::too_many_lookups;
@@ -236,7 +237,10 @@ impl GroupCommit {
             Content::Write(write) => match self.prepare(write, &verdict, reply).await {
                 Ok(Prepared::Later) => return None,
                 Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
-                Ok(Prepared::Change(schema, resolved)) => {
+                Ok(Prepared::Change(schema, mut resolved)) => {
+                    let describe = || write.request.returns_schema().then_some(&schema);
+                    resolved.outcome.description =
+                        descriptions::encode(submission.identity, describe);
                     let candidate = Candidate { schema, resolved, identity: submission.identity };
                     match self.admit(candidate, submission, reply) {
                         Ok(outcome) => return Some(Ok(outcome)),
@@ -255,7 +259,7 @@ impl GroupCommit {
         };
         let (tenure, now) = (&self.tenure, self.tenure.context.host.now());
         let time = (now, tenure.clock.age_at(now));
-        Some(self.sequencer.record(submission.identity, answer, &tenure.backlog.lock(), time))
+        Some(self.sequencer.record(submission.identity, answer, &mut tenure.backlog.lock(), time))
     }
 
     /// Works out what a write would do if it came next.

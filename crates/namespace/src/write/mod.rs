@@ -13,6 +13,7 @@
 
 mod bind;
 mod commit;
+mod descriptions;
 mod duplicates;
 mod group_commit;
 mod identity;
@@ -26,6 +27,7 @@ mod unlogged;
 mod writer;
 
 pub use bind::FirstBinding;
+pub(crate) use descriptions::described;
 pub(crate) use group_commit::PausedWrites;
 pub use identity::Identity;
 pub(crate) use unlogged::Replacement;

@@ -16,6 +16,7 @@ use freshet_storage::log::Entry;
 use freshet_storage::position::{Position, Slot};
 use freshet_storage::receipts::Receipt;
 
+use super::descriptions;
 use super::duplicates::{Answer, issue};
 use super::identity::Identity;
 use super::receipt_table::ReceiptTable;
@@ -121,6 +122,8 @@ impl Sequencer {
         let schema_changed = !self.has_schema(Some(&schema));
         let null_bytes = self.null_bytes(&schema, &writes);
         let bytes = writes.iter().map(|(id, document)| backlog_bytes(id, document.as_ref()));
+        let description = descriptions::issue(identity, &outcome, age);
+        let bytes = bytes.chain(description.as_ref().map(Receipt::backlog_bytes));
         let bytes = bytes.sum::<u64>() + null_bytes;
         let is_change = !writes.is_empty() || schema_changed;
         if is_change || identity.may_be_resend() {
@@ -134,6 +137,7 @@ impl Sequencer {
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
         self.add_receipt(identity, issue(identity, Ok(&outcome), is_change, age));
+        self.add_receipt(identity, description);
         Ok(outcome)
     }
 
@@ -142,14 +146,19 @@ impl Sequencer {
         &mut self,
         identity: Identity,
         answer: Answer,
-        backlog: &Backlog,
+        backlog: &mut Backlog,
         (now, age): (Instant, Age),
     ) -> Answer {
         let receipt = issue(identity, answer.as_ref(), false, age);
+        let description =
+            answer.as_ref().ok().and_then(|it| descriptions::issue(identity, it, age));
         if receipt.is_some() && self.schema.is_some() {
-            backlog.check(0, now)?;
+            let bytes = description.as_ref().map_or(0, Receipt::backlog_bytes);
+            backlog.reserve(bytes, now)?;
+            self.group.reserved_bytes += bytes;
         }
         self.add_receipt(identity, receipt);
+        self.add_receipt(identity, description);
         answer
     }
 

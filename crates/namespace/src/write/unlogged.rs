@@ -10,14 +10,18 @@
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
+use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_host::planted;
-use freshet_model::{Error, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
+use freshet_model::{
+    Error, Metadata, MetadataUpdate, Properties, PurgeChange, PurgeStatus, WriteOutcome,
+};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::purging::PurgeRequest;
 use freshet_storage::receipts::Receipt;
 use tokio::sync::oneshot;
 
+use super::descriptions;
 use super::duplicates::{Verdict, ambiguous, issue};
 use super::group_commit::{GroupCommit, PausedWrites};
 use super::identity::Identity;
@@ -68,7 +72,7 @@ impl Writer {
             outputs: vec![],
             outcome: WriteOutcome::default(),
         };
-        self.change(call, identity, &lost, allowed, || Change::Replace(Box::new(nothing)))
+        self.change(call, identity, &lost, allowed, || None, || Change::Replace(Box::new(nothing)))
             .await
             .map(drop)
     }
@@ -92,16 +96,18 @@ impl Writer {
             let saved = context.host.until(call.deadline, floor.catch_up()).await;
             saved.map_err(|_| unavailable("the namespace's floor is being saved"))??;
         }
-        self.change(call, identity, &[], allowed, || Change::Replace(Box::new(replacement()))).await
+        let change = || Change::Replace(Box::new(replacement()));
+        self.change(call, identity, &[], allowed, || None, change).await
     }
 
-    /// Changes the namespace's settings, all in one step.
+    /// Changes the namespace's settings, all in one step. `describe` says how it will be afterwards.
     pub async fn update_metadata(
         &self,
         call: &Call,
         identity: Identity,
         update: MetadataUpdate,
-    ) -> Result<(), Failure> {
+        describe: impl FnOnce() -> Option<Metadata>,
+    ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| {
             // Otherwise a read-only namespace that is damaged could never be deleted.
             let is_damaged = matches!(state.documents, Documents::Damaged(_));
@@ -112,16 +118,18 @@ impl Writer {
             Ok(update.read_only.is_some_and(|it| it != state.properties.read_only)
                 || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
-        self.change(call, identity, &[], allowed, || Change::Metadata(update)).await.map(drop)
+        let describe = || descriptions::encode(identity, describe);
+        self.change(call, identity, &[], allowed, describe, || Change::Metadata(update)).await
     }
 
-    /// Changes when deleted rows are purged.
+    /// Changes when deleted rows are purged. `describe` says how that will stand afterwards.
     pub async fn change_purging(
         &self,
         call: &Call,
         identity: Identity,
         change: PurgeChange,
-    ) -> Result<(), Failure> {
+        describe: impl FnOnce() -> Option<PurgeStatus>,
+    ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| {
             state.documents.clone().into_live(&call.name)?;
             Ok(change != PurgeChange::Within(self.tenure.purge_within()))
@@ -131,28 +139,31 @@ impl Writer {
             (PurgeChange::Now, Identity::Numbered { .. }) => Identity::Anonymous,
             _ => identity,
         };
-        self.change(call, identity, &[], allowed, || Change::Purging(change)).await.map(drop)
+        let describe = || descriptions::encode(identity, describe);
+        self.change(call, identity, &[], allowed, describe, || Change::Purging(change)).await
     }
 
     /// `allowed` refuses the change, or says whether it would change anything. The change does without
-    /// the `lost` objects of receipts, and drops them.
+    /// the `lost` objects of receipts, and drops them. `describe` is called while writes are paused.
     async fn change(
         &self,
         call: &Call,
         identity: Identity,
         lost: &[ObjectId],
         allowed: impl Fn(&State) -> Result<bool, Error>,
+        describe: impl FnOnce() -> Option<Bytes>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
         let mut paused = self.pause(call.deadline).await?;
         let verdict = paused.group_commit.judge_without(lost, identity).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
-                return self.apply(call, identity, lost.to_vec(), paused, change).await;
+                return self.apply(call, identity, lost.to_vec(), paused, describe(), change).await;
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
             (Ok(Verdict::Ambiguous(_)), Ok(true)) => Err(ambiguous()),
-            (Ok(_), permission) => permission.map(|_| WriteOutcome::default()),
+            (Ok(_), permission) => permission
+                .map(|_| WriteOutcome { description: describe(), ..WriteOutcome::default() }),
             (Err(error), _) => Err(error),
         };
         drop(paused);
@@ -170,6 +181,7 @@ impl Writer {
         identity: Identity,
         lost: Vec<ObjectId>,
         paused: PausedWrites,
+        description: Option<Bytes>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
         let (tenure, context) = (&self.tenure, &self.tenure.context);
@@ -177,13 +189,20 @@ impl Writer {
         let change = change();
         let outcome = match &change {
             Change::Replace(replacement) => replacement.outcome.clone(),
-            Change::Metadata(_) | Change::Purging(_) => WriteOutcome::default(),
+            Change::Metadata(_) | Change::Purging(_) => {
+                WriteOutcome { description, ..WriteOutcome::default() }
+            }
         };
-        let receipt = issue(identity, Ok(&outcome), true, tenure.age());
+        let now = tenure.age();
+        let issued = [
+            issue(identity, Ok(&outcome), true, now),
+            descriptions::issue(identity, &outcome, now),
+        ];
+        let issued = issued.into_iter().flatten().collect();
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
         let (done, finished) = oneshot::channel();
         context.host.detach(async move {
-            let _ = done.send(swap(paused, change, receipt, &lost).await);
+            let _ = done.send(swap(paused, change, issued, &lost).await);
         });
         let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
         swapped.ok_or_else(unsettled)??;
@@ -199,7 +218,7 @@ impl Writer {
 async fn swap(
     mut paused: PausedWrites,
     change: Change,
-    receipt: Option<Receipt>,
+    issued: Vec<Receipt>,
     lost: &[ObjectId],
 ) -> Result<(), Error> {
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
@@ -249,7 +268,7 @@ async fn swap(
         _ => None,
     };
     collector.ensure_marker().await?;
-    receipts.extend(receipt.clone());
+    receipts.extend(issued.clone());
     if planted("metadata-leaves-no-receipt") && replacement.is_none() {
         receipts.clear();
     }
@@ -268,7 +287,7 @@ async fn swap(
     if let Some(documents) = &replacement {
         sequencer.restart(documents);
     }
-    if let Some(receipt) = receipt {
+    for receipt in issued {
         sequencer.receipts.remember(receipt);
     }
     Ok(())

@@ -75,7 +75,6 @@ fn an_abandoned_attempt_to_lift_a_hold_does_not_lift_the_next() {
 
 /// Its reply describes the namespace, and a receipt keeps no description.
 #[test]
-#[should_panic(expected = "known bug resent_update_describes_the_present")]
 fn a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted() {
     tell(
         |_| {},
@@ -86,8 +85,7 @@ fn a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted() {
             }
             let resent = client.attempt(0, "held", &HOLD, Some(1_002), ms(30_000)).await;
             assert_eq!(client.insist(1_005, "held", &READ).await.0, Answer::Absent);
-            let is_repeated = resent == Attempt::Answered(Answer::Yes);
-            assert!(is_repeated, "known bug resent_update_describes_the_present");
+            assert_eq!(resent, Attempt::Answered(Answer::Yes));
         },
     );
 }

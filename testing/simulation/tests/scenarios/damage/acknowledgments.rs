@@ -286,3 +286,71 @@ fn a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unrea
         },
     );
 }
+
+#[test]
+fn every_kind_of_update_repeats_its_first_reply_under_a_new_owner_and_after_a_deletion() {
+    let updates = [
+        ("POST", "schema", json!({"extra": {"type": "string", "full_text_search": true}})),
+        ("PATCH", "metadata", json!({"pinning": {"replicas": 1}})),
+        ("PATCH", "metadata", json!({"read_only": true})),
+        ("PATCH", "metadata", json!({"read_only": false})),
+        ("PATCH", "metadata", json!({})),
+        ("PATCH", "purge", json!({"within_seconds": 7200})),
+        ("POST", "purge", Value::Null),
+    ];
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..1).await;
+        // Each is made under two keys, and changes nothing the second time.
+        let send_all = async || {
+            let mut replies = Vec::new();
+            for (number, (method, path, body)) in updates.iter().flat_map(|it| [it, it]).enumerate()
+            {
+                let (path, key) = (format!("/v1/namespaces/{NAME}/{path}"), number.to_string());
+                let (status, reply) = rig.call(method, &path, body.clone(), Some(&key)).await;
+                assert_eq!(status, 200, "{path}: {reply}");
+                replies.push(reply);
+            }
+            replies
+        };
+        let first = send_all().await;
+        assert_eq!(first[0]["extra"]["type"], "string");
+        assert_eq!(first[2]["pinning"]["replicas"], 1);
+        assert_eq!((&first[4]["read_only"], &first[6]["read_only"]), (&json!(true), &Value::Null));
+        assert_eq!(
+            (&first[10]["within_seconds"], &first[12]["is_purging"]),
+            (&json!(7200), &json!(true))
+        );
+
+        rig.call("POST", "/v1/namespaces/tenant/schema", json!({"later": "int"}), None).await;
+        rig.append(NAME, 1..5).await;
+        assert_eq!(send_all().await, first);
+        rig.restart_node().await;
+        assert_eq!(send_all().await, first);
+        rig.delete(NAME).await;
+        assert_eq!(send_all().await, first);
+        rig.restart_node().await;
+        assert_eq!(send_all().await, first);
+        assert_eq!(rig.rows(NAME).await, Err(404));
+    });
+}
+
+#[test]
+fn the_kept_replies_to_updates_count_against_the_backlog() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.indexers, plan.settings.backlog_limit_bytes) = (1, 0, 1 << 20);
+        let rig = Rig { fleet: Fleet::launch(&world, plan), world };
+        rig.fleet.settle().await;
+        rig.append(NAME, 0..1).await;
+        let wide = Value::from_iter((0..1000).map(|it| (format!("{it:a>100}"), "int")));
+        assert_eq!(rig.call("POST", "/v1/namespaces/tenant/schema", wide, None).await.0, 200);
+        for key in 0..20 {
+            let (path, key) = ("/v1/namespaces/tenant/metadata", key.to_string());
+            if rig.call("PATCH", path, json!({"read_only": false}), Some(&key)).await.0 == 429 {
+                return;
+            }
+        }
+        panic!("the tail holds 20 descriptions of over 100 KB");
+    });
+    told.unwrap();
+}

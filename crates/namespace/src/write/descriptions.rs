@@ -1,0 +1,52 @@
+//! Keeps what the reply to a keyed update says of the namespace, so that a resend gets the same.
+//!
+//! An update of the schema, the settings or the purging is answered with the whole of that. So the
+//! description is made *before* the update is saved, and is saved with its receipt. The first reply is
+//! made from it too. An update without a key is described afterwards, from the owner's state.
+
+use bytes::Bytes;
+use freshet_format::encoding;
+use freshet_model::{Error, WriteOutcome};
+use freshet_storage::age::Age;
+use freshet_storage::encrypted_answers::{
+    decrypt_description, description_alias, encrypt_description,
+};
+use freshet_storage::receipts::{Receipt, RequestHash};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::identity::Identity;
+use super::receipt_table::ReceiptTable;
+
+/// For [`WriteOutcome::description`]. Only a key is owed one.
+pub(super) fn encode<T: Serialize>(
+    identity: Identity,
+    describe: impl FnOnce() -> Option<T>,
+) -> Option<Bytes> {
+    let description = matches!(identity, Identity::Keyed { .. }).then(describe)??;
+    let mut bytes = Vec::new();
+    encoding::write(&description, &[], &mut bytes);
+    Some(bytes.into())
+}
+
+/// `None` if the update had no key, or an earlier build answered it.
+pub(crate) fn described<T: DeserializeOwned>(outcome: &WriteOutcome) -> Option<T> {
+    encoding::read(outcome.description.as_ref()?, &[]).ok()
+}
+
+/// The receipt to save beside the attempt's own, if its `outcome` has a description.
+pub(super) fn issue(identity: Identity, outcome: &WriteOutcome, now: Age) -> Option<Receipt> {
+    let Identity::Keyed { key, .. } = identity else { return None };
+    Some(encrypt_description(key, outcome.description.as_ref()?, now))
+}
+
+/// The first `outcome` of `key`, with its description again.
+pub(super) fn restore(
+    table: &ReceiptTable,
+    key: RequestHash,
+    outcome: WriteOutcome,
+    now: Age,
+) -> Result<WriteOutcome, Error> {
+    let Some(kept) = table.keyed(description_alias(key), now) else { return Ok(outcome) };
+    Ok(WriteOutcome { description: decrypt_description(key, kept)?, ..outcome })
+}
