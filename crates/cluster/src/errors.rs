@@ -32,6 +32,12 @@ impl JoinError {
         ))
     }
 
+    pub(crate) fn old_roster() -> Self {
+        let reason = "the roster is older than `roster-floor` says: put back the latest, or stop \
+             every process and run `freshet adopt --force`";
+        Self(reason.into())
+    }
+
     pub(crate) fn copied(location: &str, evidence: &str) -> Self {
         Self(format!(
             "{location} holds a copy of another cluster: {evidence}. To make the copy a cluster \

@@ -75,7 +75,12 @@ impl Cluster {
                 host.spawn(reader::run(shared.clone())),
                 host.spawn(watcher::run(shared.clone())),
             ];
-            let pulse = Pulse::begin(&shared).await;
+            let (pulse, is_old) =
+                futures::join!(Pulse::begin(&shared), reader::is_behind_floor(&shared));
+            if is_old {
+                pulse::delete(&shared).await;
+                return Err(JoinError::old_roster());
+            }
             locality::check(&shared, &address).await?;
             tasks.push(host.spawn(pulse.run(shared.clone())));
             tasks.push(host.spawn(roster_writer::run(shared.clone())));

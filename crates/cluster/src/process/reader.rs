@@ -36,7 +36,7 @@ async fn renew(shared: Arc<Shared>, sent: Instant, needs_floor: bool) {
         let (is_sound, lacks_floor) =
             futures::join!(read(&shared), roster_floor::read(&shared, sent));
         // A process from before an adoption must leave the new cluster's floor alone.
-        if is_sound && lacks_floor {
+        if is_sound && matches!(lacks_floor, Ok(true)) {
             roster_floor::replace(&shared).await;
         }
     } else if read(&shared).await {
@@ -99,6 +99,15 @@ pub(super) async fn read(shared: &Shared) -> bool {
     }
     shared.take_in(sent, &roster, object.tag);
     true
+}
+
+/// Whether the roster is older than its floor. In doubt it is not, since no swap is made in doubt either.
+pub(super) async fn is_behind_floor(shared: &Shared) -> bool {
+    let _ = roster_floor::read(shared, shared.host.now()).await;
+    let floor = shared.lock().0.heard_of;
+    let is_behind = || shared.view.load().roster.version < floor;
+    // The roster may only have changed since it was read.
+    is_behind() && !read(shared).await && is_behind() && shared.lock().0.trust == Trust::InDoubt
 }
 
 /// Gives `false`, as the outcome of a read.

@@ -5,7 +5,10 @@
 //! acknowledges no change until the floor has the version under which it took its namespace, and a
 //! proof needs a *clearance* beside it: a read of the floor that shows no version that we lack.
 //!
-//! A lease spares that read for as long as it never runs out. A successor acknowledges nothing until
+//! Nobody swaps the roster without reading the floor first. An old roster that was built on would catch
+//! up with the floor, and would then pass for the latest.
+//!
+//! A lease spares the clearance its read for as long as it never runs out. A successor acknowledges nothing until
 //! it has seen the eviction after its quarantine, by when the lease would have run out.
 //!
 //! A floor that is missing, damaged, another cluster's or lower than it was cannot rule a rollback out.
@@ -50,9 +53,9 @@ fn usable(object: Option<&Object>, roster: &Roster, seen: RosterVersion) -> Opti
 }
 
 /// One read, which is `sent` beside a read of the roster. Says whether the floor needs [`replace`].
-pub(super) async fn read(shared: &Shared, sent: Instant) -> bool {
+pub(super) async fn read(shared: &Shared, sent: Instant) -> Result<bool, Unreachable> {
     let seen = shared.lock().0.floor;
-    let Ok(object) = shared.bucket.get_once(ROSTER_FLOOR_KEY).await else { return false };
+    let object = shared.bucket.get_once(ROSTER_FLOOR_KEY).await?;
     let view = shared.view.load_full();
     let floor = usable(object.as_ref(), &view.roster, seen);
     let (mut state, _) = shared.lock();
@@ -72,7 +75,7 @@ pub(super) async fn read(shared: &Shared, sent: Instant) -> bool {
             view.me.into_iter().for_each(|me| shared.clear(&state, me, sent));
         }
     }
-    floor.is_none()
+    Ok(floor.is_none())
 }
 
 /// Writes a floor if there is no usable one. The caller has just found the roster sound.

@@ -242,3 +242,21 @@ async fn a_mistyped_prefix_is_an_error_that_says_what_to_run() {
     let _node = command(&mistyped, "node --create-cluster").spawn().unwrap();
     until_true("the cluster exists", async || roster(&mistyped).await.is_some()).await;
 }
+
+/// Each join would bring it a version closer to its floor, until it passed for the latest.
+#[tokio::test]
+async fn no_process_joins_a_roster_that_is_older_than_its_floor() {
+    let server = Server::start().await;
+    let bucket = server.at(ORIGINAL);
+    let (cluster, mut table) = production(&bucket).await;
+    let older = roster(&bucket).await.unwrap();
+    cluster.restart_nodes(|_| {}).await;
+    table.upsert(&cluster.client(0), 0..10, 3).await;
+    join_all(cluster.processes().iter().map(|process| process.kill())).await;
+    store(&bucket).put(ROSTER_KEY, older.into(), Precondition::None).await.unwrap();
+    for command in ["node", "indexer"] {
+        assert_refused(&bucket, command, "freshet adopt --force").await;
+    }
+    run(&bucket, "adopt --force").await.unwrap();
+    table.check(&Cluster::start_on(Some(bucket.clone()), 1, &[]).await.client(0)).await;
+}

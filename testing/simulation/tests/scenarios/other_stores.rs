@@ -381,6 +381,33 @@ fn a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head() {
     );
 }
 
+/// Each eviction of a dead peer would bring the old roster a version closer to its floor.
+#[test]
+fn nobody_builds_on_a_roster_that_is_older_than_its_floor() {
+    tell(
+        |plan| plan.lease = ms(0),
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let storage = &fleet.world.storage;
+            client.await_index(NAME).await;
+            sleep(ms(60_000)).await;
+            let (older, frozen) =
+                (storage.read(ROSTER_KEY), fleet.computer(owner).unwrap().freeze());
+            sleep(ms(5_000)).await;
+            succeed(client, other, remove(1)).await;
+            fleet.addresses().filter(|it| *it != owner).for_each(|it| fleet.kill(it));
+            sleep(ms(1_000)).await;
+            let latest = storage.read(ROSTER_KEY);
+            storage.overwrite(ROSTER_KEY, older.clone());
+            drop(frozen);
+            sleep(ms(10_000)).await;
+            assert!(!is_answered(&client.attempt(owner, NAME, &READ, None, ms(5_000)).await));
+            assert_eq!(storage.read(ROSTER_KEY), older);
+            storage.overwrite(ROSTER_KEY, latest);
+        },
+    );
+}
+
 /// The floor is sound and current, but it is of a cluster that the sleeper has never heard of.
 #[test]
 fn a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it() {
