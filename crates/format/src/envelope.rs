@@ -38,6 +38,11 @@ pub fn encode<T: Stored>(value: &T) -> Bytes {
     encode_padded(value, |_| 0)
 }
 
+/// The checksum that a stored form ends in. This does not test it.
+pub fn checksum(bytes: &[u8]) -> Option<u32> {
+    bytes.last_chunk::<CHECKSUM_BYTES>().copied().map(u32::from_le_bytes)
+}
+
 /// As [`encode`], with `padding(size)` more bytes. An object's size shows in a listing, so
 /// padding lets a listing tell something about the object without reading it.
 pub fn encode_padded<T: Stored>(value: &T, padding: impl FnOnce(usize) -> usize) -> Bytes {

@@ -63,10 +63,11 @@ impl Description {
         }
         let fold = |(place, entries): (usize, Vec<&TailEntry>)| {
             let text_bytes = entries.iter().map(|entry| entry.text_bytes).sum();
+            let old_entries = TailEntry::old_among(entries.iter().copied());
             let entries = entries.into_iter().map(TailEntry::position_and_bytes);
             // The segments of the earlier folds are older too.
             let work = Work::fold(schema.clone(), entries, keep_tombstones || place > 0);
-            Work { claims: tenure.claims.clone(), ..work.with_text(text_bytes) }
+            Work { claims: tenure.claims.clone(), old_entries, ..work.with_text(text_bytes) }
         };
         Ok(Self {
             size: snapshot.size(),

@@ -305,10 +305,13 @@ impl Owner {
         Ok(())
     }
 
-    /// Makes the head say that the namespace can be opened, if earlier failures have put that in doubt.
-    pub async fn clear_failed_opens(&self) -> Result<(), Error> {
+    /// Makes the head say what opening the namespace has shown: that it can be opened, if earlier failures
+    /// have put that in doubt, and what the entries of an earlier build were.
+    pub async fn record_opening(&self) -> Result<(), Error> {
         let mut saved = self.tenure.head.lock().await;
-        if saved.head.failed_opens.is_worth_clearing()
+        let has_unrecorded_entries = saved.head.old_entries.is_empty()
+            && self.tenure.old_entries().is_some_and(|it| !it.is_empty());
+        if (saved.head.failed_opens.is_worth_clearing() || has_unrecorded_entries)
             && self.replica.documents()?.existing().is_ok()
         {
             let head = self.tenure.revise(&saved);

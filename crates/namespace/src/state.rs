@@ -15,6 +15,7 @@ use freshet_storage::checkpoint::read_checkpoint;
 use freshet_storage::errors::{damaged, not_found};
 use freshet_storage::head::{Contents, Generation, Head};
 use freshet_storage::log::{Entry, Logged, Room};
+use freshet_storage::old_entries::OldEntries;
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use freshet_storage::purging::{AT_ONCE, Purging};
@@ -84,6 +85,8 @@ pub struct TailEntry {
     pub(crate) vectors: Option<usize>,
     pub(crate) committed_at: Instant,
     pub(crate) receipts: Arc<[Receipt]>,
+    /// See [`Entry::old_checksum`].
+    pub(crate) old_checksum: Option<u32>,
 }
 
 /// A namespace at one place in its log.
@@ -262,6 +265,11 @@ impl TailEntry {
         (self.position, self.backlog_bytes)
     }
 
+    /// Those of the consecutive `entries` that an earlier build wrote, which come first.
+    pub(crate) fn old_among<'a>(entries: impl IntoIterator<Item = &'a Self>) -> OldEntries {
+        entries.into_iter().map_while(|it| Some((it.position, it.old_checksum?))).collect()
+    }
+
     /// What building its chunk takes, beside its rows.
     fn chunk_cost(&self, schema: &Schema) -> StepCost {
         let is_searchable = schema.attributes.iter().any(|it| it.full_text_search.is_some());
@@ -292,6 +300,7 @@ impl TailEntry {
             vectors: schema.as_ref().map(|it| it.vectors.len()),
             committed_at,
             receipts: receipts[..].into(),
+            old_checksum: entry.old_checksum,
         }
     }
 }

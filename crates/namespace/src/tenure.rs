@@ -31,6 +31,7 @@ use freshet_storage::claims::{Claims, LogEnds};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::failed_opens::FailedOpens;
 use freshet_storage::head::{Aspect, Head, SavedHead};
+use freshet_storage::old_entries::OldEntries;
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
@@ -43,7 +44,7 @@ use crate::feed::Feed;
 use crate::floor_keeper::FloorKeeper;
 use crate::head_check::{HeadCheck, Owner};
 use crate::replica::{Freshness, Replica};
-use crate::state::{Documents, State};
+use crate::state::{Documents, State, TailEntry};
 
 /// How long one attempt at a proof may take.
 pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
@@ -338,6 +339,14 @@ impl Tenure {
         self.clock.age_at(self.context.host.now())
     }
 
+    /// What the head should record of the tail. `None` if that has not been read.
+    pub(crate) fn old_entries(&self) -> Option<OldEntries> {
+        let of = |state: &State| {
+            state.documents.existing().is_ok().then(|| TailEntry::old_among(&state.tail))
+        };
+        self.replica.read(of).ok()?
+    }
+
     /// A revision of the head to edit and pass to [`Self::swap_head`].
     pub(crate) fn revise(&self, saved: &SavedHead) -> Head {
         // The owner of a damaged namespace has applied nothing, and must not hide what is missing.
@@ -354,6 +363,7 @@ impl Tenure {
         Head {
             claims,
             log_ends,
+            old_entries: self.old_entries().unwrap_or_else(|| saved.head.old_entries.clone()),
             floor_revision: self.floor.saved_revision().or(saved.head.floor_revision),
             failed_opens: if is_opened {
                 FailedOpens::default()

@@ -191,7 +191,7 @@ pub(crate) async fn take(
     if !planted("takeover-skips-creation") {
         owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     }
-    owner.clear_failed_opens().await.map_err(|_| no_longer_owner())?;
+    owner.record_opening().await.map_err(|_| no_longer_owner())?;
     Ok(owner)
 }
 

@@ -196,6 +196,7 @@ fn entries(title: &str, changes: Changes) {
         null_bytes: None,
         namespace: None,
         claim: None,
+        old_checksum: None,
     };
     let record = Record::Entry(entry);
     let mut roster: Roster =

@@ -23,6 +23,7 @@ use crate::copies::Copies;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
 use crate::failed_opens::FailedOpens;
 use crate::features::CORRECTIONS;
+use crate::old_entries::OldEntries;
 use crate::paths::{self, Part};
 pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
@@ -98,6 +99,9 @@ pub struct Head {
     /// Tells a slot that this history has filled from one that only another history can have.
     #[serde(default, skip_serializing_if = "LogEnds::is_empty")]
     pub log_ends: LogEnds,
+    /// The unindexed entries of earlier builds, as the first owner to read them found them.
+    #[serde(default, skip_serializing_if = "OldEntries::is_empty")]
+    pub old_entries: OldEntries,
     /// A revision that the floor is known to have reached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor_revision: Option<u64>,
@@ -221,6 +225,7 @@ impl Head {
             floor_revision: None,
             claims: Claims::default(),
             log_ends: LogEnds::default(),
+            old_entries: OldEntries::default(),
             copies: Copies::default(),
             unknown: Unknown::NONE,
         }

@@ -262,13 +262,23 @@ impl Indexer {
         // which confuses the two fails at once, and not only after a copy. It is all random, since
         // it must differ from those of every other namespace.
         let contents = ObjectId(self.host.token());
-        let Work { schema, inputs, claims, keep_tombstones, needless_tombstones, family, .. } =
-            work;
+        let Work {
+            schema,
+            inputs,
+            claims,
+            old_entries,
+            keep_tombstones,
+            needless_tombstones,
+            family,
+            ..
+        } = work;
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {
                 let entries = read_entries(&self.host, &self.bucket, source, positions).await?;
-                entries.iter().try_for_each(|entry| entry.check_claim(source, &claims))?;
+                entries
+                    .iter()
+                    .try_for_each(|entry| entry.check_claim(source, &claims, &old_entries))?;
                 let changes: Vec<Changes> =
                     entries.into_iter().map(|entry| entry.changes).collect();
                 let Turn { lane, memory, .. } = turn;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::claims::Claims;
 use crate::errors::unavailable;
+use crate::old_entries::OldEntries;
 use crate::position::Position;
 
 /// A job is given up after this, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its memory.
@@ -63,6 +64,9 @@ pub struct Work {
     /// The claims that must have written the entries of a fold.
     #[serde(default, skip_serializing_if = "Claims::is_empty")]
     pub claims: Claims,
+    /// What those of its entries must be that are older than any claim.
+    #[serde(default, skip_serializing_if = "OldEntries::is_empty")]
+    pub old_entries: OldEntries,
     /// Whether an older segment may hold a row that the inputs delete.
     pub keep_tombstones: bool,
     /// For each input of a merge, the tombstones to leave out even so.
@@ -166,6 +170,7 @@ impl Work {
             keep_tombstones,
             needless_tombstones: Vec::new(),
             claims: Claims::default(),
+            old_entries: OldEntries::default(),
             is_urgent: false,
             timeout_factor: 1,
         }
@@ -193,6 +198,7 @@ impl Work {
             keep_tombstones,
             needless_tombstones: Vec::new(),
             claims: Claims::default(),
+            old_entries: OldEntries::default(),
             memory_bytes,
             family: None,
             is_urgent: false,

@@ -22,6 +22,7 @@ pub mod list;
 pub mod log;
 pub mod marker;
 pub mod newer_objects;
+pub mod old_entries;
 pub mod paths;
 pub mod position;
 pub mod purging;

@@ -21,6 +21,7 @@ use crate::claims::Provenance;
 use crate::errors::damaged;
 use crate::head::{Head, SavedHead};
 use crate::log::{Record, SEAL_BYTES, read_record};
+use crate::old_entries::OldEntries;
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position, Slot};
 
@@ -121,9 +122,13 @@ async fn judge_entries(
     head: &Head,
     entries: &[Position],
 ) -> Result<Finding, Error> {
+    // A misplaced entry of an earlier build says nothing against the head.
+    let unrecorded = &OldEntries::default();
     let is_foreign = |position| async move {
         match read_record(host, bucket, name, position).await {
-            Ok(Some(Record::Entry(entry))) => Ok(entry.check_claim(name, &head.claims).is_err()),
+            Ok(Some(Record::Entry(entry))) => {
+                Ok(entry.check_claim(name, &head.claims, unrecorded).is_err())
+            }
             Ok(_) | Err(Error::Damaged(_)) => Ok(false),
             Err(error) => Err(error),
         }

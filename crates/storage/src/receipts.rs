@@ -228,13 +228,15 @@ pub async fn put_receipts(
 pub async fn read_receipts(
     bucket: &Bucket,
     name: &Name,
-    id: ObjectId,
+    &ReceiptsInfo { object: id, last_issued, .. }: &ReceiptsInfo,
 ) -> Result<Vec<Receipt>, Error> {
     let key = Part::Receipts(id).key(name);
     let object = bucket.get(&key).await.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
     let ReceiptFile { receipts, object } =
         envelope::decode(&object.body).map_err(|error| unreadable(&key, error))?;
-    if object.is_some_and(|object| object != id) {
+    // An earlier build's object has no id. But the head has the age of its last receipt, to the nanosecond.
+    let is_as_old = || receipts.iter().map(|it| it.issued).max().unwrap_or_default() == last_issued;
+    if !object.map_or_else(is_as_old, |object| object == id) {
         return Err(damaged(&key, "it holds another object's receipts"));
     }
     Ok(receipts)

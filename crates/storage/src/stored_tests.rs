@@ -52,6 +52,7 @@ fn entry() -> Entry {
         null_bytes: None,
         namespace: None,
         claim: None,
+        old_checksum: None,
         position: POSITION,
         committed: Slot(4),
         written_at: 9,

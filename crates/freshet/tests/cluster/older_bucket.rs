@@ -116,6 +116,27 @@ async fn serve_misplaced(from: &str, to: &str) -> Cluster {
 }
 
 #[tokio::test]
+async fn an_older_builds_entry_that_has_been_read_once_is_never_taken_from_another_namespace() {
+    let cluster = older_cluster().await;
+    let key = |name: &str| format!("namespaces/{name}/log/0000000002/000000000000");
+    let body = |name| Some(std::fs::read(format!("{FOLDER}/{}", key(name))).unwrap());
+    let in_cases = format!("freshet/{}", key("cases"));
+    cluster.node(0).start().await.unwrap();
+    let client = cluster.client(0);
+    assert_eq!(final_status(&client, "cases").await, 200);
+    cluster.node(0).kill().await;
+    plant(&cluster, &in_cases, body("logged")).await;
+    tool(&cluster, "verify").await.failed("1 damaged");
+    cluster.node(0).start().await.unwrap();
+    assert_eq!(final_status(&client, "cases").await, 500);
+    cluster.node(0).kill().await;
+    plant(&cluster, &in_cases, body("cases")).await;
+    cluster.node(0).start().await.unwrap();
+    check_answers(&client).await;
+}
+
+/// Nothing has read the namespace since the older build did.
+#[tokio::test]
 #[should_panic(expected = "known bug older_objects_name_no_owner")]
 async fn an_older_builds_entry_in_another_namespace_is_damage() {
     let slot = "log/0000000002/000000000000";
@@ -126,7 +147,6 @@ async fn an_older_builds_entry_in_another_namespace_is_damage() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug older_objects_name_no_owner")]
 async fn an_older_builds_receipts_in_another_namespace_are_damage() {
     let cluster = serve_misplaced(
         "deleted/receipts/1-aee509201a66f224cd49482f",
@@ -141,7 +161,5 @@ async fn an_older_builds_receipts_in_another_namespace_are_damage() {
         let is_final = ![429, 503].contains(&reply.status);
         (is_final || reply.headers.contains_key("x-should-retry")).then_some(reply.status)
     });
-    let status = status.await;
-    assert!(status != 200, "known bug older_objects_name_no_owner: the write is applied again");
-    assert_eq!(status, 500);
+    assert_eq!(status.await, 500);
 }

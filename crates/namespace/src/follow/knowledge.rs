@@ -156,7 +156,7 @@ impl Knowledge {
             Some(head) => head,
             None => Box::pin(self.read_head()).await?,
         };
-        entry.check_claim(self.replica.name(), &head.claims)
+        entry.check_claim(self.replica.name(), &head.claims, &head.old_entries)
     }
 
     /// Keeps an entry until it is confirmed, or the replica has passed its slot.

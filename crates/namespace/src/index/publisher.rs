@@ -269,11 +269,13 @@ impl Publisher {
                 let entries = state.tail.range(entries);
                 let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
                 let text_bytes = entries.clone().map(|entry| entry.text_bytes).sum();
+                let old_entries = TailEntry::old_among(entries.clone());
                 let inputs = entries.map(TailEntry::position_and_bytes);
                 let work = Work::fold(snapshot.schema().clone(), inputs, keep_tombstones);
                 let work = Work {
                     timeout_factor,
                     claims: tenure.claims.clone(),
+                    old_entries,
                     ..work.with_text(text_bytes)
                 };
                 let (replaces, time_limit) =

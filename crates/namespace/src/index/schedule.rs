@@ -398,6 +398,7 @@ mod tests {
 
     fn tail(mebibytes: &[u64]) -> VecDeque<TailEntry> {
         let entry = |(slot, size): (usize, &u64)| TailEntry {
+            old_checksum: None,
             position: EPOCH.start().advance(slot as u64),
             backlog_bytes: size << 20,
             text_bytes: 0,

@@ -79,6 +79,7 @@ impl Namespace {
     fn overwrite(&mut self, rows: f64, now: Instant) {
         self.segments.iter_mut().for_each(|segment| segment.live *= 1.0 - rows / ROWS);
         self.tail.push_back(TailEntry {
+            old_checksum: None,
             text_bytes: 0,
             position: Epoch(1).start(),
             backlog_bytes: (rows * LOGGED_BYTES) as u64,

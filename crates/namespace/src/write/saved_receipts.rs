@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshet_format::ObjectId;
 use freshet_host::{Lane, planted};
 use freshet_model::Error;
+use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::receipts::{Receipt, read_receipts};
 use futures::future::try_join_all;
 
@@ -27,7 +28,7 @@ pub(super) async fn load_receipts(
     let (objects, now) = (saved.head.receipts.iter(), tenure.age());
     let reads = objects
         .filter(|info| !table.is_expired(info.last_issued, now) && !lost.contains(&info.object))
-        .map(|info| read_receipts(&context.bucket, &tenure.name, info.object));
+        .map(|info| read_receipts(&context.bucket, &tenure.name, info));
     let mut lists = try_join_all(reads).await?;
     lists.push(tenure.replica.read(|state| state.tail_receipts().cloned().collect())?);
     drop(saved);
@@ -47,12 +48,15 @@ pub(super) async fn load_receipts(
 /// The head's objects of receipts that are missing or damaged.
 pub(super) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ObjectId>, Error> {
     let objects = tenure.head.lock().await.head.receipts.clone();
-    let check = async |id| match read_receipts(&tenure.context.bucket, &tenure.name, id).await {
-        Ok(_) => Ok(None),
-        Err(Error::Damaged(_)) => Ok(Some(id)),
-        Err(error) => Err(error),
-    };
-    let checked = try_join_all(objects.iter().map(|info| check(info.object))).await?;
+    let check =
+        async |info: ReceiptsInfo| match read_receipts(&tenure.context.bucket, &tenure.name, &info)
+            .await
+        {
+            Ok(_) => Ok(None),
+            Err(Error::Damaged(_)) => Ok(Some(info.object)),
+            Err(error) => Err(error),
+        };
+    let checked = try_join_all(objects.into_iter().map(check)).await?;
     Ok(checked.into_iter().flatten().collect())
 }
 

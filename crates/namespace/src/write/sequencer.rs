@@ -262,6 +262,7 @@ impl Draft {
             null_bytes: self.null_bytes.try_into().ok(),
             namespace: None,
             claim: None,
+            old_checksum: None,
         }
     }
 }

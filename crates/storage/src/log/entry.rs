@@ -18,6 +18,7 @@ use super::Room;
 use crate::claims::{Claims, Stamp};
 use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
 use crate::features;
+use crate::old_entries::OldEntries;
 use crate::paths::Part;
 use crate::position::{Position, Slot};
 use crate::receipts::Receipt;
@@ -73,16 +74,20 @@ pub struct Entry {
     /// The claim under which it was written. Earlier builds did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<Stamp>,
+    /// That of the object from which it was read, if it does not say whose it is.
+    #[serde(skip)]
+    pub old_checksum: Option<u32>,
 }
 
 impl Entry {
-    /// Fails if one of `claims` began the entry's epoch, and another claim wrote it.
-    pub fn check_claim(&self, name: &Name, claims: &Claims) -> Result<(), Error> {
+    /// Fails if one of `claims` began the entry's epoch, and another claim wrote it. An entry from before
+    /// those claims is held against the `old` ones instead.
+    pub fn check_claim(&self, name: &Name, claims: &Claims, old: &OldEntries) -> Result<(), Error> {
         if claims.stamp_of(self.position.epoch).is_some_and(|ours| self.claim != Some(ours)) {
             let reason = "it is from another cluster, or the head is not the latest";
             return Err(damaged(&Part::Log(self.position).key(name), reason));
         }
-        Ok(())
+        old.check(name, self.position, self.old_checksum)
     }
 }
 
@@ -165,9 +170,14 @@ impl Form {
 impl Record {
     /// See [`Entry::check_claim`]. A seal needs no such check: in an empty slot or in place of a seal it
     /// means the same whoever wrote it, and in place of an entry it is that entry's loss.
-    pub(crate) fn if_under(self, name: &Name, claims: &Claims) -> Result<Self, Error> {
+    pub(crate) fn if_under(
+        self,
+        name: &Name,
+        claims: &Claims,
+        old: &OldEntries,
+    ) -> Result<Self, Error> {
         if let Self::Entry(entry) = &self {
-            entry.check_claim(name, claims)?;
+            entry.check_claim(name, claims, old)?;
         }
         Ok(self)
     }
@@ -251,6 +261,7 @@ pub(super) async fn read_record_once(
 ) -> Result<Option<Record>, Error> {
     let key = Part::Log(position).key(name);
     let Some(Object { body, .. }) = room.get(bucket, &key).await? else { return Ok(None) };
+    let checksum = envelope::checksum(&body);
     let cost = |bytes: usize, copies: u64| StepCost {
         likely_bytes: bytes as u64 * copies,
         most_bytes: bytes as u64 * MOST_DECODED_PER_BYTE,
@@ -268,7 +279,11 @@ pub(super) async fn read_record_once(
         let (name, step) = (name.clone(), room.step(cost(form.compressed_bytes(), 3)).await?);
         host.compute(Lane::Write, move || (form.into_record(Some(&name), position), step)).await.0
     };
-    record.map(Some).map_err(|error| unreadable(&key, error))
+    let mut record = record.map_err(|error| unreadable(&key, error))?;
+    if let Record::Entry(entry @ Entry { namespace: None, .. }) = &mut record {
+        entry.old_checksum = checksum;
+    }
+    Ok(Some(record))
 }
 
 /// As [`read_record`], but of an entry it reads only the first bytes, and then calls it damaged.

@@ -21,6 +21,7 @@ use super::{Entry, Record, Room, short_of_memory};
 use crate::claims::Claims;
 use crate::errors::{damaged, missing, unreachable};
 use crate::head::Head;
+use crate::old_entries::OldEntries;
 use crate::paths::Part;
 use crate::position::{Epoch, Position};
 
@@ -60,6 +61,7 @@ struct EpochLog {
     /// Only the last epoch is likely to lack a seal, and so to need a look beyond its end.
     is_last: bool,
     claims: Claims,
+    old_entries: OldEntries,
 }
 
 impl Replay {
@@ -119,6 +121,7 @@ impl Replay {
                 room: room.cloned(),
                 is_last,
                 claims: head.claims.clone(),
+                old_entries: head.old_entries.clone(),
             };
             log.read_on(host, bucket, name).await.map(|()| log)
         };
@@ -162,13 +165,14 @@ impl EpochLog {
 
     async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
         let bucket = &bucket.replaying();
-        let (room, claims) = (self.room.clone(), &self.claims.clone());
+        let (room, claims, old) =
+            (self.room.clone(), &self.claims.clone(), &self.old_entries.clone());
         let room = room.as_deref();
         let read = |position| async move {
             if let Some(room) = room.filter(|room| !room.has_run_out()) {
                 let record = read_record_once(host, bucket, name, position, room).await;
                 if record.is_ok() || !room.has_run_out() {
-                    return record?.map(|record| record.if_under(name, claims)).transpose();
+                    return record?.map(|record| record.if_under(name, claims, old)).transpose();
                 }
             }
             read_seal(bucket, name, position).await

@@ -49,10 +49,10 @@ impl Round<'_> {
         let listed =
             listed.filter_map(|(part, _)| if let Part::Log(at) = part { Some(*at) } else { None });
         let (verifier, name) = (self.verifier, self.name);
-        let claims = &self.head.claims;
+        let (claims, old) = (&self.head.claims, &self.head.old_entries);
         let read = async |at| {
             let record = read_record(verifier.host, verifier.bucket, name, at).await;
-            (at, record.and_then(|it| it.map(|it| it.if_under(name, claims)).transpose()))
+            (at, record.and_then(|it| it.map(|it| it.if_under(name, claims, old)).transpose()))
         };
         // No read is left in flight while a gap is examined, or it would run out of time unattended.
         let batches = stream::iter(listed.collect::<Vec<_>>()).chunks(CONCURRENT_READS);

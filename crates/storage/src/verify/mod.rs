@@ -18,7 +18,7 @@ use crate::checkpoint::read_checkpoint;
 use crate::current_head::{look_for_head, read_current_head};
 use crate::errors::{not_found, read_twice_if_damaged, unavailable};
 use crate::floor::Floor;
-use crate::head::Head;
+use crate::head::{Head, ReceiptsInfo};
 use crate::list::list_all;
 use crate::log::SEAL_BYTES;
 use crate::newer_objects::{Finding, find_newer, parse_listing, rules_out};
@@ -151,9 +151,9 @@ impl Round<'_> {
         self.sound.extend(
             known_sound.iter().filter(|part| !matches!(part, Part::Log(_)) && head.needs(**part)),
         );
-        for id in head.receipts.iter().map(|info| info.object) {
+        for info @ &ReceiptsInfo { object: id, .. } in &head.receipts {
             if !self.sound.contains(&Part::Receipts(id)) {
-                let read = read_receipts(self.verifier.bucket, self.name, id).await;
+                let read = read_receipts(self.verifier.bucket, self.name, info).await;
                 self.note(Part::Receipts(id), read.map(drop))?;
             }
         }
