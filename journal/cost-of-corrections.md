@@ -115,6 +115,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
+| Time | Each change of the roster, and so each failover, waits for one more read | [old_roster](bugs/old_roster.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
 | Availability | If every pulse is deleted, the cluster refuses until one process is restarted | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
@@ -126,6 +127,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |
 | Format | Heads record their claims and their unfinished copies. Entries, floors and object ids carry a claim's stamp. Each name has a tiny object under `names/` | [head_of_another_cluster](bugs/head_of_another_cluster.md), [source_deleted_during_copy](bugs/source_deleted_during_copy.md), [missing_head](bugs/missing_head.md) |
 | Format | Receipts have new kinds, which hold the request's hash or an encrypted answer | [reused_key](bugs/reused_key.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
+| Format | A keyed update leaves a second receipt, which holds the whole schema. A head records the checksums of an earlier build's unindexed entries | [resent_update_describes_the_present](bugs/resent_update_describes_the_present.md), [older_objects_name_no_owner](bugs/older_objects_name_no_owner.md) |
 | Format | Vectors have a new rotation, and `legal` text indexes a new version. Affected segments are slow until they are rewritten | [rotation](bugs/rotation.md), [small_promises](bugs/small_promises.md) |
 | Protocol | Each frame between peers has a checksum. Attempts, jobs, assignments and copies have new fields, and there are new messages | [flipped_peer_frame](bugs/flipped_peer_frame.md), [mixed_leases](bugs/mixed_leases.md), [replicated_roster](bugs/replicated_roster.md), [deadly_request](bugs/deadly_request.md) |
 | Protocol | Without a lease, each change that is passed on takes one more call between peers, and each node calls up to 64 others 2.5 times a second | [frozen_router](bugs/frozen_router.md) |

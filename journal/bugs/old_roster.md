@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `so_it_does_if_the_rosters_floor_is_gone_too`, `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it`, `a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too`, `a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still`, `a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
+- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `so_it_does_if_the_rosters_floor_is_gone_too`, `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it`, `a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too`, `a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still`, `a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head`, `nobody_builds_on_a_roster_that_is_older_than_its_floor`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `no_process_joins_a_roster_that_is_older_than_its_floor`, `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
 - **Left:** If a node is frozen together with its clock and is evicted, and then both the roster and its floor are put back exactly as it last read them, it can answer from old state until it hears from a peer. So can a node that is evicted, replaced and put back in that way between two of its reads of the roster, under 0.8 s apart. `so_it_does_if_the_floor_is_put_back_exactly_as_it_knew_it` is expected to fail.
 
 ## How it showed
@@ -21,7 +21,7 @@ raises `FreshetRosterDistrusted` and says what to run, but stops no other namesp
 
 A node that slept through everything, and that hears from no peer, reads the very roster that it last knew. So the roster has a floor of its own, `roster-floor`, which holds a version that it has reached.
 Whoever swaps the roster raises that, and a new owner makes sure of it before it acknowledges a change. A query needs a read of the floor beside that of the roster, and a higher version there counts like one that a peer has mentioned.
-So a cluster that starts on an old roster now refuses all requests, until it is adopted. With a lease, a node reads the floor only while something waits for a proof, or once its lease has run out.
+Every swap of the roster follows a read of the floor too, and a process that starts on a roster that is older than its floor exits, and says what to run. With a lease, a node reads the floor only while something waits for a proof, or once its lease has run out.
 
 The floor may be lost too, or go back, or be that of a cluster that was adopted since. But a successor claims a namespace's head before it acknowledges anything. So a process counts its *blind spots*:
 
@@ -40,7 +40,7 @@ no read of its own. A third shared object would only add one to the list of thos
 ## Cost
 
 While queries or writes wait for a proof, a node makes twice the reads: up to 200 a second, about $100 a month more. A query without a lease waits for the later of two replies.
-Each change of the roster takes one more GET and PUT, and each node a GET before its next new namespace acknowledges a change. The floor is a new kind of object, of under 100 bytes.
+Each change of the roster waits for a GET of the floor, which makes a failover one round trip longer. It is followed by a GET and a PUT. Each node makes a GET before its next new namespace acknowledges a change. The floor is a new kind of object, of under 100 bytes.
 After a blind spot, the next request to each open namespace waits for one more round trip, in which its head and its floor are read. While the roster's floor is unusable and cannot be written, every request does.
 
 ## Attempts to break it
@@ -50,6 +50,9 @@ Read, and not run: a node that starts on an old roster beside live ones stops sw
 With the roster's floor, these were run on real processes and gave the right rows: an upgrade from `2dae3d4`, a restore of the whole bucket in place, a restore under a new prefix with `verify` and `adopt`, `adopt --force`
 on an old roster and on a lost one, and a new cluster founded beside a leftover floor. `doctor` passed, and so did rolling restarts that turn the lease on and off.
 In the simulation, a floor that could not be written for 200 s held up only the writes of new owners, and they were normal when tried 30 s later.
+
+The check from outside broke it on real processes, with the floor intact. A process that started on the old roster joined it without a look at the floor. That brought it up to the floor's version, and a node that then woke
+served a deleted row for good. Hence the read before every swap.
 
 A floor that was lost, or written *after* an adoption, said nothing to a sleeping node, which returned a deleted row. Both were staged in the simulation, and led to the look at the head.
 To refuse on such a floor was weighed and dropped: one stray floor of another cluster would then stop every node of a sound one.

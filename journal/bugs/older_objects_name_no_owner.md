@@ -1,9 +1,9 @@
 # A log entry or receipts that an earlier build wrote are believed in another namespace
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `an_older_builds_entry_in_another_namespace_is_damage`, `an_older_builds_receipts_in_another_namespace_are_damage` in `crates/freshet/tests/cluster/older_bucket.rs`
-- **Left:** Log entries and receipts that builds up to `2dae3d4` wrote do not say whose they are. If the bucket puts one in the place of another before that is indexed or expires, it is believed. `an_older_builds_entry_in_another_namespace_is_damage` and `an_older_builds_receipts_in_another_namespace_are_damage` are expected to fail.
+- **Test:** `an_older_builds_entry_that_has_been_read_once_is_never_taken_from_another_namespace`, `an_older_builds_receipts_in_another_namespace_are_damage` in `crates/freshet/tests/cluster/older_bucket.rs`
+- **Left:** Log entries that builds up to `2dae3d4` wrote do not say whose they are. If the bucket puts one in the place of another before a newer build has first opened the namespace, it is believed. To have no such entries, let indexing finish before the upgrade. `an_older_builds_entry_in_another_namespace_is_damage` is expected to fail.
 
 ## How it showed
 
@@ -14,13 +14,24 @@ The wrong entry replaces an acknowledged write. The wrong receipts let a resend 
 
 Such an entry holds its epoch and slot, and such receipts hold no id at all. The checksum covers only the object's own bytes, and no head of those builds records a checksum of either.
 
-## Why no fix is complete
+## Fix
 
-A bucket with the misplaced object can be just what `2dae3d4` would have left had it been sent that other write. In that case the object is sound and must be read. Refusing all such objects would lose the unindexed writes of every upgrade.
+**Receipts.** Those builds' heads do record the age at which the last receipt of each object was issued, to the nanosecond. An object without an id must now agree with that, or it is damage.
 
-The first owner after the upgrade could record their checksums, and so notice a later swap. That was not built: it changes the head's format, misses any earlier swap, and guards only until the next fold.
+**Entries.** The first owner that reads such entries [records their checksums](../../crates/storage/src/old_entries.rs) in the head, before it answers anything. Later owners, followers, folds, copies and
+`freshet verify` hold each entry against them. The record goes once the entries are indexed. An entry in an epoch that this build claimed [must carry that claim's stamp](head_of_another_cluster.md) instead.
 
-## What limits it
+## Why the rest stays
 
-An entry in an epoch that this build claimed [must carry that claim's stamp](head_of_another_cluster.md), so an old one is refused there. An old entry matters only until it is indexed, and old receipts for five minutes of ownership.
-To have no such entries, let indexing finish before the upgrade.
+Take two buckets that `2dae3d4` wrote. In the first, namespace A was sent the write *x*, and its entry was then replaced by B's entry of the same slot, which holds *y*. In the second, A was sent *y*, at the time at which B was,
+and nothing was harmed. An unindexed entry is mentioned by no other object but for its position, so the two buckets can be the same, byte for byte. The second is sound and must be served, so the first is served too.
+Refusing all such entries would lose the unindexed writes of every upgrade.
+
+## Cost
+
+One more swap of the head, when a namespace with such entries is first opened, and about 10 bytes there for each. Heads and jobs have a new optional field, which `f357e41` ignores.
+An entry that was misplaced *before* that first reading is the one that is recorded, so putting the right one back afterwards gives errors, until the namespace is deleted and loaded again.
+
+## Attempts to break it
+
+None yet by anyone but its author. Its tests run real processes on a bucket of `2dae3d4`, and cover a takeover, `verify` and the repair. The checks in folds, copies and followers were only read.

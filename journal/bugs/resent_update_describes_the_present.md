@@ -1,27 +1,35 @@
-# The resend of a keyed update of a schema or of settings does not get its first answer
+# The resend of a keyed update of a schema or of settings did not get its first answer
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted` in `testing/simulation/tests/scenarios/read_only.rs`
-- **Left:** The reply to a resent update of a schema or of settings describes the namespace as it is then, and not as the first reply did. If the namespace has been deleted, the resend waits 25 s and gets a 503. It never changes anything. `a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted` is expected to fail.
+- **Test:** `a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted` in `testing/simulation/tests/scenarios/read_only.rs`; `every_kind_of_update_repeats_its_first_reply_under_a_new_owner_and_after_a_deletion`, `the_kept_replies_to_updates_count_against_the_backlog` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
 
 ## How it showed
 
 [Each kind of change was sent twice under one key](../first-cases.md#variations), with other changes between. A `PATCH` of `read_only` got a 200, the hold was lifted and the namespace deleted,
 and the resend got "the write may or may not have been applied". Updates of the schema and of pinning did the same. Writes, copies and deletions got their first status.
-[Promise W5](../../docs/promises.md#writes) says that a resend gets the first answer, across the namespace's deletion. The simulation's clients do not insist on these updates, for this very reason.
+[Promise W5](../../docs/promises.md#writes) says that a resend gets the first answer, across the namespace's deletion.
 
 ## Cause
 
-The reply to such an update is the whole schema or metadata. A receipt keeps only that the update succeeded, so the reply is made again from the owner's state, and a deleted namespace has none.
+The reply to such an update is the whole schema, metadata or state of purging. A receipt kept only that the update had succeeded, so the reply was made again from the owner's state, and a deleted namespace has none.
 
 ## Fix
 
-None was built. A receipt would have to keep the description, of up to 1,024 attributes, which changes its stored format and its charge against memory.
+For an update with a key, the [description](../../crates/namespace/src/write/descriptions.rs) is now made before the update is saved: by the sequencer for a schema, and while writes are paused for settings.
+It is saved in a second receipt, in the same entry or object as the first, and expires with it. The first reply and every repeat are made from it. An empty `PATCH` of the metadata with a key counts as an update too.
+
+The second receipt is of the existing kind `Encrypted`, under another hash of the key, so `f357e41` reads it and never looks it up. An update that such a build answered has no description, and its resend is answered as before.
+
+## Cost
+
+A keyed update stores its namespace's whole schema for five minutes, which for 1,000 long names is over 100 KB. That counts against the memory for receipts. If it goes into the log, what is over 1 KiB
+counts against the backlog too, so such an update can get a 429. A description has the names of attributes. It is encrypted under the key, and outlives a deletion as other receipts do.
 
 ## What failed
 
 Two shorter ways were weighed, and not built. A 404 would tell a client whose first reply was lost that its update never happened. A 200 with an empty description would be a wrong answer.
 
-A second reading found no plainer way. The reply is made only after the receipt is stored, so there is no first answer at hand to keep in it.
-Nothing was built, and the 503 errs on the safe side: it claims neither outcome.
+## Attempts to break it
+
+None yet by anyone but its author, who sent seven updates twice each, and compared whole replies after more writes, a takeover, a deletion and another takeover.
