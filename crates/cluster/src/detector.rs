@@ -199,6 +199,11 @@ impl Detector {
         }
     }
 
+    /// Whether an eviction may be near.
+    pub(crate) fn has_suspect(&self, health: Health) -> bool {
+        self.peers.values().any(|peer| peer.is_suspect(health))
+    }
+
     /// The members that should be evicted, as things stand.
     pub(crate) fn failed_peers(&self, health: Health) -> Vec<Incarnation> {
         let (Some(me), None) = (self.me, health.reach.cut_off_for) else { return Vec::new() };

@@ -90,6 +90,8 @@ async fn check_roster(bucket: &Bucket, newest_owner: Option<Incarnation>) -> Res
     let is_copy = roster.location != bucket.location();
     let is_current = newest_owner.is_none_or(|owner| owner.admitted <= roster.version);
     ensure!(is_current || is_copy, "it is older than an owner that a head names");
+    let is_behind = !is_copy && freshet_cluster::is_roster_behind_floor(bucket).await?;
+    ensure!(!is_behind, "it is older than `roster-floor` says");
     Ok(())
 }
 

@@ -32,6 +32,7 @@ use tokio::sync::watch;
 pub use self::adoption::{AdoptError, Adoption, adopt};
 use self::messages::{Reply, Request};
 use self::pulse::Pulse;
+pub use self::roster_floor::is_roster_behind_floor;
 use self::state::{Shared, Trust};
 use crate::peer_clocks::MAX_READING_AGE;
 use crate::{
@@ -76,8 +77,9 @@ impl Cluster {
                 host.spawn(watcher::run(shared.clone())),
             ];
             let (pulse, is_old) =
-                futures::join!(Pulse::begin(&shared), reader::is_behind_floor(&shared));
-            if is_old {
+                futures::join!(Pulse::begin(&shared), is_roster_behind_floor(&shared.bucket));
+            // In doubt we go on, since no swap is made without a read of the floor.
+            if matches!(is_old, Ok(true)) {
                 pulse::delete(&shared).await;
                 return Err(JoinError::old_roster());
             }

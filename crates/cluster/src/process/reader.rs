@@ -101,15 +101,6 @@ pub(super) async fn read(shared: &Shared) -> bool {
     true
 }
 
-/// Whether the roster is older than its floor. In doubt it is not, since no swap is made in doubt either.
-pub(super) async fn is_behind_floor(shared: &Shared) -> bool {
-    let _ = roster_floor::read(shared, shared.host.now()).await;
-    let floor = shared.lock().0.heard_of;
-    let is_behind = || shared.view.load().roster.version < floor;
-    // The roster may only have changed since it was read.
-    is_behind() && !read(shared).await && is_behind() && shared.lock().0.trust == Trust::InDoubt
-}
-
 /// Gives `false`, as the outcome of a read.
 fn distrust(shared: &Shared, reason: &str) -> bool {
     let (mut state, _) = shared.lock();

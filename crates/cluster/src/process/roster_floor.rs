@@ -16,16 +16,21 @@
 //! which each owner looks at its head before it answers. Such a floor is replaced by one with a new
 //! origin, which is a blind spot in turn for a node that slept through both the loss and the repair.
 
-use freshet_bucket::{Object, Swapped, Unreachable};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::{Bucket, Object, Swapped, Unreachable};
 use freshet_format::envelope::{self, Stored};
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::state::Shared;
-use crate::{ROSTER_FLOOR_KEY, Roster, RosterVersion};
+use crate::{ROSTER_FLOOR_KEY, ROSTER_KEY, Roster, RosterVersion};
 
 /// A swap is lost only to another that raises the floor, and most often that is far enough.
 const MAX_SWAPS: usize = 4;
+/// Between the reads of the floor while a peer is suspected. Each serves swaps for twice as long.
+pub(super) const LOOK_AHEAD_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Serialize, Deserialize)]
 struct RosterFloor {
@@ -76,6 +81,33 @@ pub(super) async fn read(shared: &Shared, sent: Instant) -> Result<bool, Unreach
         }
     }
     Ok(floor.is_none())
+}
+
+/// Reads the floor for a swap of the roster that may follow soon.
+pub(super) async fn look_ahead(shared: Arc<Shared>, sent: Instant) {
+    if read(&shared, sent).await.is_ok() {
+        shared.lock().0.floor_serves_until = sent + LOOK_AHEAD_INTERVAL * 2;
+    }
+}
+
+/// Call it before a swap of the roster. If the floor is ahead, we have then heard of its version.
+pub(super) async fn read_for_swap(shared: &Shared) -> Result<(), Unreachable> {
+    let (serves_until, now) = {
+        let (state, now) = shared.lock();
+        (state.floor_serves_until, now)
+    };
+    if now < serves_until { Ok(()) } else { read(shared, now).await.map(drop) }
+}
+
+/// Whether the roster in `bucket` is older than its floor, so that no process would start on it.
+pub async fn is_roster_behind_floor(bucket: &Bucket) -> Result<bool, Unreachable> {
+    // In the other order, both could have moved on between the reads.
+    let floor = bucket.get(ROSTER_FLOOR_KEY).await?;
+    let roster = bucket.get(ROSTER_KEY).await?.and_then(|it| Roster::decode(&it.body).ok());
+    Ok(roster.is_some_and(|roster| {
+        usable(floor.as_ref(), &roster, roster.version)
+            .is_some_and(|it| it.version > roster.version)
+    }))
 }
 
 /// Writes a floor if there is no usable one. The caller has just found the roster sound.

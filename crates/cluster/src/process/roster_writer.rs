@@ -84,9 +84,8 @@ async fn delegate(shared: &Shared, view: &View, changes: Vec<Change>, is_unwell:
 /// One attempt at our changes and those delegated to us; `false` if it was lost or is in doubt.
 /// Delegated changes get no second attempt here: their authors know whether they still want them.
 async fn swap(shared: &Arc<Shared>) -> bool {
-    // If that is ahead of the roster, we hear of its version.
-    let floor = roster_floor::read(shared, shared.host.now());
-    if !matches!(shared.host.timeout(SWAP_LIMIT, floor).await, Ok(Ok(_))) {
+    let floor = shared.host.timeout(SWAP_LIMIT, roster_floor::read_for_swap(shared));
+    if !matches!(floor.await, Ok(Ok(()))) {
         shared.lock().0.delegated.clear();
         return false;
     }

@@ -65,6 +65,8 @@ pub(super) struct State {
     pub(super) heard_of: RosterVersion,
     /// What the roster's floor is known to have reached, up to the view's version.
     pub(super) floor: RosterVersion,
+    /// Until when a swap of the roster need not read the floor first.
+    pub(super) floor_serves_until: Instant,
     /// The origin of the last usable floor that was read, once one has been.
     pub(super) floor_origin: Option<Option<u64>>,
     /// The newest version that a head says has admitted its owner, until a read has been judged by it.
@@ -142,6 +144,7 @@ impl Shared {
             tag,
             heard_of: view.roster.version,
             floor: RosterVersion(0),
+            floor_serves_until: Instant::default(),
             floor_origin: None,
             delegated: Vec::new(),
             expected: view.roster.version,

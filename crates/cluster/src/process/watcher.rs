@@ -11,6 +11,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::messages::{Reply, Request};
+use super::roster_floor::{self, LOOK_AHEAD_INTERVAL};
 use super::state::{Shared, State};
 use super::{challenge, locality, pulse};
 use crate::detector::{Ping, WITNESS_WAIT};
@@ -32,7 +33,7 @@ const REJOIN_PINGS: usize = 3;
 const REJOIN_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn run(shared: Arc<Shared>) {
-    let host = &shared.host;
+    let (host, mut next_look_ahead) = (&shared.host, Instant::default());
     loop {
         let pings = {
             let (mut state, now) = shared.lock();
@@ -41,6 +42,11 @@ pub(super) async fn run(shared: Arc<Shared>) {
             let may_shorten_lease = shared.view.load().shorter_lease(now).is_some();
             if may_shorten_lease || !state.detector.failed_peers(health).is_empty() {
                 shared.write_wanted.notify_one();
+            }
+            // Evicting a suspect takes a read of the floor, which need not wait for the witnesses.
+            if state.detector.has_suspect(health) && now >= next_look_ahead {
+                next_look_ahead = now + LOOK_AHEAD_INTERVAL;
+                host.detach(roster_floor::look_ahead(shared.clone(), now));
             }
             state.detector.tick(health, host.random())
         };

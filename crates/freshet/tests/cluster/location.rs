@@ -257,6 +257,7 @@ async fn no_process_joins_a_roster_that_is_older_than_its_floor() {
     for command in ["node", "indexer"] {
         assert_refused(&bucket, command, "freshet adopt --force").await;
     }
+    assert_refused(&bucket, "verify", "the roster is not sound").await;
     run(&bucket, "adopt --force").await.unwrap();
     table.check(&Cluster::start_on(Some(bucket.clone()), 1, &[]).await.client(0)).await;
 }
