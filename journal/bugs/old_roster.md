@@ -21,7 +21,7 @@ raises `FreshetRosterDistrusted` and says what to run, but stops no other namesp
 
 A node that slept through everything, and that hears from no peer, reads the very roster that it last knew. So the roster has a floor of its own, `roster-floor`, which holds a version that it has reached.
 Whoever swaps the roster raises that, and a new owner makes sure of it before it acknowledges a change. A query needs a read of the floor beside that of the roster, and a higher version there counts like one that a peer has mentioned.
-Every swap of the roster follows a read of the floor too, and a process that starts on a roster that is older than its floor exits, and says what to run. With a lease, a node reads the floor only while something waits for a proof, or once its lease has run out.
+Every swap of the roster follows a read of the floor too, and a process that starts on a roster that is older than its floor exits, and says what to run. `freshet verify` reports such a roster. With a lease, a node reads the floor only while something waits for a proof, or once its lease has run out.
 
 The floor may be lost too, or go back, or be that of a cluster that was adopted since. But a successor claims a namespace's head before it acknowledges anything. So a process counts its *blind spots*:
 
@@ -40,7 +40,7 @@ no read of its own. A third shared object would only add one to the list of thos
 ## Cost
 
 While queries or writes wait for a proof, a node makes twice the reads: up to 200 a second, about $100 a month more. A query without a lease waits for the later of two replies.
-Each change of the roster waits for a GET of the floor, which makes a failover one round trip longer. It is followed by a GET and a PUT. Each node makes a GET before its next new namespace acknowledges a change. The floor is a new kind of object, of under 100 bytes.
+Each change of the roster waits for a GET of the floor, unless one was sent in the last 0.8 s because a peer was suspected. A failover takes up to one round trip longer. It is followed by a GET and a PUT. Each node makes a GET before its next new namespace acknowledges a change. The floor is a new kind of object, of under 100 bytes.
 After a blind spot, the next request to each open namespace waits for one more round trip, in which its head and its floor are read. While the roster's floor is unusable and cannot be written, every request does.
 
 ## Attempts to break it

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted` in `testing/simulation/tests/scenarios/read_only.rs`; `every_kind_of_update_repeats_its_first_reply_under_a_new_owner_and_after_a_deletion`, `the_kept_replies_to_updates_count_against_the_backlog` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
+- **Test:** `a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted` in `testing/simulation/tests/scenarios/read_only.rs`; `every_kind_of_update_repeats_its_first_reply_under_a_new_owner_and_after_a_deletion`, `the_kept_replies_to_updates_count_against_the_backlog`, `an_update_without_a_key_that_races_a_deletion_gets_a_definite_answer` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
 
 ## How it showed
 
@@ -10,14 +10,16 @@
 and the resend got "the write may or may not have been applied". Updates of the schema and of pinning did the same. Writes, copies and deletions got their first status.
 [Promise W5](../../docs/promises.md#writes) says that a resend gets the first answer, across the namespace's deletion.
 
+The check from outside found the same cause without any resend. An update with no key that raced a deletion got "may or may not" in 22 of 50 tries.
+
 ## Cause
 
 The reply to such an update is the whole schema, metadata or state of purging. A receipt kept only that the update had succeeded, so the reply was made again from the owner's state, and a deleted namespace has none.
 
 ## Fix
 
-For an update with a key, the [description](../../crates/namespace/src/write/descriptions.rs) is now made before the update is saved: by the sequencer for a schema, and while writes are paused for settings.
-It is saved in a second receipt, in the same entry or object as the first, and expires with it. The first reply and every repeat are made from it. An empty `PATCH` of the metadata with a key counts as an update too.
+The [description](../../crates/namespace/src/write/descriptions.rs) is now made before the update is saved: by the sequencer for a schema, and while writes are paused for settings.
+If the update has a key, it is saved in a second receipt, in the same entry or object as the first, and expires with it. The first reply and every repeat are made from it. An empty `PATCH` of the metadata with a key counts as an update too.
 
 The second receipt is of the existing kind `Encrypted`, under another hash of the key, so `f357e41` reads it and never looks it up. An update that such a build answered has no description, and its resend is answered as before.
 

@@ -30,7 +30,7 @@ pub struct WriteOutcome {
     pub rows_remaining: bool,
     /// The size of what was written.
     pub logical_bytes: u64,
-    /// For an update under a key: what its reply says of the namespace, encoded. Receipts are packed, which
+    /// For an update: what its reply says of the namespace, encoded. Receipts are packed, which
     /// freezes the stored fields, so this is kept in a receipt of its own.
     #[serde(skip)]
     pub description: Option<Bytes>,

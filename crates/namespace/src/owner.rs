@@ -174,11 +174,10 @@ impl Owner {
         change: PurgeChange,
     ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
-        let (tenure, is_keyed) = (&self.tenure, matches!(identity, Identity::Keyed { .. }));
-        // Read first, since the head's lock can be slow to come, and writes are paused meanwhile.
-        let before = if is_keyed { Some(purge::read(tenure, call.deadline).await?) } else { None };
-        let describe = || before.map(|before| purge::foresee(tenure, before, change));
-        match described(&self.writer.change_purging(call, identity, change, describe).await?) {
+        let tenure = &self.tenure;
+        // Made first, since the head's lock can be slow to come, and writes would be paused meanwhile.
+        let status = purge::foresee(tenure, purge::read(tenure, call.deadline).await?, change);
+        match described(&self.writer.change_purging(call, identity, change, status).await?) {
             Some(status) => Ok(status),
             None => Ok(purge::status_after_change(tenure, call.deadline).await?),
         }

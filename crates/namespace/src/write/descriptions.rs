@@ -1,8 +1,8 @@
-//! Keeps what the reply to a keyed update says of the namespace, so that a resend gets the same.
+//! What the reply to an update says of the namespace.
 //!
-//! An update of the schema, the settings or the purging is answered with the whole of that. So the
-//! description is made *before* the update is saved, and is saved with its receipt. The first reply is
-//! made from it too. An update without a key is described afterwards, from the owner's state.
+//! An update of the schema, the settings or the purging is answered with the whole of that. Once it is
+//! confirmed, the namespace may have changed again, or be gone. So the description is made *before* the
+//! update is saved. If that has a key, it is saved with the receipt, and every resend gets the same.
 
 use bytes::Bytes;
 use freshet_format::encoding;
@@ -18,18 +18,14 @@ use serde::de::DeserializeOwned;
 use super::identity::Identity;
 use super::receipt_table::ReceiptTable;
 
-/// For [`WriteOutcome::description`]. Only a key is owed one.
-pub(super) fn encode<T: Serialize>(
-    identity: Identity,
-    describe: impl FnOnce() -> Option<T>,
-) -> Option<Bytes> {
-    let description = matches!(identity, Identity::Keyed { .. }).then(describe)??;
+/// For [`WriteOutcome::description`].
+pub(super) fn encode(description: &impl Serialize) -> Bytes {
     let mut bytes = Vec::new();
-    encoding::write(&description, &[], &mut bytes);
-    Some(bytes.into())
+    encoding::write(description, &[], &mut bytes);
+    bytes.into()
 }
 
-/// `None` if the update had no key, or an earlier build answered it.
+/// `None` if the namespace is damaged, or an earlier build answered the update's key.
 pub(crate) fn described<T: DeserializeOwned>(outcome: &WriteOutcome) -> Option<T> {
     encoding::read(outcome.description.as_ref()?, &[]).ok()
 }

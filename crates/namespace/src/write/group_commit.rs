@@ -237,10 +237,7 @@ impl GroupCommit {
             Content::Write(write) => match self.prepare(write, &verdict, reply).await {
                 Ok(Prepared::Later) => return None,
                 Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
-                Ok(Prepared::Change(schema, mut resolved)) => {
-                    let describe = || write.request.returns_schema().then_some(&schema);
-                    resolved.outcome.description =
-                        descriptions::encode(submission.identity, describe);
+                Ok(Prepared::Change(schema, resolved)) => {
                     let candidate = Candidate { schema, resolved, identity: submission.identity };
                     match self.admit(candidate, submission, reply) {
                         Ok(outcome) => return Some(Ok(outcome)),
@@ -288,11 +285,14 @@ impl GroupCommit {
             tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
         let (schema, before) = (batch.schema.clone(), sequencer.view(committed, applied));
         let resolution = Resolution::new(tenure, batch, request.empty_outcome(), before);
-        let resolved = tokio::select! {
+        let mut resolved = tokio::select! {
             biased;
             resolved = resolve(tenure, resolution.comparing(is_ambiguous), write) => resolved?,
             () = reply.closed() => None,
         };
+        if let Some(resolved) = resolved.as_mut().filter(|_| request.returns_schema()) {
+            resolved.outcome.description = Some(descriptions::encode(&schema));
+        }
         match resolved {
             None => Ok(Prepared::Later),
             Some(resolved) if !is_ambiguous => Ok(Prepared::Change(schema, resolved)),

@@ -118,17 +118,17 @@ impl Writer {
             Ok(update.read_only.is_some_and(|it| it != state.properties.read_only)
                 || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
-        let describe = || descriptions::encode(identity, describe);
+        let describe = || Some(descriptions::encode(&describe()?));
         self.change(call, identity, &[], allowed, describe, || Change::Metadata(update)).await
     }
 
-    /// Changes when deleted rows are purged. `describe` says how that will stand afterwards.
+    /// Changes when deleted rows are purged. `status` is how that will stand afterwards.
     pub async fn change_purging(
         &self,
         call: &Call,
         identity: Identity,
         change: PurgeChange,
-        describe: impl FnOnce() -> Option<PurgeStatus>,
+        status: PurgeStatus,
     ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| {
             state.documents.clone().into_live(&call.name)?;
@@ -139,7 +139,7 @@ impl Writer {
             (PurgeChange::Now, Identity::Numbered { .. }) => Identity::Anonymous,
             _ => identity,
         };
-        let describe = || descriptions::encode(identity, describe);
+        let describe = || Some(descriptions::encode(&status));
         self.change(call, identity, &[], allowed, describe, || Change::Purging(change)).await
     }
 

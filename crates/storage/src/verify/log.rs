@@ -98,7 +98,7 @@ impl Round<'_> {
     pub(super) async fn check_spare_entries(&mut self) -> Result<(), Error> {
         let (Verifier { host, bucket, .. }, name, head) = (self.verifier, self.name, self.head);
         let check = async |at: Position| match read_record(host, bucket, name, at).await? {
-            Some(Record::Entry(entry)) => entry.check_claim(name, &head.claims),
+            Some(Record::Entry(entry)) => entry.check_claim(name, &head.claims, &head.old_entries),
             other => Err(lost_entry(name, at, other.is_some())),
         };
         let entry = |part| if let Part::Log(at) = part { Some(at) } else { None };

@@ -354,3 +354,29 @@ fn the_kept_replies_to_updates_count_against_the_backlog() {
     });
     told.unwrap();
 }
+
+#[test]
+fn an_update_without_a_key_that_races_a_deletion_gets_a_definite_answer() {
+    tell_afresh(async |rig| {
+        let client = Client::new(rig.fleet.clone());
+        let updates = [
+            ("POST", "schema", json!({"extra": "int"})),
+            ("PATCH", "metadata", json!({"pinning": {"replicas": 1}})),
+            ("PATCH", "purge", json!({"within_seconds": 7200})),
+        ];
+        for (method, path, body) in updates.iter().cycle().take(9) {
+            rig.append(NAME, 0..1).await;
+            let path = format!("/v1/namespaces/{NAME}/{path}");
+            let update = client.status_of(NODE, method, path, body.clone());
+            // So that the deletion can be applied while the update waits for its confirmation.
+            let deletion = async {
+                sleep(ms(10)).await;
+                let _slow = rig.world.cut(Place::Roster, Place::Process(NODE));
+                tokio::time::timeout(ms(700), rig.delete(NAME)).await.ok();
+            };
+            let (status, ()) = tokio::join!(update, deletion);
+            assert!([200, 404].contains(&status), "{status}");
+            rig.delete(NAME).await;
+        }
+    });
+}
