@@ -8,14 +8,15 @@
 //! The guarantee: a member gets no call from a process but that question, until it is known to share
 //! the store. That holds for the members of later rosters too, which replication may have brought.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::messages::Reply;
-use super::pulse;
-use super::state::Shared;
+use super::state::{Shared, Trust};
+use super::{challenge, pulse};
 use crate::{Incarnation, JoinError};
 
 /// How many members a starting process asks at once. One answer is enough.
@@ -35,6 +36,18 @@ pub(super) async fn answer(shared: &Shared, key: &str, asker: Option<Incarnation
         }
     }
     Reply::ChallengeFound { confirmed: shared.lock().0.confirmed.iter().copied().collect() }
+}
+
+/// Answers a peer that misses its pulse, and has written the challenge `token` since.
+pub(super) async fn vouch(shared: &Arc<Shared>, token: u64) -> Reply {
+    // In the other order, we could find our pulse in the original and then the challenge in the copy.
+    let reply = answer(shared, &challenge::key(token), None).await;
+    let has_stopped = shared.lock().0.trust == Trust::Lost;
+    match reply {
+        Reply::ChallengeAbsent => reply,
+        _ if !has_stopped && matches!(pulse::check(shared).await, Ok(true)) => reply,
+        _ => Reply::Declined,
+    }
 }
 
 /// Before joining: fails if a member of the roster turns out to run on another store.

@@ -25,9 +25,9 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::challenge::{self, Verdict};
-use super::messages::{Reply, Request};
-use super::state::{Shared, Trust};
-use super::{locality, reader};
+use super::messages::Request;
+use super::reader;
+use super::state::Shared;
 use crate::{Member, PULSES_PREFIX};
 
 /// Google Cloud Storage takes one write a second to a key.
@@ -181,18 +181,6 @@ async fn ask_peers(shared: &Shared) -> Option<Verdict> {
     let verdicts = join_all(peers.into_iter().map(ask)).await;
     challenge::delete(&shared.bucket, token).await;
     verdicts.into_iter().flatten().max_by_key(|it| matches!(it, Verdict::OtherStore))
-}
-
-/// Answers a peer that misses its pulse, and has written the challenge `token` since.
-pub(super) async fn vouch(shared: &Arc<Shared>, token: u64) -> Reply {
-    // In the other order, we could find our pulse in the original and then the challenge in the copy.
-    let reply = locality::answer(shared, &challenge::key(token), None).await;
-    let has_stopped = shared.lock().0.trust == Trust::Lost;
-    match reply {
-        Reply::ChallengeAbsent => reply,
-        _ if !has_stopped && matches!(check(shared).await, Ok(true)) => reply,
-        _ => Reply::Declined,
-    }
 }
 
 pub(super) async fn delete(shared: &Shared) {

@@ -169,7 +169,7 @@ pub(super) async fn answer(shared: &Arc<Shared>, body: &[u8]) -> Bytes {
         Ok(Request::ReadPulse { first_token, me }) => {
             locality::answer(shared, &pulse::key(first_token), me).await
         }
-        Ok(Request::Vouch(token)) => pulse::vouch(shared, token).await,
+        Ok(Request::Vouch(token)) => locality::vouch(shared, token).await,
         Err(_) => Reply::Declined,
     };
     envelope::encode(&reply)
