@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""Search alone, in memory, against an earlier build: CPU time at equal recall.
+"""Search alone, in memory, against an earlier build: CPU time and recall.
 
     cargo build --release -p freshet-bench --example search     # in each checkout
     benchmarks/against_commit.py OLD_SEARCH NEW_SEARCH --segments 1000000 --dimensions 768 --samples 300
 
 The options are those of `search`. Both builds load the same rows and get the same top-10 queries,
-with no filter and with filters that match 10% and 1%. The old one searches as it would by default.
-The new one takes the least step of effort whose recall is at least as high. Then they take turns,
+with no filter and with filters that match 10% and 1%. They take turns,
 so that whatever else the machine is doing slows both alike.
 """
 
@@ -48,10 +47,8 @@ def recall(turn, exact):
 def compare(old, new, name):
     exact, before = new.turn(f"{name} exact"), old.turn(name)
     assert before["queries"] == exact["queries"], "the builds draw different queries"
-    step = 0
-    while recall(after := new.turn(f"{name} {step}"), exact) < recall(before, exact) and step < 2:
-        step += 1
-    turns = [(old.turn(name), new.turn(f"{name} {step}")) for _ in range(TURNS)]
+    after = new.turn(name)
+    turns = [(old.turn(name), new.turn(name)) for _ in range(TURNS)]
     ratios = [ours["seconds"] / theirs["seconds"] for theirs, ours in turns]
     micros = [
         1e6 * statistics.median(turn["seconds"] for turn in side) / len(exact["answers"])
@@ -59,7 +56,7 @@ def compare(old, new, name):
     ]
     print(
         f"{name:12} old {recall(before, exact):.3f} in {micros[0]:5.0f} us,"
-        f" new {recall(after, exact):.3f} in {micros[1]:5.0f} us at step {step}:"
+        f" new {recall(after, exact):.3f} in {micros[1]:5.0f} us:"
         f" {statistics.median(ratios):.2f} ({min(ratios):.2f}-{max(ratios):.2f})",
         flush=True,
     )

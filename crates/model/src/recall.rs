@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, refuse};
 
 /// The least share of the truly nearest rows that `ANN` is to find, as a mean over queries.
+/// Every search is made for the highest, so a target says only when its audits raise an alert.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]
 pub struct RecallTarget {
@@ -18,8 +19,6 @@ impl RecallTarget {
     pub const HIGHEST: Self = Self { percent: 99 };
     /// For a vector that has been given none.
     pub const DEFAULT: Self = Self { percent: 95 };
-    /// How many targets there are.
-    pub const COUNT: usize = (Self::HIGHEST.percent - Self::LOWEST.percent + 1) as usize;
 
     /// The option `recall_target`, rounded up to a hundredth. `None` stands for what is no number.
     pub fn parse(share: Option<f64>) -> Result<Self, Error> {
@@ -30,16 +29,6 @@ impl RecallTarget {
             refuse!("`recall_target` must be a number from 0.9 to 0.99");
         }
         Ok(Self { percent: percent.ceil() as u8 })
-    }
-
-    /// Every target, from the lowest.
-    pub fn all() -> impl Iterator<Item = Self> {
-        (Self::LOWEST.percent..=Self::HIGHEST.percent).map(|percent| Self { percent })
-    }
-
-    /// Its place in [`Self::all`].
-    pub fn number(self) -> usize {
-        usize::from(self.percent - Self::LOWEST.percent)
     }
 
     /// From 0.9 to 0.99.
@@ -70,6 +59,6 @@ pub struct MeasuredRecall {
     pub target: RecallTarget,
     /// The mean recall of recent `ANN` queries. `None` until this node has audited one.
     pub recall: Option<f64>,
-    /// The queries that have been audited, here or by the owners whose hint this node follows.
+    /// The queries that have been audited on this node.
     pub audits: u64,
 }

@@ -11,10 +11,10 @@ use freshet_model::Error;
 use freshet_storage::scrub::Scrubber;
 
 use crate::Settings;
-use crate::effort::Budget;
 use crate::holds::Holds;
 use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
+use crate::recall::Budget;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.

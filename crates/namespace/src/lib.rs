@@ -8,7 +8,7 @@
 //!
 //! Which node gets to be the owner is decided a layer above. Within this crate, imports run down
 //! this list: `owner`, `copy`, `write` and `index`, `head_change`, `collect`, `tenure`, `follow`, `feed`,
-//! `replica`, `state`, `effort`, and last `warming` and `loader`, which are the only ways to the cache.
+//! `replica`, `state`, `recall`, and last `warming` and `loader`, which are the only ways to the cache.
 
 mod backlog;
 mod call;
@@ -16,7 +16,6 @@ mod collect;
 mod context;
 mod copy;
 mod description;
-mod effort;
 mod failure;
 mod feed;
 mod floor_keeper;
@@ -34,6 +33,7 @@ mod pins;
 mod planted;
 mod purge;
 mod purge_times;
+mod recall;
 mod replica;
 mod settings;
 pub mod state;

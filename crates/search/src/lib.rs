@@ -36,7 +36,6 @@ use std::ops::Range;
 
 pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
-pub use freshet_vector::Effort;
 pub use hidden::{Checkpoint, Hidden};
 pub use index::text::{text_bytes, text_room_bytes};
 pub use query::{Search, TestedRows};

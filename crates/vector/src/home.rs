@@ -1,6 +1,6 @@
 //! Why a row is always found by its own vector.
 //!
-//! Every search of a segment starts the same way, whatever its effort: it measures the centroids in
+//! Every search of a segment starts the same way: it measures the centroids in
 //! the groups nearest the query, and visits the nearest of those clusters. The very nearest is the
 //! query's *home*. The last step of a build works out each row's home as if the row were a query,
 //! and moves it there.

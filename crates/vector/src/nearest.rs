@@ -16,7 +16,7 @@ use crate::shortlist::Cutoff;
 use crate::tail::TailScan;
 use crate::target::Target;
 use crate::top_k::TopK;
-use crate::{Candidates, Chunks, Effort, Neighbor, Part, Parts, TailVectors};
+use crate::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
 
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for.
@@ -33,7 +33,6 @@ enum Stage {
 pub struct Nearest {
     best: TopK,
     exact: bool,
-    effort: Effort,
     is_approximate: bool,
     stage: Stage,
 }
@@ -46,7 +45,6 @@ impl Nearest {
         Self {
             best: TopK::new(attribute.metric, query, count.max(1)),
             exact: exact || clamped,
-            effort: Effort::LEAST,
             is_approximate: false,
             stage: if count == 0 {
                 Stage::Done(Ok(()))
@@ -54,11 +52,6 @@ impl Nearest {
                 Stage::Exact(ExactScan::default())
             },
         }
-    }
-
-    /// Sets how hard it tries, before it is run.
-    pub fn set_effort(&mut self, effort: Effort) {
-        self.effort = effort;
     }
 
     /// Whether it may have missed a row, once it has run.
@@ -137,12 +130,12 @@ impl Nearest {
             .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
             .collect();
         // Damage shows again when the real search meets it.
-        let _ = Probe::default().run(&targets, self.best.count, self.effort);
+        let _ = Probe::default().run(&targets, self.best.count);
     }
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
-        let Self { best, stage, exact, effort, is_approximate } = self;
+        let Self { best, stage, exact, is_approximate } = self;
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
@@ -167,7 +160,7 @@ impl Nearest {
                         })
                         .collect();
                     *is_approximate = !probe::is_exact(&targets);
-                    match probe.run(&targets, best.count, *effort)? {
+                    match probe.run(&targets, best.count)? {
                         Probed::Shortlist { entries, assumed } => {
                             Stage::Rerank(Rerank::new(entries), assumed)
                         }

@@ -12,20 +12,22 @@ use std::cell::Cell;
 
 use freshet_format::{ReadError, Reader};
 
-use crate::effort::Effort;
 use crate::plan::{Cursor, Plan};
 use crate::scorer::{Scorer, Tally};
 use crate::shortlist::{Cutoff, Entry};
 use crate::target::Target;
+
+/// The standard deviations by which a row's estimate may exceed the answer's last distance, for the row
+/// still to be measured in full. This misses about 1 in 1,400 of the rows that only just belong in an
+/// answer, which is enough for the highest recall target. It is the same for every search on every
+/// replica, since two pages that allowed for different errors could share a row, or skip one.
+const DEVIATIONS: f32 = 3.2;
 
 /// A search of up to this many candidates, in segments of up to this many rows, is exact: it can
 /// afford to measure every row whose estimate is within so many deviations of the answer's.
 const FEW_CANDIDATES: usize = 1024;
 const SMALL_SEGMENT_ROWS: u32 = 4096;
 const EXACT_DEVIATIONS: f32 = 6.0;
-/// Among a handful in larger segments it is nearly exact. Each row that it measures may be a read.
-const HANDFUL_OF_CANDIDATES: usize = 256;
-const HANDFUL_DEVIATIONS: f32 = 2.4;
 
 /// A window has about so many blocks of codes, which is 48 MiB. Those that are in memory count too, since
 /// the cache may lose them before they are scored.
@@ -90,7 +92,6 @@ impl Probe {
         &mut self,
         targets: &'a [Target<'a>],
         count: usize,
-        effort: Effort,
     ) -> Result<Probed, ReadError> {
         if targets.is_empty() {
             return Ok(Probed::Shortlist { entries: Vec::new(), assumed: Cutoff::NONE });
@@ -98,7 +99,7 @@ impl Probe {
         let fixed = self.second_pass.as_ref().map(|pass| pass.cutoff);
         let progress = self.progress.get_or_insert_with(|| {
             let mut progress = SPARE.take().unwrap_or_default();
-            progress.tally.reset(count, fixed, deviations(targets, effort));
+            progress.tally.reset(count, fixed, deviations(targets));
             (progress.is_planned, progress.next) = (false, Cursor::default());
             progress.window_end = None;
             progress
@@ -153,18 +154,14 @@ impl Progress {
     }
 }
 
-/// Whether the shortlist is sure to include the nearest rows, whatever the effort.
+/// Whether the shortlist is sure to include the nearest rows.
 pub fn is_exact(targets: &[Target<'_>]) -> bool {
     estimated_matches(targets) <= FEW_CANDIDATES
         && targets.iter().all(|target| target.index.directory.rows() <= SMALL_SEGMENT_ROWS)
 }
 
-fn deviations(targets: &[Target<'_>], effort: Effort) -> f32 {
-    match estimated_matches(targets) {
-        _ if is_exact(targets) => EXACT_DEVIATIONS,
-        ..=HANDFUL_OF_CANDIDATES => effort.deviations().max(HANDFUL_DEVIATIONS),
-        _ => effort.deviations(),
-    }
+fn deviations(targets: &[Target<'_>]) -> f32 {
+    if is_exact(targets) { EXACT_DEVIATIONS } else { DEVIATIONS }
 }
 
 fn estimated_matches(targets: &[Target<'_>]) -> usize {

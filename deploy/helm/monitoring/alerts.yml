@@ -68,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A namespace on {{ $labels.instance }} has a measured recall under 0.89."
+      - alert: FreshetRecallUnderTarget
+        expr: freshet_recall_shortfall > 0.01
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some queries of a namespace on {{ $labels.instance }} miss its recall target."
       - alert: FreshetWritesRefused
         expr: rate(freshet_backlog_refusals_total[5m]) > 0
         for: 15m

@@ -118,7 +118,7 @@ fn metadata() -> Value {
         ("status", status, "What it has now."),
     ]);
     let recall = record([
-        ("target", named("RecallTarget"), "For queries that give none."),
+        ("target", named("RecallTarget"), "A lower recall raises an alert."),
         ("measured", either(&[number(), null()]), "The mean for recent `ANN` queries; null until the present owner has audited one."),
         ("audits", unsigned(), "How many queries have been audited."),
     ]);

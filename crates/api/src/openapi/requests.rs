@@ -71,7 +71,7 @@ fn type_name() -> Value {
 fn declaration() -> Value {
     let ann = object(&[], [
         ("distance_metric", named("Metric"), "The namespace's metric."),
-        ("recall_target", named("RecallTarget"), "The mean recall that `ANN` holds; at first 0.95. It can change."),
+        ("recall_target", named("RecallTarget"), "A lower mean recall of `ANN` raises an alert; at first 0.95. It can change."),
     ]);
     let text_search = either(&[boolean(), named("TextOptions")]);
     object(&[], [
@@ -292,7 +292,11 @@ fn query_fields() -> [Property; 12] {
         ("include_attributes", either(&[boolean(), array(string())]), "True is all of them."),
         ("exclude_attributes", array(string()), "Return all attributes but these."),
         ("distance_metric", named("Metric"), "If given, it must be the namespace's."),
-        ("recall_target", named("RecallTarget"), "With `ANN`, in place of the attribute's."),
+        (
+            "recall_target",
+            named("RecallTarget"),
+            "With `ANN`. Every search is made for the highest.",
+        ),
         ("aggregate_by", aggregates, "Labelled numbers to return in place of rows."),
         ("group_by", array(group_key), "Aggregates each combination of these values apart."),
         ("compute_attributes", map(named("Computation")), "More fields for each row, by name."),

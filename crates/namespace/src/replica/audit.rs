@@ -1,13 +1,13 @@
-//! Audits: repeating a real query in the background, to see what its recall is at every effort.
+//! Audits: repeating a real query in the background, to see what its recall was.
 //!
 //! On the query's own snapshot it measures every matching row's stored vector, which gives a truth that
-//! shares no fault with the index. It then searches from the least effort up, until the answer is whole.
+//! shares no fault with the index. It then makes the same search as the query did.
 //!
 //! It never reads the bucket, does not count as use of the caches, and keeps the query only in memory
 //! and only while it runs. A node runs one at a time, and hardly any under overload.
 //!
 //! The key that sent the query pays: the audit is searched within that key's share of the threads,
-//! and comes out of its part of the [allowance](crate::effort::Budget).
+//! and comes out of its part of the [allowance](crate::recall::Budget).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,14 +17,14 @@ use freshet_governor::Tenant;
 use freshet_host::{Instant, Lane, Share};
 use freshet_model::request::Subquery;
 use freshet_model::{Error, Output, Projection, Query, VectorId};
-use freshet_search::{Effort, Search, Snapshot};
+use freshet_search::{Search, Snapshot};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
 
 use super::Replica;
 use super::overlap::{distances, share_found};
-use crate::effort::{Audit, QueryClass, Subject};
 use crate::loader::Loader;
+use crate::recall::{QueryClass, Subject};
 
 /// A node whose searches wait this long for a thread is about to refuse queries.
 const OVERLOADED_DELAY: Duration = Duration::from_millis(20);
@@ -39,7 +39,6 @@ const READ_OVERHEAD: Duration = Duration::from_micros(10);
 pub(super) struct Served {
     pub attribute: VectorId,
     pub class: QueryClass,
-    pub effort: Effort,
     /// False if the answer was exact.
     pub is_approximate: bool,
 }
@@ -60,12 +59,12 @@ pub(super) fn consider(
     query: &Subquery,
     served: Served,
 ) {
-    let Served { attribute, class, effort, is_approximate } = served;
+    let Served { attribute, class, is_approximate } = served;
     let (host, budget) = (&replica.context.host, &replica.context.audit_budget);
     if !is_approximate {
-        return replica.tuning.count_exact_query(attribute);
+        return replica.measurements.count_exact_query(attribute);
     }
-    let Some(offer) = replica.tuning.count_query(attribute, class) else { return };
+    let Some(offer) = replica.measurements.count_query(attribute, class) else { return };
     let is_overloaded = host.search_delay() >= OVERLOADED_DELAY;
     let offer = if is_overloaded { offer / OVERLOADED_DISCOUNT } else { offer };
     let (payer, began) = (Share::current().tenant, host.now());
@@ -73,7 +72,7 @@ pub(super) fn consider(
         return;
     }
     let (replica, snapshot) = (replica.clone(), snapshot.clone());
-    let subject = Subject { generation: replica.tuning.generation(), attribute, class };
+    let subject = Subject { generation: replica.measurements.generation(), attribute, class };
     let running = Running { replica, snapshot, payer, began, cost: Duration::ZERO };
     // The search has consumed the bound query. Binding again spares all other queries a copy.
     let (query, schema) = (query.clone(), running.snapshot.schema().clone());
@@ -81,11 +80,11 @@ pub(super) fn consider(
         // A long filter or a pattern would hold up an async thread.
         let bound = running.replica.context.host.compute(Lane::Query, move || query.bind(&schema));
         if let Ok(query) = bound.await {
-            running.run(subject, only_distances(query), effort).await;
+            running.run(subject, only_distances(query)).await;
         }
     };
     // Audits have a line of their own within the key's share, under a name that no namespace has.
-    // Behind a namespace's queries they would be slowest when an effort most needs changing.
+    // Behind a namespace's queries they would be slowest when there are the most queries to measure.
     host.detach(Share::new(payer, "").scope(audit));
 }
 
@@ -120,33 +119,25 @@ fn made_exact(mut query: Query) -> Query {
 }
 
 impl Running {
-    async fn run(mut self, subject: Subject, query: Query, served: Effort) {
-        let audit = self.audit(&query, served).await;
+    async fn run(mut self, subject: Subject, query: Query) {
+        let recall = self.audit(&query).await;
         let (namespace, class, cost) = (&self.replica.name, subject.class, self.cost);
-        tracing::debug!(%namespace, ?class, ?cost, ?audit, "audited a query");
-        let outcome = match audit {
-            Ok(audit) if self.replica.tuning.add(subject, &audit, cost) => "surprise",
-            Ok(_) => "as_expected",
-            Err(_) => "abandoned",
-        };
+        tracing::debug!(%namespace, ?class, ?cost, ?recall, "audited a query");
+        if let Ok(recall) = recall {
+            self.replica.measurements.add(subject, recall, cost);
+        }
+        let outcome = if recall.is_ok() { "measured" } else { "abandoned" };
         metrics::counter!("freshet_recall_audits_total", "outcome" => outcome).increment(1);
     }
 
-    async fn audit(&mut self, query: &Query, served: Effort) -> Result<Audit, Error> {
-        let truth = self.search(&made_exact(query.clone()), Effort::FULL).await?;
-        let mut recalls = [1.0; Effort::STEPS];
-        for effort in Effort::ladder() {
-            let recall = share_found(&self.search(query, effort).await?, &truth) as f32;
-            if recall >= 1.0 {
-                break;
-            }
-            recalls[effort.step()] = recall;
-        }
-        Ok(Audit { depth: truth.len(), recalls, served })
+    /// The recall of `query`.
+    async fn audit(&mut self, query: &Query) -> Result<f32, Error> {
+        let truth = self.search(&made_exact(query.clone())).await?;
+        Ok(share_found(&self.search(query).await?, &truth) as f32)
     }
 
-    /// The distances of the rows that `query` finds with `effort`.
-    async fn search(&mut self, query: &Query, effort: Effort) -> Result<Vec<f32>, Error> {
+    /// The distances of the rows that `query` finds.
+    async fn search(&mut self, query: &Query) -> Result<Vec<f32>, Error> {
         let Replica { context, name, cache, .. } = &*self.replica;
         if !can_audit(&self.replica) {
             return Err(unavailable("the namespace has left the caches"));
@@ -158,11 +149,8 @@ impl Running {
             // Elapsed time would make audits look costly, and so rare, on a busy machine.
             let began = host.thread_time();
             // Planned here, since a long filter would hold up an async thread.
-            let search = search.get_or_insert_with(|| {
-                let mut search = Box::new(Search::new(snapshot.clone(), query.clone()));
-                search.set_effort(effort);
-                search
-            });
+            let search = search
+                .get_or_insert_with(|| Box::new(Search::new(snapshot.clone(), query.clone())));
             let answer = search.run(reader);
             *spending.lock() += host.thread_time().saturating_sub(began);
             answer

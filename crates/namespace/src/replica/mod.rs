@@ -24,7 +24,7 @@ mod usage;
 use std::sync::{Arc, OnceLock};
 
 use freshet_cache::{NamespaceCache, Residency};
-use freshet_model::{Error, MeasuredRecall, Name};
+use freshet_model::{Error, MeasuredRecall, Name, Schema};
 use freshet_storage::head::Head;
 use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
@@ -37,8 +37,8 @@ use self::summary::{Summarised, Summary};
 pub(crate) use self::update::{Committed, Step, Superseded, Update};
 pub use self::usage::{Activity, Usage};
 use crate::context::Context;
-use crate::effort::Tuning;
 use crate::failure::no_longer_owner;
+use crate::recall::Measurements;
 use crate::state::{Documents, State};
 use crate::warming;
 
@@ -56,7 +56,7 @@ pub struct Replica {
     cache: NamespaceCache,
     scans: Arc<SharedScans>,
     usage: Arc<Usage>,
-    tuning: Tuning,
+    measurements: Measurements,
     /// The process's count of them when the replica was made, which is before any claim that it serves.
     pub(crate) first_blind_spots: u64,
 }
@@ -73,7 +73,7 @@ impl Replica {
             cache: context.cache.namespace(&name),
             scans: Arc::new(SharedScans::new(context.host.clone(), usage.clone())),
             usage,
-            tuning: Tuning::default(),
+            measurements: Measurements::default(),
             first_blind_spots: context.cluster.blind_spots(),
             context,
             name,
@@ -84,7 +84,7 @@ impl Replica {
     /// shared, which is why [stopping](Self::stop) is final.
     pub fn with_state(self, state: State) -> Self {
         warming::adopt(&self.cache, &self.name, &state.documents.segments());
-        self.tuning.follow(state.generation);
+        self.measurements.follow(state.generation);
         Self { state: RwLock::new(Some(state)), ..self }
     }
 
@@ -126,13 +126,21 @@ impl Replica {
 
     /// What audits have shown of each vector attribute. It is not proved fresh.
     pub fn measured_recall(&self) -> Vec<MeasuredRecall> {
-        let schema = self.read(|state| Some(state.documents.snapshot()?.schema().clone()));
-        schema.ok().flatten().map_or_else(Vec::new, |schema| self.tuning.measured(&schema))
+        self.schema().map_or_else(Vec::new, |schema| self.measurements.measured(&schema))
     }
 
     /// The lowest of those figures that rests on enough audits to raise an alert.
     pub fn lowest_recall(&self) -> Option<f64> {
-        self.tuning.lowest_recall()
+        self.measurements.lowest_recall()
+    }
+
+    /// The most by which some kind of query has missed its attribute's recall target, or 0.
+    pub fn recall_shortfall(&self) -> f64 {
+        self.schema().map_or(0.0, |schema| self.measurements.shortfall(&schema))
+    }
+
+    fn schema(&self) -> Option<Arc<Schema>> {
+        self.read(|state| Some(state.documents.snapshot()?.schema().clone())).ok().flatten()
     }
 
     /// Looks at the current state, which may be stale. To answer a client, use a [`Freshness`].
@@ -152,7 +160,7 @@ impl Replica {
         let summary = self.read(Summary::of).ok().or_else(last).and_then(|it| it.ok().flatten());
         let mut summary =
             summary.ok_or_else(|| Error::Unsettled("the update could not be read back".into()))?;
-        summary.metadata.recall = self.tuning.measured(&summary.metadata.schema);
+        summary.metadata.recall = self.measurements.measured(&summary.metadata.schema);
         Ok(summary)
     }
 
@@ -184,7 +192,7 @@ impl Replica {
         if !matches!(update, Update::Append { .. }) {
             warming::adopt(&self.cache, name, &after.segments());
         }
-        head.inspect(|head| self.tuning.follow(head.generation));
+        head.inspect(|head| self.measurements.follow(head.generation));
         let entries = self.change(|state| {
             if let Some(head) = head {
                 (state.generation, state.revision) = (head.generation, head.revision);
@@ -206,7 +214,7 @@ impl Replica {
     /// it could serve again after it has stopped.
     pub(crate) fn reload(&self, state: State) {
         warming::adopt(&self.cache, &self.name, &state.documents.segments());
-        self.tuning.follow(state.generation);
+        self.measurements.follow(state.generation);
         let _old = self.state.write().replace(state);
         self.updated.send_replace(());
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_governor::within;
 use freshet_host::{Account, Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, RecallTarget};
+use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
 use freshet_search::{Search, Snapshot, check_text_is_indexed};
 use freshet_storage::errors::unavailable;
 
@@ -77,9 +77,8 @@ impl Replica {
             if planted_cost("search-twice") {
                 let _ = Search::new(snapshot.clone(), query.clone()).run(&loader.reader());
             }
-            let target = asked.recall_target;
             let (answer, served) =
-                self.search(freshness, deadline, &mut loader, &snapshot, query, target).await?;
+                self.search(freshness, deadline, &mut loader, &snapshot, query).await?;
             if let Some(served) = served {
                 audit::consider(self, &snapshot, asked, served);
             }
@@ -107,7 +106,7 @@ impl Replica {
             .read(self, deadline, Summary::of)
             .await??
             .ok_or_else(|| not_found(&self.name))?;
-        Ok(Metadata { recall: self.tuning.measured(&metadata.schema), ..metadata })
+        Ok(Metadata { recall: self.measurements.measured(&metadata.schema), ..metadata })
     }
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
@@ -115,11 +114,9 @@ impl Replica {
     pub async fn dry_run(&self, request: &QueryRequest) -> Result<(), Error> {
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
         let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
-        for (query, asked) in
-            bind(&self.context, request, &snapshot).await?.into_iter().zip(&request.0)
-        {
+        for query in bind(&self.context, request, &snapshot).await? {
             check_text_is_indexed(&snapshot, &query)?;
-            let (mut search, _) = self.plan(&snapshot, query, asked.recall_target).await;
+            let mut search = plan(&self.context, snapshot.clone(), query).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
         }
         Ok(())
@@ -135,7 +132,7 @@ impl Replica {
         Ok(documents.into_live(&self.name)?)
     }
 
-    /// Answers `query`. For `ANN` it holds `target`, or else the attribute's, and says how.
+    /// Answers `query`. For `ANN` it also says how, for the audits.
     pub(super) async fn search(
         self: &Arc<Self>,
         freshness: &impl Freshness,
@@ -143,10 +140,11 @@ impl Replica {
         loader: &mut Loader<'_>,
         snapshot: &Snapshot,
         query: Query,
-        target: Option<RecallTarget>,
     ) -> Result<(Answer, Option<Served>), Failure> {
         let _running = self.usage.begin_search();
-        let (mut search, served) = self.plan(snapshot, query, target).await;
+        let (attribute, class) = (query.approximated(), audit::class_of(&query));
+        let attribute = attribute.filter(|&it| snapshot.schema().vector(it).is_some());
+        let mut search = plan(&self.context, snapshot.clone(), query).await;
         let answer = if is_worth_sharing(snapshot) && may_share() {
             let round = |search, reader| async {
                 let (answer, search, reader) = self.scans.run(search, reader).await;
@@ -171,27 +169,7 @@ impl Replica {
             }
         }
         let (answer, is_approximate) = answer?;
-        Ok((answer, served.map(|served| Served { is_approximate, ..served })))
-    }
-
-    /// The search for `query`. For `ANN`, it has the effort that is also returned.
-    async fn plan(
-        &self,
-        snapshot: &Snapshot,
-        query: Query,
-        target: Option<RecallTarget>,
-    ) -> (Box<Search>, Option<Served>) {
-        let served = query.approximated().and_then(|attribute| {
-            let target = target.unwrap_or(snapshot.schema().vector(attribute)?.target());
-            let class = audit::class_of(&query);
-            let effort = self.tuning.effort(attribute, target);
-            Some(Served { attribute, class, effort, is_approximate: false })
-        });
-        let mut search = plan(&self.context, snapshot.clone(), query).await;
-        if let Some(served) = &served {
-            search.set_effort(served.effort);
-        }
-        (search, served)
+        Ok((answer, attribute.map(|attribute| Served { attribute, class, is_approximate })))
     }
 }
 

@@ -57,16 +57,14 @@ pub(crate) async fn measure_recall(
     for (attribute, vector) in &vectors {
         let query =
             nearest(*attribute, vector, true, max_copies + request.top_k, copy_filter().await);
-        let (exact, _) =
-            replica.search(freshness, deadline, &mut loader, &snapshot, query, None).await?;
+        let (exact, _) = replica.search(freshness, deadline, &mut loader, &snapshot, query).await?;
         let mut exact = exact.into_rows();
         let copies = count_copies(&distances(&exact), request.top_k);
         let others = without(copy_filter().await, exact.drain(..copies));
         exact.truncate(request.top_k);
 
         let query = nearest(*attribute, vector, false, request.top_k, others);
-        let (found, _) =
-            replica.search(freshness, deadline, &mut loader, &snapshot, query, None).await?;
+        let (found, _) = replica.search(freshness, deadline, &mut loader, &snapshot, query).await?;
         let found = found.into_rows();
         recall += share_found(&distances(&found), &distances(&exact));
         ann_rows += found.len();

@@ -23,7 +23,6 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{
     Answer, Document, Field, Filter, Output, Projection, Query, Ranking, Row, Vectors,
 };
-use freshet_vector::Effort;
 
 use self::aggregate::Aggregates;
 use self::computed::Computing;
@@ -68,8 +67,8 @@ enum Work {
     Reading(Box<Reading>),
     Aggregates(Aggregates),
     Groups(Box<Groups>),
-    /// A ranking that takes several simpler searches, the one in progress, and the effort for the rest.
-    Staged(Box<(Staged, Search, Effort)>),
+    /// A ranking that takes several simpler searches, and the one in progress.
+    Staged(Box<(Staged, Search)>),
     /// Attributes to compute, the search for the rows, and those once it has found them.
     Computing(Box<(Computing, Search, Option<Vec<Row>>)>),
     /// No rows are asked for, or the namespace has no vectors to rank.
@@ -142,21 +141,7 @@ impl Search {
 
     fn stage(snapshot: &Snapshot, staged: Staged) -> Work {
         let first = Self::new(snapshot.clone(), staged.query());
-        Work::Staged(Box::new((staged, first, Effort::LEAST)))
-    }
-
-    /// Sets how hard an approximate search tries, before it is run.
-    pub fn set_effort(&mut self, effort: Effort) {
-        match &mut self.work {
-            Work::Nearest(search, _) => search.set_effort(effort),
-            Work::Computing(work) => work.1.set_effort(effort),
-            Work::Staged(work) => {
-                let (_, first, for_later) = &mut **work;
-                first.set_effort(effort);
-                *for_later = effort;
-            }
-            _ => {}
-        }
+        Work::Staged(Box::new((staged, first)))
     }
 
     /// Whether a search that has run may have missed a nearer row.
@@ -286,7 +271,7 @@ impl Search {
     }
 
     fn run_stages(
-        (staged, search, effort): &mut (Staged, Self, Effort),
+        (staged, search): &mut (Staged, Self),
         is_approximate: &mut bool,
         scope: &Scope,
         reader: &Reader,
@@ -302,7 +287,6 @@ impl Search {
                 reader.unpin_all();
             }
             *search = Self::new(scope.snapshot.clone(), staged.query());
-            search.set_effort(*effort);
         }
     }
 

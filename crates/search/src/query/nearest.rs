@@ -16,7 +16,7 @@ use crate::filter::Matches;
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Chunk, Round, Snapshot, bitmap};
-use freshet_vector::{Candidates, Effort, Index, Nearest, Neighbor, Part, Parts, TailVectors};
+use freshet_vector::{Candidates, Index, Nearest, Neighbor, Part, Parts, TailVectors};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
@@ -55,10 +55,6 @@ impl ByDistance {
             has_counted_matches: false,
             tail: None,
         })
-    }
-
-    pub fn set_effort(&mut self, effort: Effort) {
-        self.nearest.set_effort(effort);
     }
 
     pub fn is_approximate(&self) -> bool {

@@ -6,8 +6,7 @@ use anyhow::{Result, bail, ensure};
 use freshet_bench::data::filter::{CLASSES, Class};
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Answer, Id, Query};
-use freshet_search::{Effort, Search};
-use freshet_vector::RowCounts;
+use freshet_search::Search;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
@@ -40,11 +39,6 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
     let trials =
         CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
-    if !options.efforts.is_empty() {
-        println!("top {top_k} at steps {:?}", options.efforts);
-        println!("each: recall, poor %, us, codes scored, centroids among them, rows measured");
-        return trials.iter().try_for_each(|trial| trial.report_efforts(table, options));
-    }
     for _ in 0..options.turns {
         for trial in &mut trials {
             let answer_all =
@@ -100,34 +94,6 @@ impl Trial {
             poor += f64::from(recall(&answer, truth) < 0.5);
         }
         Ok((total / self.queries.len() as f64, poor / self.queries.len() as f64))
-    }
-
-    fn report_efforts(&self, table: &Table, options: &Options) -> Result<()> {
-        print!("{:13}", self.name);
-        for effort in options.efforts.iter().map(|&step| Effort::from_step(step)) {
-            // Each query counts with its fastest turn.
-            let mut seconds = vec![f64::INFINITY; self.queries.len()];
-            let (mut recalls, mut counts) = ((0.0, 0.0), RowCounts::NONE);
-            for _ in 0..options.turns {
-                let (before, mut seconds) = (RowCounts::of_this_thread(), seconds.iter_mut());
-                recalls = self.recall(|query| {
-                    let mut search = Search::new(table.snapshot.clone(), query.clone());
-                    search.set_effort(effort);
-                    let run = || search.run(&Reader::new(table.block_maps.clone()));
-                    let (answer, spent) = timed(ClockId::ThreadCPUTime, run);
-                    seconds.next().into_iter().for_each(|least| *least = least.min(spent));
-                    Ok(answer?)
-                })?;
-                counts = RowCounts::of_this_thread().since(before);
-            }
-            let ((recall, poor), queries) = (recalls, self.queries.len() as u64);
-            let micros = 1e6 * seconds.iter().sum::<f64>() / queries as f64;
-            print!(" | {recall:.3} {:4.1} {micros:5.0}", 100.0 * poor);
-            print!(" {:6}", counts.scored / queries);
-            print!(" {:5} {:4}", counts.centroids / queries, counts.reranked / queries);
-        }
-        println!();
-        Ok(())
     }
 
     fn report_reads(&self, table: &Table, memory: &Arc<Memory>, turns: usize) -> Result<()> {

@@ -66,9 +66,6 @@ struct Options {
     /// Each of these is measured in turn.
     #[arg(long, value_delimiter = ',', default_value = "10")]
     top_k: Vec<usize>,
-    /// Show recall and time at each of these steps of effort.
-    #[arg(long, value_delimiter = ',')]
-    efforts: Vec<usize>,
     /// Queries in each class.
     #[arg(long, default_value_t = 200)]
     samples: usize,

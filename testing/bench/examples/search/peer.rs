@@ -1,8 +1,8 @@
 //! Our side of a comparison with another engine, which a script in `benchmarks/` directs.
 //!
 //! The rows are written to a folder unless they are there already, and the script is told so with
-//! the line `exported`. After that, each line of input names a class of filter, and may add a step
-//! of effort or `exact`. Its queries are answered, and one line of JSON gives them, their answers and
+//! the line `exported`. After that, each line of input names a class of filter, and may add
+//! `exact`. Its queries are answered, and one line of JSON gives them, their answers and
 //! the CPU time that they took.
 
 use std::fs::{self, File};
@@ -14,7 +14,7 @@ use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::CLASSES;
 use freshet_format::Reader;
 use freshet_model::{Id, Query, Scalar};
-use freshet_search::{Effort, Search};
+use freshet_search::Search;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
@@ -55,12 +55,7 @@ fn export(data: &Dataset, options: &Options, folder: &Path) -> Result<()> {
 
 /// A class has the same queries in every turn.
 fn turn(table: &Table, options: &Options, line: &str) -> Result<Value> {
-    let (name, effort) = line.split_once(' ').unwrap_or((line, ""));
-    let (kind, effort) = match effort {
-        "" => ("ANN", Effort::LEAST),
-        "exact" => ("kNN", Effort::LEAST),
-        step => ("ANN", Effort::from_step(step.parse()?)),
-    };
+    let (name, kind) = line.strip_suffix(" exact").map_or((line, "ANN"), |name| (name, "kNN"));
     let class = CLASSES.iter().find(|class| class.name == name).context("no such class")?;
     let mut random = SmallRng::seed_from_u64(options.seed);
     let (mut queries, mut described) = (Vec::new(), Vec::new());
@@ -74,7 +69,6 @@ fn turn(table: &Table, options: &Options, line: &str) -> Result<Value> {
     }
     let answer = |query: &Query| {
         let mut search = Search::new(table.snapshot.clone(), query.clone());
-        search.set_effort(effort);
         ids(search.run(&Reader::new(table.block_maps.clone()))?)
     };
     let answer_all = || match kind {

@@ -1,25 +1,22 @@
-//! One replica's efforts, for each vector attribute and target.
-//!
-//! All classes of query get what the hardest needs, so that the pages of one ranking get the same.
+//! One replica's measured recall, for each vector attribute.
 //!
 //! A query waits for no lock here and allocates nothing: it reads an atomic number, and adds
 //! to a few others. Audits publish it from behind a lock. An attribute takes no memory until it
 //! has a query whose answer was not exact.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::time::Duration;
 
 use freshet_model::request::limits::MAX_VECTORS;
-use freshet_model::{MeasuredRecall, RecallTarget, Schema, VectorAttribute, VectorId};
-use freshet_search::Effort;
+use freshet_model::{MeasuredRecall, Schema, VectorAttribute, VectorId};
 use freshet_storage::head::Generation;
 use parking_lot::Mutex;
 
 use super::budget::{bid, ticket};
 use super::class::QueryClass;
-use super::evidence::{Audit, Evidence};
+use super::evidence::Evidence;
 
 /// The measured recall weighs each class by its share of about this many recent queries.
 const TRAFFIC_MEMORY: f32 = 4096.0;
@@ -37,17 +34,15 @@ pub(crate) struct Subject {
     pub class: QueryClass,
 }
 
-/// What one replica has learned of the effort that its queries need.
+/// What one replica has measured of the recall of its queries.
 #[derive(Default)]
-pub(crate) struct Tuning {
+pub(crate) struct Measurements {
     /// What the evidence is about. Its lock is taken before an attribute's.
     generation: Mutex<Generation>,
     attributes: [OnceLock<Box<Attribute>>; MAX_VECTORS],
 }
 
 struct Attribute {
-    /// By target.
-    steps: [AtomicU8; RecallTarget::COUNT],
     classes: [Class; EXACT + 1],
     learned: Mutex<Learned>,
 }
@@ -72,14 +67,7 @@ struct Learned {
     cost: Duration,
 }
 
-impl Tuning {
-    /// What a search of `attribute` should make, to hold `target`.
-    pub fn effort(&self, attribute: VectorId, target: RecallTarget) -> Effort {
-        self.known(attribute).map_or(Effort::for_target(target.share()), |attribute| {
-            Effort::from_step(attribute.steps[target.number()].load(Relaxed).into())
-        })
-    }
-
+impl Measurements {
     /// Counts an `ANN` query whose answer was exact.
     pub fn count_exact_query(&self, attribute: VectorId) {
         if let Some(attribute) = self.known(attribute) {
@@ -101,19 +89,18 @@ impl Tuning {
         *self.generation.lock()
     }
 
-    /// Takes in an audit that took `cost`, and says whether it has raised an effort.
-    pub fn add(&self, subject: Subject, audit: &Audit, cost: Duration) -> bool {
+    /// Takes in an audit that found `recall`, and took `cost`.
+    pub fn add(&self, subject: Subject, recall: f32, cost: Duration) {
         let generation = self.generation.lock();
         if *generation != subject.generation {
-            return false;
+            return;
         }
         let attribute = self.attribute(subject.attribute);
         let mut learned = attribute.learned.lock();
         attribute.update_traffic(&mut learned);
         learned.cost = (3 * learned.cost + cost) / 4;
-        let has_raised = learned.classes[subject.class.number()].add(audit);
+        learned.classes[subject.class.number()].add(recall);
         attribute.publish(&learned);
-        has_raised
     }
 
     /// A new generation has other rows, so it starts afresh.
@@ -146,6 +133,17 @@ impl Tuning {
         trusted.filter_map(|(recall, _)| recall).reduce(f64::min)
     }
 
+    /// The most by which a class has missed the target of its attribute in `schema`, or 0. Each class
+    /// counts alone, so that many easy queries do not hide a few hard ones.
+    pub fn shortfall(&self, schema: &Schema) -> f64 {
+        let of_attribute = |(id, vector): (VectorId, &VectorAttribute)| {
+            let learned = self.known(id)?.learned.lock();
+            let trusted = learned.classes.iter().filter(|it| it.audits >= TRUSTED_AUDITS);
+            trusted.map(|it| vector.target().share() - f64::from(it.recall)).reduce(f64::max)
+        };
+        VectorId::all().zip(&schema.vectors).filter_map(of_attribute).fold(0.0, f64::max)
+    }
+
     fn known(&self, id: VectorId) -> Option<&Attribute> {
         self.attributes[usize::from(id.0)].get().map(Box::as_ref)
     }
@@ -158,7 +156,6 @@ impl Tuning {
 impl Attribute {
     fn new() -> Box<Self> {
         let attribute = Box::new(Self {
-            steps: Default::default(),
             classes: std::array::from_fn(|_| Class::default()),
             learned: Mutex::default(),
         });
@@ -173,13 +170,8 @@ impl Attribute {
         self.publish(&learned);
     }
 
-    /// Lets queries see what has been learned.
+    /// Lets queries see how much their class wants an audit.
     fn publish(&self, Learned { classes, cost, .. }: &Learned) {
-        for (step, target) in self.steps.iter().zip(RecallTarget::all()) {
-            let effort =
-                classes.iter().map(|it| it.effort(target)).fold(Effort::LEAST, Effort::max);
-            step.store(effort.step() as u8, Relaxed);
-        }
         for (class, evidence) in self.classes.iter().zip(classes) {
             class.bid.store(bid(evidence.eagerness(), *cost).to_bits(), Relaxed);
         }
@@ -201,7 +193,7 @@ impl Attribute {
         let (mut lost, mut audited_traffic, mut audits) = (0.0, 0.0, 0);
         let classes = learned.classes.iter().zip(learned.traffic);
         for (evidence, traffic) in classes.filter(|(evidence, _)| evidence.audits > 0) {
-            lost += traffic * (1.0 - evidence.served_recall);
+            lost += traffic * (1.0 - evidence.recall);
             audited_traffic += traffic;
             audits += evidence.audits;
         }
