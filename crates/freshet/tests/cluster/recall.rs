@@ -67,15 +67,15 @@ async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
     query_until_audited(&table, client, 200).await;
     let usual = true_recall(&table, client, Value::Null).await;
     let measured = reported(&table, client).await["measured"].as_f64().unwrap();
-    assert!(usual >= 0.93 && (measured - usual).abs() <= 0.03, "{usual}, reported as {measured}");
+    assert!(usual >= 0.99 && (measured - usual).abs() <= 0.03, "{usual}, reported as {measured}");
 
     let low = true_recall(&table, client, json!(0.9)).await;
-    assert!(low >= 0.88, "{low}");
+    assert!(low >= 0.99, "{low}");
     let schema = json!({"vector": {"ann": {"recall_target": 0.99}}});
     table.write(client, &json!({"schema": schema})).await;
     assert_eq!(reported(&table, client).await["target"], 0.99);
     let high = true_recall(&table, client, Value::Null).await;
-    assert!(high >= 0.975 && high > low, "{high}, and {low} for the lowest target");
+    assert!(high >= 0.99, "{high}, and {low} for the lowest target");
 }
 
 #[tokio::test]
@@ -88,16 +88,30 @@ async fn evidence_does_not_outlive_the_rows() {
     assert_eq!(reported(&table, client).await["audits"], 0);
 }
 
+/// The rows of many queries, which ask for `target`. One write made one segment, so no merge intervenes.
+async fn pages(table: &Table, client: &Client, offset: usize, target: f64) -> Vec<Value> {
+    let mut pages = Vec::new();
+    for number in 0..MEASURED_QUERIES {
+        let mut query = nearest(table, number);
+        (query["offset"], query["recall_target"]) = (offset.into(), target.into());
+        pages.push(table.query(client, &query).await["rows"].take());
+    }
+    pages
+}
+
 #[tokio::test]
-#[should_panic(expected = "known bug small_promises_given_up")]
-async fn what_audits_learned_outlives_an_orderly_restart() {
+async fn no_page_depends_on_its_target_on_audits_or_on_a_restart() {
     let cluster = Cluster::start(1, &[LEASE]).await;
     let (table, client) = (noise(&cluster).await, &cluster.client(0));
+    let both = async |target| {
+        [pages(&table, client, 0, target).await, pages(&table, client, TOP_K, target).await]
+    };
+    let first = both(0.9).await;
     query_until_audited(&table, client, 10).await;
+    assert!(both(0.99).await == first, "the target or the audits changed a page");
     cluster.node(0).terminate().await;
     cluster.start_all().await.unwrap();
-    let audits = reported(&table, client).await["audits"].as_u64().unwrap();
-    assert!(audits >= 10, "known bug small_promises_given_up");
+    assert!(both(0.95).await == first, "the restart changed a page");
 }
 
 #[tokio::test]

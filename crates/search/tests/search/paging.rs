@@ -4,12 +4,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_format::Reader;
 use freshet_model::{
     Document, Field, Filter, Id, Metric, Output, Precision, Query, Ranking, Scalar, ScalarType,
     Schema, Vector, VectorAttribute, VectorId,
 };
-use freshet_search::{Effort, Search};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -26,6 +24,12 @@ fn vector(number: u64) -> Vector {
 
 /// Each vector is in so many rows.
 fn table(copies: u64) -> Table {
+    let mut table = unindexed_table(copies);
+    table.fold_all();
+    table
+}
+
+fn unindexed_table(copies: u64) -> Table {
     let attribute = VectorAttribute::new("vector", DIMENSIONS, Precision::F32, Metric::Cosine);
     let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
     let document = |id| Document {
@@ -34,7 +38,6 @@ fn table(copies: u64) -> Table {
         attributes: Vec::new(),
     };
     table.write((0..ROWS).map(document).collect(), Vec::new());
-    table.fold_all();
     table
 }
 
@@ -99,21 +102,14 @@ fn pages_repeat_no_row_though_the_namespace_is_cached_between_them() {
 }
 
 #[test]
-#[should_panic(expected = "known bug paging")]
-fn pages_repeat_no_row_though_the_effort_is_raised_between_them() {
-    let table = table(1);
-    let memory = Arc::new(table.objects.blocks.clone());
-    for number in 0..1000 {
-        let (attribute, vector) = (VectorId::FIRST, vector(number));
-        let mut query = rows(None, Ranking::Nearest { attribute, vector, exact: false }, 10);
-        let first = page_of(&table, &memory, query.clone(), 0);
-        if let Output::Rows { offset, .. } = &mut query.output {
-            *offset = 10;
-        }
-        let mut search = Search::new(table.snapshot.clone(), query);
-        search.set_effort(Effort::FULL);
-        let second = search.run(&Reader::new(memory.clone())).unwrap().into_rows();
-        assert!(second.iter().all(|row| !first.contains(&row.document.id)), "known bug paging");
+#[should_panic(expected = "known bug pages_across_a_merge")]
+fn pages_repeat_no_row_though_the_rows_are_indexed_between_them() {
+    let (before, after) = (unindexed_table(1), table(1));
+    let [tail, index] = [&before, &after].map(|table| Arc::new(table.objects.blocks.clone()));
+    for number in 0..ROWS {
+        let (first, second) =
+            (page(&before, &tail, number, 0, 10), page(&after, &index, number, 10, 10));
+        assert!(second.iter().all(|id| !first.contains(id)), "known bug pages_across_a_merge");
     }
 }
 

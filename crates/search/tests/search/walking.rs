@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_format::Reader;
 use freshet_model::{Filter, Ranking, ScalarType};
-use freshet_search::{Effort, Search};
+use freshet_search::Search;
 use freshet_vector::RowCounts;
 
 use crate::generate::{Generator, rows};
@@ -15,7 +15,7 @@ use crate::table::Table;
 const MAX_LISTED_ROWS: u64 = 4 * 2048;
 
 #[test]
-fn a_walk_at_full_effort_finds_the_nearest_live_matches_of_any_filter() {
+fn a_walk_finds_the_nearest_live_matches_of_any_filter() {
     let mut generator = Generator::new(1, ScalarType::Uint, Some(70), 20_000);
     (0..6).for_each(|_| generator.add_random_attribute());
     let mut table = Table::new(generator.schema.clone());
@@ -37,7 +37,6 @@ fn a_walk_at_full_effort_finds_the_nearest_live_matches_of_any_filter() {
         let query = rows(Some(filter), Ranking::Nearest { attribute, vector, exact: false }, 20);
         let before = RowCounts::of_this_thread();
         let mut search = Search::new(table.snapshot.clone(), query.clone());
-        search.set_effort(Effort::FULL);
         let answer = search.run(&Reader::new(blocks.clone())).unwrap();
         oracle::check(&table.schema, &table.documents, &query, &answer);
         walks += usize::from(RowCounts::of_this_thread().since(before).scored > MAX_LISTED_ROWS);

@@ -115,7 +115,6 @@ pub struct Fixture {
     /// Where the others are.
     pub tier: Tier,
     pub fronts: Blocks,
-    pub effort: Effort,
 }
 
 /// What a search found, and how many blocks and records it fetched in each round.
@@ -183,7 +182,6 @@ impl Fixture {
             tier: Tier::Bucket,
             blocks,
             fronts,
-            effort: Effort::LEAST,
         }
     }
 
@@ -211,7 +209,6 @@ impl Fixture {
         let is_missed = |&position: &usize| {
             let query = Vector(self.vectors[position][..].into());
             let mut nearest = Nearest::new(&self.attribute, query, 1, false);
-            nearest.set_effort(self.effort);
             let found = nearest.run(&Parts { segments: &segments, tail: &[] }, &reader).unwrap();
             !found.iter().any(|found| match found.part {
                 Part::Segment(at) => self.segments[at as usize].1[found.row as usize] == position,
@@ -237,7 +234,6 @@ impl Fixture {
         let tail: Vec<_> = tail.iter().map(|(part, set)| (*part, set as _)).collect();
 
         let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
-        nearest.set_effort(self.effort);
         let reader = Reader::new(Arc::new(Source { blocks: self.cached.clone(), tier: self.tier }));
         let (mut rounds, mut fetched_bytes, mut pinned_bytes) = (Vec::new(), 0, 0);
         let neighbors = loop {

@@ -1,11 +1,11 @@
 //! Searches compared with brute force.
 
 mod crowded;
-mod effort;
 mod exactness;
 mod fixture;
 mod large;
 mod long;
+mod needles;
 mod recall;
 mod rotation;
 mod storage;

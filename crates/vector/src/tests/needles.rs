@@ -1,10 +1,10 @@
-//! What holds at every effort, and what more effort buys.
+//! A few rows are found among very many: by a rare word, or by their own vectors.
 
 use freshet_format::Reader;
 use freshet_model::Metric;
 
 use super::fixture::*;
-use crate::{Effort, check_placement};
+use crate::check_placement;
 
 /// Passages that are each a subject and six words, and some of those words. A passage is clustered
 /// by its subject, so the few that hold a word lie in unrelated clusters.
@@ -30,20 +30,17 @@ fn mean_recall(fixture: &Fixture, queries: &[Vec<f32>], count: usize) -> f64 {
 }
 
 #[test]
-fn rare_words_are_found_at_the_least_effort() {
+fn rare_words_are_found() {
     let (passages, words) = passages_and_words(30_000, 192);
-    let mut fixture = Fixture::new(attribute(192, Metric::Cosine), passages, &[30_000]);
+    let fixture = Fixture::new(attribute(192, Metric::Cosine), passages, &[30_000]);
     for count in [1, 10] {
-        let [least, full] = [Effort::LEAST, Effort::FULL].map(|effort| {
-            fixture.effort = effort;
-            mean_recall(&fixture, &words, count)
-        });
-        assert!(least >= 0.95 && full >= 0.998, "{least} at the least effort, and {full} in full");
+        let recall = mean_recall(&fixture, &words, count);
+        assert!(recall >= 0.998, "{recall} at top {count}");
     }
 }
 
 #[test]
-fn every_row_is_found_by_its_own_vector_at_the_least_effort() {
+fn every_row_is_found_by_its_own_vector() {
     const DISTINCT: usize = 190_000;
     let (mut vectors, _) = passages_and_words(DISTINCT, 64);
     // Thousands of near copies of a few rows, whose codes can hardly be told apart.
