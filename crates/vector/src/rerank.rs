@@ -6,7 +6,9 @@
 //! there they are read at once.
 //!
 //! No row is left out for want of room. Thousands of copies make a shortlist of thousands, whose
-//! missing rows are then asked for a window at a time.
+//! missing rows are then asked for a window at a time. After the first window they are taken in the order
+//! in which they are stored. Otherwise each window would read scattered rows, and the gaps between
+//! them, from all over a segment, and the windows together would read it many times.
 
 use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
 
@@ -23,10 +25,12 @@ const MIN_FIRST_WAVE_ROWS: usize = 3;
 /// Each later wave goes this many times as far down the shortlist, and at least this far.
 const WAVE_GROWTH: usize = 4;
 const MIN_LATER_WAVE_END: usize = 60;
-/// One round's [cost](Reader::missing_cost) is at most about this, and this much more for each row
-/// of the answer.
+/// One round's [cost](Reader::missing_cost) is at most about this. The first window has this much more
+/// for each row of the answer, up to twice as much in all, so that deep searches fit a small node too.
 const MAX_WINDOW_BYTES: u64 = 48 << 20;
 const MAX_BYTES_PER_ROW: u64 = 128 << 10;
+/// Rows that must wait to be located cost little until they are, so their number is bounded too.
+const MAX_WINDOW_ROWS: usize = 1 << 16;
 
 /// The progress of re-ranking.
 pub struct Rerank {
@@ -35,11 +39,13 @@ pub struct Rerank {
     next: usize,
     /// Entries before that, whose vectors were missing.
     waiting: Vec<Entry>,
+    /// Once a window has filled up, all that are left to try. They are taken in stored order.
+    rest: Vec<Entry>,
 }
 
 impl Rerank {
     pub fn new(entries: Vec<Entry>) -> Self {
-        Self { entries, next: 0, waiting: Vec::new() }
+        Self { entries, next: 0, waiting: Vec::new(), rest: Vec::new() }
     }
 
     /// The shortlist.
@@ -54,20 +60,41 @@ impl Rerank {
         best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
-        let Self { entries, next, waiting } = self;
+        let Self { entries, next, waiting, rest } = self;
+        let extra = if rest.is_empty() { MAX_BYTES_PER_ROW * best.count as u64 } else { 0 };
+        let window = MAX_WINDOW_BYTES + extra.min(MAX_WINDOW_BYTES);
+        let has_room = |waiting: &[Entry]| {
+            waiting.is_empty() || reader.missing_cost() < window && waiting.len() < MAX_WINDOW_ROWS
+        };
+        // Rows that have only been located ask for their vectors now, and may overflow the window.
         let resumed = std::mem::take(waiting);
-        offer(&resumed, index_of, best, reader, waiting)?;
-        let window = MAX_WINDOW_BYTES + MAX_BYTES_PER_ROW * best.count as u64;
+        for batch in resumed.chunks(BATCH_ROWS) {
+            if has_room(waiting) {
+                offer(batch, index_of, best, reader, waiting)?;
+            } else {
+                rest.extend(batch);
+            }
+        }
         // The attributes that came with the vectors will be needed, so they stay if there is room.
-        let is_between_windows = !resumed.is_empty() && waiting.is_empty() && *next < entries.len();
+        let is_finished = *next == entries.len() && rest.is_empty();
+        let is_between_windows = !resumed.is_empty() && waiting.is_empty() && !is_finished;
         if is_between_windows && reader.pinned_bytes() > window / 2 {
             reader.unpin_all();
+        }
+        // A window must end before the next begins, or its blocks would never be let go of.
+        if waiting.is_empty() {
+            rest.sort_by_key(|entry| (entry.segment, entry.row));
+            while !rest.is_empty() && has_room(waiting) {
+                let start = rest.len().saturating_sub(BATCH_ROWS);
+                offer(&rest[start..], index_of, best, reader, waiting)?;
+                rest.truncate(start);
+            }
         }
 
         let wave_end = wave_end(*next, best.count);
         let is_in_bucket =
             |entry: &Entry| index_of(entry.segment).rows.tier(reader) == Tier::Bucket;
-        while *next < entries.len() && (waiting.is_empty() || reader.missing_cost() < window) {
+        while *next < entries.len() && has_room(waiting) {
             if *next >= wave_end && !waiting.is_empty() && !waiting.iter().any(is_in_bucket) {
                 break;
             }
@@ -75,6 +102,9 @@ impl Rerank {
             let batch = *next..end.min(*next + BATCH_ROWS);
             *next = batch.end;
             offer(&entries[batch], index_of, best, reader, waiting)?;
+        }
+        if !has_room(waiting) {
+            rest.extend(&entries[std::mem::replace(next, entries.len())..]);
         }
         if waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
     }

@@ -126,6 +126,31 @@ fn a_cold_search_reads_a_long_shortlist_a_window_at_a_time() {
 }
 
 #[test]
+fn a_cold_search_that_must_measure_most_rows_reads_neighbours_together() {
+    let mut fixture =
+        Fixture::new(attribute(400, Metric::Cosine), noise(60_000, 400, 1), &[60_000]);
+    let query = noise(1, 400, 2).remove(0);
+    let warm = fixture.search(&query, 100, false, &|_| true).unwrap();
+    fixture.cached = Arc::new(fixture.fronts.clone());
+    let cold = fixture.search(&query, 100, false, &|_| true).unwrap();
+    assert_eq!(cold.rows, warm.rows);
+    assert!(
+        cold.rounds.iter().sum::<usize>() > 20_000 && cold.rounds.len() <= 5,
+        "{:?}",
+        cold.rounds
+    );
+}
+
+#[test]
+fn a_deep_cold_search_holds_only_a_window_of_rows() {
+    let mut fixture =
+        Fixture::new(attribute(2048, Metric::Cosine), noise(16_000, 2048, 1), &[16_000]);
+    fixture.cached = Arc::new(fixture.fronts.clone());
+    let found = fixture.search(&noise(1, 2048, 2)[0], 5000, false, &|_| true).unwrap();
+    assert!(found.pinned_bytes < 80 << 20, "{}", found.pinned_bytes);
+}
+
+#[test]
 fn a_cold_search_among_copies_gives_the_warm_answer() {
     let vectors = topics(15_000, 128, 3).into_iter().cycle().take(150_000).collect();
     let mut fixture = Fixture::new(attribute(128, Metric::Cosine), vectors, &[150_000]);
