@@ -91,14 +91,13 @@ impl Worth {
         Self::new(height.into(), false, if curve.decays { lean.times(-1.0) } else { lean })
     }
 
-    /// Itself, or the nearer bound if it is beyond [`MAX_SCORE`] in either direction.
+    /// Itself, or the nearer bound if it reaches [`MAX_SCORE`] in either direction. A value that only
+    /// rounds to the bound is cut too, or its last digits would put it above greater ones that were cut.
     pub fn clamped(self) -> Self {
-        let bounded = self.to_f64().clamp(-MAX_SCORE, MAX_SCORE);
-        if bounded == self.to_f64() {
-            self
-        } else {
-            Self::new(bounded.into(), self.is_long, 0.0.into())
+        if self.to_f64().abs() < MAX_SCORE {
+            return self;
         }
+        Self::new(self.to_f64().clamp(-MAX_SCORE, MAX_SCORE).into(), self.is_long, 0.0.into())
     }
 
     fn new(value: Number, is_long: bool, lean: Number) -> Self {
@@ -122,6 +121,13 @@ mod tests {
             let worth = Worth::from(Number::of_integer(integer.into()));
             assert_eq!(worth.times(1e-300).times(1e-300).to_f64().to_bits(), 0);
         }
+    }
+
+    #[test]
+    fn a_lesser_sum_does_not_pass_a_greater_one_that_was_cut() {
+        let sum =
+            |value| Worth::sum([long(value).clamped(), MAX_SCORE.into()].into_iter()).clamped();
+        assert!(sum(1e20) <= sum(f64::MAX));
     }
 
     #[test]
