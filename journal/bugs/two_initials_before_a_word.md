@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters` and `two_spaced_initials_of_a_jurisdiction_need_no_last_period` in `crates/model/src/text/tests.rs`
-- **Left:** Letters that could as well end one sentence and begin the next stay two words, so the phrase `B.C. courts` does not find `B. C courts`, nor `J.P. Morgan` `J. P Morgan`. Joining them would hide the parties of `A sold to B. C sued`. The pairs that citations use are always joined, so `Schedule D` does not find `Schedule D. C shall pay`. `two_spaced_initials_without_the_last_period_are_one_word_before_any_other` and `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` are expected to fail.
+- **Test:** `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters`, `two_spaced_initials_of_a_jurisdiction_need_no_last_period` and `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` in `crates/model/src/text/tests.rs`; `a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_initials` in `crates/api/tests/wire/filters.rs`
+- **Left:** Letters that could as well end one sentence and begin the next stay two words, so the phrase `B.C. courts` does not find `B. C courts`, nor `J.P. Morgan` `J. P Morgan`. Joining them would hide the parties of `A sold to B. C sued`. Letters that are far likelier to be one name are joined, so the phrase `B sued` does not find `the U. S. B sued`. `two_spaced_initials_without_the_last_period_are_one_word_before_any_other` and `a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials` are expected to fail.
 
 ## How it showed
 
@@ -17,14 +17,22 @@ Such letters have the shape of `A sold to B. C sued`, in which they must stay ap
 
 They are joined if they are one of 32 pairs that citations use for a jurisdiction, a court or a reporter. Other pairs are joined after a number, unless the second is `A` or `I`.
 
+That first made `Schedule D` miss `Schedule D. C shall pay`, which `2dae3d4` found. An earlier fix had done the same to `to B` in `A sold to B. C, however, sued`. So two such letters now stay apart before a word, a comma or a parenthesis
+if they follow any word but `the`, `a`, `an`, `in` or `under`. `U. S` stays apart only after `Exhibit` and seven such words.
+
+A query may lack the words that decide this. So its first and its last such pair are read both apart and joined, and a row matches if any reading does. BM25 takes the best reading.
+That also lets `J. P Morgan` find `J.P. Morgan`. Both new tests fail without this.
+
 ## Cost
 
-None beyond that of [small_promises](small_promises.md): it is the same new version of the index.
+`legal` indexes have version 4. Those of `2dae3d4` and of `f357e41` are rebuilt by themselves, [at the same cost as before](small_promises.md). A query with such letters has up to nine readings.
+`N.Y. courts` does not find `of N. Y courts`, as at `2dae3d4`, though `f357e41` found it. To miss the very words of a text is worse than to miss another spelling of them.
 
 ## What failed
 
 No tokenizer can finish this. `They appealed to B. C judges` may speak of judges in British Columbia, or of a party B and a judge C. The text is the same, so its tokens are. If those have one word for the
 two letters, the phrases `to B` and `C judges` miss it, and otherwise `B.C. judges` does. Indexing both readings at one position would make `to C` and `B judges` match, and so delete, a text that has neither.
+Reading a query's `A.I.` as two words as well would make it find `§ 2(a)(i)`.
 
 ## Attempts to break it
 

@@ -232,6 +232,34 @@ fn only_the_places_where_a_phrase_matches_are_marked() {
 }
 
 #[test]
+fn a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_initials() {
+    let namespace = Namespace::with(
+        r#"{"schema": {"text": {"type": "string", "full_text_search": {"tokenizer": "legal"}}},
+            "upsert_rows": [{"id": 1, "text": "a"}]}"#,
+    );
+    let finds = |operator: &str, query: &str, text: &str| {
+        let filter = bind(&namespace, &format!(r#"["text", "{operator}", "{query}"]"#));
+        !filter.unwrap().locate(text).is_empty()
+    };
+    // Each `|` is a space at which a query may begin or end.
+    for text in [
+        "See|Schedule|D.|C|shall|pay|the|N. Y|courts|of|N.|J|today",
+        "A|sold|to|B.|C|sued|in|U. S|courts|at|12|B. R|at|5",
+        "Under|Exhibit|U.|S,|however,|paid",
+    ] {
+        let (words, whole) = (Vec::from_iter(text.split('|')), text.replace('|', " "));
+        for query in (1..=words.len()).flat_map(|length| words.windows(length)) {
+            for operator in ["ContainsTokenSequence", "ContainsAllTokens", "ContainsAnyToken"] {
+                assert!(finds(operator, &query.join(" "), &whole), "{operator} {query:?}");
+            }
+        }
+    }
+    let phrase = |query, text| finds("ContainsTokenSequence", query, text);
+    assert!(phrase("of N. Y courts", "of N.Y. courts") && phrase("J. P Morgan", "J.P. Morgan"));
+    assert!(!phrase("Schedule D", "Schedule D.C. shall") && !phrase("A.I.", "§ 2(a)(i)"));
+}
+
+#[test]
 fn a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word() {
     let table = r#"
         400 | stop word | "ContainsAllTokens", "not guilty"

@@ -1,5 +1,6 @@
 //! Keyword queries and token filters as clients write them, and their analysis into tokens.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use super::limits::{
 use super::{Literal, excerpt};
 use crate::text::{
     Analysis, Fragmenting, Phrase, Position, Proximity, TextOptions, TokenRule, TokenTest,
+    other_readings,
 };
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
 
@@ -115,9 +117,16 @@ impl<'a> TextField<'a> {
         refuse!("{context} cannot search the text of `{}`: {problem}", excerpt(name))
     }
 
+    /// The score of the best [reading](Self::readings).
+    pub fn bind_score(&self, Keywords { text, last_as_prefix }: &Keywords) -> Result<Score, Error> {
+        let readings = self.readings(text)?;
+        let scores = readings.iter().map(|text| self.score(text, *last_as_prefix));
+        Ok(only_or(scores.collect::<Result<_, _>>()?, Score::Max))
+    }
+
     /// BM25, plus 1 for a match of the prefix if there is one.
-    pub fn bind_score(&self, keywords: &Keywords) -> Result<Score, Error> {
-        let (tokens, prefix) = self.split_prefix(keywords)?;
+    fn score(&self, text: &Literal, last_as_prefix: bool) -> Result<Score, Error> {
+        let (tokens, prefix) = self.split_prefix(text, last_as_prefix)?;
         let mut counts = BTreeMap::new();
         tokens.into_iter().for_each(|(token, _)| *counts.entry(token).or_insert(0) += 1);
         let bm25 = Score::Bm25(Bm25 {
@@ -134,15 +143,19 @@ impl<'a> TextField<'a> {
     }
 
     pub fn bind_filter(&self, request: &TokenRequest) -> Result<Filter, Error> {
-        let of_words = |keywords: &Keywords, rule| {
-            self.check_nothing_lost(&keywords.text, keywords.last_as_prefix)?;
-            let (tokens, prefix) = self.split_prefix(keywords)?;
-            Ok(self.filter(self.test(&tokens, Vec::from_iter(prefix), rule)))
+        let of_words = |Keywords { text, last_as_prefix }: &Keywords, rule: TokenRule| {
+            self.check_nothing_lost(text, *last_as_prefix)?;
+            let mut filters = Vec::new();
+            for reading in self.readings(text)? {
+                let (tokens, prefix) = self.split_prefix(&reading, *last_as_prefix)?;
+                filters.push(self.filter(self.test(&tokens, Vec::from_iter(prefix), rule.clone())));
+            }
+            Ok(only_or(filters, Filter::Or))
         };
         match request {
             TokenRequest::Any(keywords) => of_words(keywords, TokenRule::Any),
             TokenRequest::All(keywords) => of_words(keywords, TokenRule::All),
-            TokenRequest::Sequence(text) => Ok(self.within(&[vec![self.phrase(text)?]], 0, true)),
+            TokenRequest::Sequence(text) => Ok(self.within(&[self.phrases(text)?], 0, true)),
             TokenRequest::Near { operands, reach, ordered } => {
                 self.bind_near(&self.analyse_operands(operands)?, *reach, *ordered)
             }
@@ -202,13 +215,13 @@ impl<'a> TextField<'a> {
         let mut analyse = |phrase: &NearPhrase| {
             let (count, analysed) = match phrase {
                 NearPhrase::Words(text) => {
-                    (self.tokens(text, self.options.analysis())?.len(), self.phrase(text)?)
+                    (self.tokens(text, self.options.analysis())?.len(), self.phrases(text)?)
                 }
                 NearPhrase::Prefix(word) => {
                     self.check_length(word)?;
                     match &self.tokens(word, self.options.analysis().for_prefix())?[..] {
                         [] => return Err(too_few()),
-                        [(prefix, _)] => (1, Analysed::Prefix(prefix.clone())),
+                        [(prefix, _)] => (1, vec![Analysed::Prefix(prefix.clone())]),
                         _ => refuse!("a `prefix` must be one word, not {word}"),
                     }
                 }
@@ -219,14 +232,41 @@ impl<'a> TextField<'a> {
             }
             if count == 0 { Err(too_few()) } else { Ok(analysed) }
         };
-        operands.iter().map(|phrases| phrases.iter().map(&mut analyse).collect()).collect()
+        let operand = |phrases: &Vec<NearPhrase>| {
+            let analysed: Result<Vec<_>, _> = phrases.iter().map(&mut analyse).collect();
+            Ok(analysed?.into_iter().flatten().collect())
+        };
+        operands.iter().map(operand).collect()
     }
 
-    fn phrase(&self, text: &Literal) -> Result<Analysed, Error> {
+    /// One for each reading.
+    fn phrases(&self, text: &Literal) -> Result<Vec<Analysed>, Error> {
         self.check_nothing_lost(text, false)?;
         let analysis = self.options.analysis();
-        let words = self.tokens(text, analysis.for_prefix())?.len();
-        Ok(Analysed::Words(self.tokens(text, analysis)?, words as Position))
+        let phrase = |text: &Cow<'_, Literal>| {
+            let words = self.tokens(text, analysis.for_prefix())?.len();
+            Ok(Analysed::Words(self.tokens(text, analysis)?, words as Position))
+        };
+        self.readings(text)?.iter().map(phrase).collect()
+    }
+
+    /// `text`, and its [other spellings](other_readings) if they have other tokens and drop no more
+    /// words, since a dropped word would match any.
+    fn readings<'t>(&self, text: &'t Literal) -> Result<Vec<Cow<'t, Literal>>, Error> {
+        let (analysis, mut readings) = (self.options.analysis(), vec![Cow::Borrowed(text)]);
+        let Some(query) = as_str(text).filter(|_| analysis.is_legal()) else { return Ok(readings) };
+        let dropped = |text: &Literal, kept: &Tokens| {
+            self.tokens(text, analysis.for_prefix()).map(|words| words.len() - kept.len())
+        };
+        let mut known = vec![self.tokens(text, analysis)?];
+        for other in other_readings(query).into_iter().map(|it| Literal::String(it.into())) {
+            let tokens = self.tokens(&other, analysis)?;
+            if !known.contains(&tokens) && dropped(&other, &tokens)? <= dropped(text, &known[0])? {
+                known.push(tokens);
+                readings.push(Cow::Owned(other));
+            }
+        }
+        Ok(readings)
     }
 
     /// In a write, refuses a text that has no tokens, or that loses a word. What is left of such a
@@ -320,11 +360,15 @@ impl<'a> TextField<'a> {
     }
 
     /// The tokens of the finished words, and the unfinished last word if there is one.
-    fn split_prefix(&self, keywords: &Keywords) -> Result<(Tokens, Option<String>), Error> {
+    fn split_prefix(
+        &self,
+        text: &Literal,
+        last_as_prefix: bool,
+    ) -> Result<(Tokens, Option<String>), Error> {
         let analysis = self.options.analysis();
-        let mut tokens = self.tokens(&keywords.text, analysis)?;
-        if keywords.last_as_prefix
-            && let Some((prefix, last)) = self.tokens(&keywords.text, analysis.for_prefix())?.pop()
+        let mut tokens = self.tokens(text, analysis)?;
+        if last_as_prefix
+            && let Some((prefix, last)) = self.tokens(text, analysis.for_prefix())?.pop()
         {
             tokens.retain(|(_, position)| *position < last);
             return Ok((tokens, Some(prefix)));
@@ -362,6 +406,10 @@ impl<'a> TextField<'a> {
         analysis.tokenize(elements, |token, position| tokens.push((token.to_owned(), position)));
         Ok(tokens)
     }
+}
+
+fn only_or<T>(mut parts: Vec<T>, combine: fn(Vec<T>) -> T) -> T {
+    if parts.len() == 1 { parts.remove(0) } else { combine(parts) }
 }
 
 fn as_str(literal: &Literal) -> Option<&str> {

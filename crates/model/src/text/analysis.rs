@@ -116,19 +116,23 @@ impl Analysis {
     /// Raised whenever the same options would give other tokens, or an index's lists are laid out
     /// otherwise, so that indexes are rebuilt.
     const VERSION: u32 = 2;
-    /// The same for the `legal` tokenizer, whose rules have changed once more.
-    const LEGAL_VERSION: u32 = Self::VERSION + 1;
+    /// The same for the `legal` tokenizer, whose rules have changed twice more.
+    const LEGAL_VERSION: u32 = Self::VERSION + 2;
 
     /// What an index stores to say how it was built. Equal names mean equal tokens.
     pub fn name(&self) -> String {
-        let is_legal = self.tokenizer == Tokenizer::Legal;
-        serde_json::json!([if is_legal { Self::LEGAL_VERSION } else { Self::VERSION }, self])
+        serde_json::json!([if self.is_legal() { Self::LEGAL_VERSION } else { Self::VERSION }, self])
             .to_string()
     }
 
     /// Whether texts and queries are given as arrays of tokens.
     pub fn is_pre_tokenized(&self) -> bool {
         self.tokenizer == Tokenizer::PreTokenizedArray
+    }
+
+    /// Whether it joins initials, so that a query can have several readings.
+    pub(crate) fn is_legal(&self) -> bool {
+        self.tokenizer == Tokenizer::Legal
     }
 
     /// The analysis that keeps every word which `tokenizer` finds, just as it is.
@@ -196,8 +200,7 @@ impl Analysis {
             }
             for (text, element) in elements {
                 let first = element << ELEMENT_SHIFT;
-                let legal = (self.tokenizer == Tokenizer::Legal)
-                    .then(|| LegalText::new(text, with_sources));
+                let legal = self.is_legal().then(|| LegalText::new(text, with_sources));
                 let legal = legal.as_ref();
                 analyzer.analyze(legal.map_or(text, LegalText::as_str), buffer, |token| {
                     let position = first + token.position as u64;

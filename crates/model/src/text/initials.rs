@@ -2,6 +2,9 @@
 //!
 //! `U. S. C` is one word, but `Exhibit A. U.S. courts` must not have the word `AUS`, nor `Roe v. J. Doe`
 //! the word `vJ`. So letters are joined where they are spaced alike, or where a citation has them.
+//!
+//! Two spaced letters without a last period are joined or not by the words around them, which a query
+//! may lack. So a query for them has [several readings](other_readings), and finds its own words.
 
 /// Bounds each look ahead and behind, so that no text takes more than linear time.
 const MAX_GAP: usize = 4;
@@ -14,6 +17,13 @@ const CITED_PAIRS: [&str; 32] = [
     "US", "UK", "UN", "EU", "DC", "NY", "NJ", "NC", "ND", "NH", "NM", "NV", "RI", "SC", "SD", "WV",
     "PR", "VI", "VA", "LA", "NE", "NW", "SE", "SW", "ED", "WD", "MD", "FR", "TC", "LJ", "QB", "KB",
 ];
+
+/// A letter after one of these begins a name. After any other word it may well end a sentence.
+const BEFORE_NAMES: [&str; 5] = ["the", "a", "an", "in", "under"];
+/// `U. S` is a name after any word but these, whose series of letters can get as far as `U`.
+const LONG_SERIES: [&str; 8] =
+    ["annex", "appendix", "attachment", "exhibit", "part", "regulation", "schedule", "subchapter"];
+const MAX_WORD_BYTES: usize = 12;
 
 /// The two or more initials that `text` starts with, from the first letter to the last.
 pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a str> {
@@ -75,15 +85,64 @@ fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
     let after = &letter[1..];
     let next_word = skip_gap(after, b" ");
     let is_word = letter.starts_with(['A', 'a', 'I', 'i']);
-    let may_begin_sentence = if end == 1 {
-        // The next word's case is no evidence: a search in another case must get the same tokens.
-        !is_cited_pair(text, letter) && (is_word || !follows_number(before))
+    let is_before_word = next_word.starts_with(char::is_alphabetic);
+    let may_begin_sentence = if end > 1 {
+        is_before_word && is_word
+    } else if may_end_sentence(before, text) {
+        is_before_word || next_word.starts_with([',', '('])
     } else {
-        is_word
+        // The next word's case is no evidence: a search in another case must get the same tokens.
+        is_before_word && !is_cited_pair(text, letter) && (is_word || !follows_number(before))
     };
-    let begins_more = after.starts_with(['\'', '-'])
-        || next_word.starts_with(char::is_alphabetic) && may_begin_sentence;
-    (!begins_more).then_some(text.len() - after.len())
+    (!may_begin_sentence && !after.starts_with(['\'', '-'])).then_some(text.len() - after.len())
+}
+
+/// Whether the letter that `text` starts with may be a label or a party, as in `Schedule D. C shall pay`.
+fn may_end_sentence(before: &str, text: &str) -> bool {
+    let backwards = before.bytes().rev().take(MAX_GAP + MAX_WORD_BYTES);
+    let word = backwards.skip_while(|byte| b" ,".contains(byte));
+    let word = word.take_while(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii());
+    let word = word.map(|byte| byte.to_ascii_lowercase());
+    let is_among = |words: &[&str]| words.iter().any(|it| it.bytes().rev().eq(word.clone()));
+    if starts_with_us(text) {
+        is_among(&LONG_SERIES)
+    } else {
+        word.clone().next().is_some() && !is_among(&BEFORE_NAMES)
+    }
+}
+
+/// Spellings of a `query` that give the tokens which its words could have within a longer text. Only
+/// its first and its last pair of letters are spelled anew, since it has the words around the others.
+pub(crate) fn other_readings(query: &str) -> Vec<String> {
+    let mut pairs = (0..query.len()).filter_map(|start| Some((start, open_pair(query, start)?)));
+    let (first, last) = (pairs.next(), pairs.next_back());
+    let mut readings = vec![query.to_owned()];
+    // The last comes first, so that the place of the first stays what it was.
+    for (start, second) in last.into_iter().chain(first) {
+        let may_be_joined = start == 0 || is_cited_pair(&query[start..], &query[second..]);
+        let gaps = if may_be_joined { &[", ", ""][..] } else { &[", "] };
+        for reading in readings.clone() {
+            readings.extend(
+                gaps.iter().map(|gap| [&reading[..=start], gap, &reading[second..]].concat()),
+            );
+        }
+    }
+    readings.split_off(1)
+}
+
+/// Where the second letter is, if `text` has just two spaced initials at `start`, and no last period.
+fn open_pair(text: &str, start: usize) -> Option<usize> {
+    let (before, rest) = text.split_at_checked(start)?;
+    if !is_lone_letter(rest) || before.ends_with(|it: char| it.is_alphanumeric() || it == '\'') {
+        return None;
+    }
+    let letter = skip_gap(rest[1..].strip_prefix(". ")?, b" ");
+    let is_open = is_lone_letter(letter) && !letter[1..].starts_with(['.', '\'', '-']);
+    let mut backwards = before.trim_end_matches(' ').chars().rev();
+    let follows_initial = backwards.next() == Some('.')
+        && backwards.next().is_some_and(|it| it.is_ascii_alphabetic() && !"vV".contains(it))
+        && !backwards.next().is_some_and(char::is_alphanumeric);
+    (is_open && !follows_initial && !is_versus(before, rest)).then_some(text.len() - letter.len())
 }
 
 fn is_cited_pair(first: &str, second: &str) -> bool {
