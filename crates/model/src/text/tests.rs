@@ -171,18 +171,32 @@ fn two_spaced_initials_without_the_last_period_are_one_word_before_any_other() {
 }
 
 #[test]
-#[should_panic(expected = "known bug two_initials_before_a_word")]
 fn a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next() {
     assert_eq!(tokens(LEGAL, "Schedule D"), "0:schedule 1:d");
     assert_eq!(tokens(LEGAL, "Schedule B. C shall pay"), "0:schedule 1:b 2:c 3:shall 4:pay");
-    let is_found = tokens(LEGAL, "Schedule D. C shall pay").starts_with("0:schedule 1:d ");
+    for text in [
+        "Schedule D. C shall pay",
+        "Exhibit U. S shall pay",
+        "A sold to N. Y sued",
+        "A sold to B. C, however, sued",
+        "Schedules B, D. C (the Buyer) shall pay",
+    ] {
+        assert_eq!(tokens(LEGAL, text), tokens(LEGAL, &text.replace('.', ";")), "{text}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug two_initials_before_a_word")]
+fn a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials() {
+    // These have the shape of `the U. S. C provides`, where they must be joined.
+    let is_found = tokens(LEGAL, "the U. S. B sued").ends_with(":b 3:sued");
     assert!(is_found, "known bug two_initials_before_a_word");
 }
 
 #[test]
 fn only_indexes_whose_tokens_have_changed_are_rebuilt() {
     let name = |setting| TextOptions::parse(setting, None).unwrap().analysis().name();
-    assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[3,"));
+    assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[4,"));
 }
 
 #[test]
