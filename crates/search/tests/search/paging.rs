@@ -106,9 +106,10 @@ fn pages_repeat_no_row_though_the_namespace_is_cached_between_them() {
 fn pages_repeat_no_row_though_the_rows_are_indexed_between_them() {
     let (before, after) = (unindexed_table(1), table(1));
     let [tail, index] = [&before, &after].map(|table| Arc::new(table.objects.blocks.clone()));
-    for number in 0..ROWS {
+    // The longer the pages, the more rows lie near the border between them.
+    for number in 0..1000 {
         let (first, second) =
-            (page(&before, &tail, number, 0, 10), page(&after, &index, number, 10, 10));
+            (page(&before, &tail, number, 0, 1000), page(&after, &index, number, 1000, 1000));
         assert!(second.iter().all(|id| !first.contains(id)), "known bug pages_across_a_merge");
     }
 }
