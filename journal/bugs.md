@@ -70,7 +70,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The key file was applied whole or not at all. | After one mistaken edit no key could be revoked, and no metric showed it. | Editing the file by hand under a running node | `an_unsound_entry_loses_its_key_and_holds_up_no_other_edit`, in `crates/server` |
 | Base64 in a reply always packed `f32`. | A client that decodes an `f16` vector as turbopuffer sends it got twice as many numbers, all wrong. | A trial by a turbopuffer user | `base64_packs_a_vectors_own_element_type`, in `crates/api` |
 | A copy rebuilt every segment on the indexers, and each resend rebuilt those that the source had merged since ([copies.md](copies.md)). | A copy of a namespace that kept changing might never finish, and nor could one with a segment that took over 55 s to build. | Simulation: 3 of 200,000 seeds; independent testing | `a_copy_keeps_its_snapshot_while_the_source_is_merged_and_purged`, in `copies.rs` |
-| A large segment's centroids were grouped after its rows had been placed, so nothing tied a row to the groups that its own search opens. | About 1 row in 200 was not first for its own vector, and up to 4 in 980 beside thousands of near copies. | Independent testing | `every_row_is_found_by_its_own_vector_at_the_least_effort`, in `crates/vector` |
+| A large segment's centroids were grouped after its rows had been placed, so nothing tied a row to the groups that its own search opens. | About 1 row in 200 was not first for its own vector, and up to 4 in 980 beside thousands of near copies. | Independent testing | `every_row_is_found_by_its_own_vector`, in `crates/vector` |
 | Each of up to sixteen overlapping probes downloaded, decoded and indexed every entry in doubt, even those that had been fed ([the fix](replicas.md#probes-share-the-entries-in-doubt)). | When an owner died during a bulk load, a follower took 2 GiB for 80 MiB of log. | Independent testing | `probes_do_not_download_the_entries_that_were_fed` and `probes_download_the_other_entries_once`, in `followers.rs` |
 | A pinned namespace counted as just used, also when a node had too many open. | Idle pinned namespaces had a busy neighbour released every second, and its p99 went from 6 to 686 ms. | Independent testing | `idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out` |
 | A plain-text page or a 204 passed for an object if it had a strong ETag. | While a proxy sent those, requests got a 500 for damage where a 503 was meant. | Independent testing | `no_forged_reply_settles_any_request`, in `crates/freshet` |

@@ -111,6 +111,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | Without a lease, which is the default, each query waits for a shared read of the roster | [frozen_clock](bugs/frozen_clock.md) |
 | Time | A search's CPU is in proportion to the matching rows. At `e1baeb3a` or before, the search alone was measured at about 1.5 times the old at 130,000 rows, 5 times at a million, and 15 times at four million. Codes that are not in memory are read for every query | [starting_effort](bugs/starting_effort.md) |
 | Time | Some searches score their rows twice. Signs and corrections are gone, so a warm search reads the code of every matching row, and one of long vectors reads about twice as many rows. Without a filter it took 1.6 to 2 times the CPU, at about 100,000 rows. The figures of `e1baeb3a` were measured before this | [lucky_estimates](bugs/lucky_estimates.md), [paging](bugs/paging.md) |
+| Time | Every search makes the greatest effort. On 60,000 rows that took 1.5 times the CPU in memory, 1.4 to 2.3 times on disk, and 2 to 3.4 times in the bucket, with 2 to 5 times the GETs. No figure or price on this page includes that | [paging](bugs/paging.md#cost) |
 | Time | Large merges no longer wait for idle cores, so they delay the queries of a node on the same machine | [fold_waits_for_idle_cores](bugs/fold_waits_for_idle_cores.md) |
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |

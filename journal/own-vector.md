@@ -21,7 +21,7 @@ Three details make it a proof.
   it is a separate test.
 - The number of groups that a search opens at once is now part of the format.
 
-`every_row_is_found_by_its_own_vector_at_the_least_effort` searches for 100,000 rows in segments of 180,000, 17,000 and 3,000, beside five groups of 2,000 near copies.
+`every_row_is_found_by_its_own_vector` searches for 100,000 rows in segments of 180,000, 17,000 and 3,000, beside five groups of 2,000 near copies.
 
 ## What it costs
 With the four passes of refinement that came before it, a build took 1.6 to 2 times the CPU. But routing is itself such a pass, so there are now two wider ones before it,

@@ -82,3 +82,26 @@ codes of very unequal error side by side, distances near the limits of rounding,
 - For each kind and each build's segments, 100 rows were sought by their own vectors, before the writes and beside them. Each search returned that row or an equal one. Tails of 3,000 rows with no indexer had a recall of 1.
 - Five pages of unequal sizes made up one search of 100, and four under `limit.per` made up one of 70. That held for ten queries of each kind, on the owner and with the pages taking turns between owner and follower.
 - The reported recall was not measured again.
+
+## The reported recall, with one effort
+
+The metadata must never be over 0.05 above the truth once it has 200 audits. Twelve kinds of data were each queried on a real node until then, at top 1, 10 and 100, with a filter of 30% on three queries in ten.
+The truth is brute force in 64 bits, over all 550 to 1,950 queries that were sent. The metadata was read five times from 200 audits on, and the table has the last reading.
+
+Searches now miss so little that no figure could have been too high. So the same was run on a build that was weakened for the purpose, to allow for 0.1 deviations in place of 3.2.
+Its audits were unchanged. **No reading was more than 0.021 above the truth.**
+
+| Rows | Audits | Reported | True | Weakened: audits | Reported | True | Most above the truth |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 16,400 × 127, in a narrow cone; stored queries far outside it | 244 | 1.000 | 1.000 | 237 | 0.915 | 0.913 | 0.004 |
+| 8,000 × 257, near copies of 200 | 251 | 1.000 | 1.000 | 242 | 0.821 | 0.819 | 0.005 |
+| 6,000 × 512, passages that name a party | 240 | 1.000 | 1.000 | 236 | 0.850 | 0.870 | 0.000 |
+| 3,000 × 1,920, of two models side by side | 221 | 1.000 | 1.000 | 224 | 0.917 | 0.924 | 0.000 |
+| 8,000 × 256, a tiny ball and its halo; Euclidean | 275 | 1.000 | 1.000 | 276 | 0.805 | 0.814 | 0.000 |
+| 8,000 × 384, real passages and questions | 249 | 1.000 | 1.000 | 240 | 0.908 | 0.911 | 0.000 |
+| 8,000 × 384, real passages and rare words | 239 | 1.000 | 1.000 | 238 | 0.883 | 0.883 | 0.002 |
+| 12,000 × 129, on six shells; Euclidean | 235 | 1.000 | 1.000 | 238 | 0.821 | 0.810 | 0.021 |
+| 4,000 × 1,025, with six entries each | 252 | 1.000 | 1.000 | 233 | 0.958 | 0.955 | 0.003 |
+| 8,000 × 255, norms from 0.001 to 1,000; Euclidean | 246 | 1.000 | 1.000 | 242 | 0.860 | 0.856 | 0.008 |
+| 5,000 × 513, of noise, `f16` | 222 | 1.000 | 1.000 | 239 | 0.786 | 0.771 | 0.019 |
+| 20,000 × 63, zeros and ones; Euclidean | 224 | 1.000 | 1.000 | 232 | 1.000 | 1.000 | 0.000 |

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_rare_name_is_found_after_easy_queries_and_among_them_and_by_the_next_owner` in `crates/freshet/tests/cluster/rare_names.rs`, `no_run_of_easy_audits_lowers_an_effort` in `crates/namespace/src/effort/tests.rs`
+- **Test:** `a_rare_name_is_found_after_easy_queries_and_among_them_and_by_the_next_owner` in `crates/freshet/tests/cluster/rare_names.rs`, `no_page_depends_on_its_target_on_audits_or_on_a_restart` in `crates/freshet/tests/cluster/recall.rs`
 
 ## How it showed
 

@@ -24,4 +24,8 @@ A returned fragment is analysed once more for such a phrase, and once less for a
 
 ## Attempts to break it
 
-Only its author has tried. On a development build the example is right, and 4,124 random queries, some with highlights, agreed with brute force. Wherever `ContainsNear` holds, all its phrases in that fragment are marked, or with `same` in that sentence or paragraph, however far apart they are. That is as it was.
+Its author tried it first. On a development build the example is right, and 4,124 random queries, some with highlights, agreed with brute force. Wherever `ContainsNear` holds, all its phrases in that fragment are marked, or with `same` in that sentence or paragraph, however far apart they are. That is as it was.
+
+Someone else then compared the marks of 1,303 random filters on 150 texts with brute force, on real processes. They nested phrases, `ContainsAllTokens` and both kinds of `ContainsNear` under `And`, `Or` and `Not`.
+The texts and phrases had stop words, overlong words and letters beyond ASCII, the fragments were whole texts or paragraphs, and the offsets were in all three units. All 195,450 results agreed, of which 37,786 had marks.
+Arrays, prefixes, stemming and `Fuzzy` were not tried.

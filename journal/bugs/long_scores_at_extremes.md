@@ -20,3 +20,9 @@ A long zero is always +0, and a long value that is cut stays long. The same run 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Someone else ran 2,500 random scores on real processes, before and after the rows were indexed. They nested sums, maxima, products, distances and both curves, with weights from 5e-324 to 1.7e308, over the extremes of `int`, `uint` and `float`.
+Every score was finite, not negative and in order, and no answer differed by its depth, its offset or indexing. A thousand more scores rose with one attribute, and were checked for rows out of that order.
+That found [scores_at_the_cap](scores_at_the_cap.md). It also showed that a value under 2^53 is rounded as a float, as documented, so with 1e30 added, or under a weight, it can pass a greater long one that shows the same score.

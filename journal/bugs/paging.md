@@ -1,9 +1,8 @@
 # Pages of one ANN ranking overlapped though nothing had changed
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `pages_neither_repeat_nor_skip_a_row`, `pages_repeat_no_row_though_the_namespace_is_cached_between_them` and `pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached` in `crates/search/tests/search/paging.rs`
-- **Left:** If audits find a namespace's recall under its target, and raise one replica's effort, two pages that were searched with different efforts can still share or skip a row. A `recall_target` of 0.98 or more is never raised. `pages_repeat_no_row_though_the_effort_is_raised_between_them` is expected to fail.
+- **Test:** `no_page_depends_on_its_target_on_audits_or_on_a_restart` in `crates/freshet/tests/cluster/recall.rs`; `pages_neither_repeat_nor_skip_a_row`, `pages_repeat_no_row_though_the_namespace_is_cached_between_them` and `pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached` in `crates/search/tests/search/paging.rs`
 
 ## How it showed
 
@@ -16,12 +15,17 @@ Each page was cut by position from a search for `offset + limit` rows. A deeper 
 The caches changed the answer too, in three ways. *Signs* and *corrections*, which were coarser and finer codes, ruled rows out only when they were cached. Rows that were in memory were measured
 before those that were not. And a search of few rows became exact only if it had waited for its filter.
 
+And audits raised the effort of one replica at a time, so two pages could be searched with different efforts.
+
 ## Fix
 
 Each row has a [standing](../../crates/vector/src/standing.rs): its distance, or the least radius at which its code lets it be measured, if that is greater. A search returns the rows of least standing, and a page
 is cut from that order and then sorted by distance. The standing depends on the row, the query and the effort, and not on the depth or on what else was measured. So pages of any sizes make up one search.
 
 Signs and corrections are no longer written or read. A search of up to 64 rows is always exact. Under `limit.per`, every page makes the same searches.
+
+There is now one effort, the greatest that audits could ever have called for. Neither audits nor a `recall_target` change a search. Audits report the recall, and a missed target raises an alert.
+The test on real processes fails with the program of `69a4e38`, and passes with this fix. Pages on either side of a fold or a merge are [another bug](pages_across_a_merge.md).
 
 ## Cost
 
@@ -33,13 +37,26 @@ which takes 24 reads of the disk for 14, or 13 GETs for 6. A page with an offset
 
 New segments are smaller by their signs and corrections. Those of earlier builds keep them, and the caches hold them, until a merge rewrites the segment.
 
+The one effort costs more again. A release build from before it was asked for targets of 0.95 and 0.99 in turn, which gives the old effort and the new. Each figure is the median of three turns of 40 queries at top 10,
+on 60,000 rows and a very busy machine. The passages of 768 dimensions are those of 384, rotated.
+
+| For each query | Real passages, 384 dimensions | The same, 768 | Rare names, 768 |
+|---|---|---|---|
+| In memory: a node's CPU, ms | 0.7 → 1.0 | 1.2 → 1.8 | 1.2 → 1.8 |
+| On disk, with 32 MiB of cache: CPU, ms | 5.6 → 11 | 12 → 16 | 14 → 32 |
+| In the bucket: CPU, ms | 14 → 48 | 46 → 156 | 22 → 42 |
+| GETs | 52 → 103 | 142 → 289 | 16 → 78 |
+| MB read | 2.4 → 13 | 10 → 45 | 7 → 12 |
+
+In the counted costs, a search measures 1.1 to 1.9 times as many rows in full. The README's rates were not measured again.
+On noise, a search now measures much of a namespace in full. That showed [long_shortlists_read_many_times](long_shortlists_read_many_times.md), which is fixed.
+
 ## What failed
 
 The first fix worked out the three pages before a page by searching again. It took five searches, could not know the sizes of the earlier pages, and left the caches' part.
 
 A first page cannot be told from any other query. If it can have a row or lack it, no later page is right for both cases. So pages are safe from audits only if audits never change a search: either every search
-makes the greatest effort, or a target that is missed stays missed. Audits are meant to raise the effort, so neither was kept. The first was tried, by asking for a target of 0.99, on 60,000 rows of 768 dimensions
-that were in the bucket. For real questions a query then read 46 MB where it read 14, and took 2.6 times the CPU.
+makes the greatest effort, or a target that is missed stays missed. The first is what was done in the end.
 
 ## Attempts to break it
 
@@ -48,6 +65,5 @@ Its author compared four pages of unequal sizes, from a node that had cached not
 Someone else ran [seventeen kinds of data](../recall-on-new-data.md#after-signs-and-corrections-were-removed) on real processes, on new segments and on those of `2dae3d4`. The lowest recall was .987.
 No pages differed from one search: with ties, under `limit.per`, or when they took turns between an owner and a follower. Fused queries were checked for recall, and not page by page.
 
-Two plain fixes for what is left were thought through, and not built: to let the effort decide only what is measured first, and to cut pages by the standing at a fixed effort. Either keeps a raised effort from changing
-any answer, and so from raising the recall. If a raise brings a row into the first page, a client that got that page before the raise needs the row on a later one, and a client that got it after must not have it there.
-Both send the same request for the second page. Only a cursor that carries the effort could tell them apart, and the API has none.
+With the one effort, its author compared four pages of unequal sizes with one search, in four states of a namespace of up to 12,000 rows, from mostly unindexed to wholly indexed. There were 600 queries by `ANN`, and 30 each by BM25, by a sum of scores,
+by one key and by two, by BM25 under `limit.per`, by `kNN`, fused with and without `ANN`, and as a multi-query. None differed, and no page changed when the rows were indexed. Nobody else has tried the one effort.

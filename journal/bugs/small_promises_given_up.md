@@ -1,9 +1,9 @@
-# Four small promises no longer hold to the letter, as the cost of worse bugs' fixes
+# Three small promises no longer hold to the letter, as the cost of worse bugs' fixes
 
 - **Status:** open
 - **Harm:** broken promise
-- **Test:** `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor` in `testing/simulation/tests/scenarios/given_up.rs`; `what_audits_learned_outlives_an_orderly_restart` in `crates/freshet/tests/cluster/recall.rs`; `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` in `testing/simulation/tests/scenarios/damage/leftovers.rs`
-- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, a new owner audits recall from scratch, and in an upgraded cluster a request to an unused name lists the bucket. `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor`, `what_audits_learned_outlives_an_orderly_restart` and `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` are expected to fail.
+- **Test:** `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor` in `testing/simulation/tests/scenarios/given_up.rs`; `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` in `testing/simulation/tests/scenarios/damage/leftovers.rs`
+- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor` and `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` are expected to fail.
 
 ## How it showed
 
@@ -15,10 +15,11 @@ By comparing the README and the guarantees with those of `2dae3d4`, against [the
 |---|---|---|---|
 | N10 | An idle namespace takes no requests. | The search for strays lists its objects every half hour, and reads its head and floor about twice a day. | [late_put_stays](late_put_stays.md) |
 | D3 | A deleted namespace leaves only an empty head and seals. | Its floor stays too, and a tiny object under `names/`. Those hold no rows. | [missing_head](missing_head.md), [wrong_head](wrong_head.md) |
-| Q22 | What audits learned survives a restart or a new owner. | Nothing is stored. An effort that audits had raised returns to that of the recall target, until they raise it again. | [stale_hint](stale_hint.md) |
 | F6 | No write, query or takeover lists the bucket. | In a cluster that an earlier build created, a request to a name that was never used lists one key. In any cluster, so does a claim that finds the floor lost or not yet written. | [missing_head](missing_head.md) |
 
 ## Fix
 
 None was tried, since each old bug was worse. N10 and D3 cannot hold beside those fixes: only looking finds an object that lands after any delay, and only a second object shows that a head has gone back.
-Q22 could be restored by storing an effort that may only be raised.
+
+Q22, that what audits learned survives a restart or a new owner, was a fourth: an effort that they had raised was lost. Since [paging](paging.md) was fixed, every search starts with the greatest effort that
+audits could have taught it, so a restart changes no answer. The metadata's `audits` and `measured` do start afresh. `docs/api.md` said at `2dae3d4` too that `measured` is null until the present owner has made an audit.

@@ -1,0 +1,25 @@
+# Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them
+
+- **Status:** open
+- **Harm:** wrong answer
+- **Test:** `pages_repeat_no_row_though_the_rows_are_indexed_between_them` in `crates/search/tests/search/paging.rs`
+- **Left:** Indexing and merging give rows new codes, so a row at the border of two `ANN` pages can change sides with no write between them. In the hardest case tried, that happened for none of 6,000 pairs of pages of 10 rows, 2 of 3,000 of 100, and 7 of 3,000 of 1,000. Only an exact search can rule it out: `kNN` and the other rankings are not affected. `pages_repeat_no_row_though_the_rows_are_indexed_between_them` is expected to fail.
+
+## How it showed
+
+By checking the rest of the class of [paging](paging.md). The first page came from 6,000 unindexed rows of noise, and the second from their segment. The figures above are for queries that were stored vectors.
+With other queries, none of 4,000 pairs of pages of 10 or of 100 rows overlapped. On real processes and real passages, indexing changed no page of 600 queries, in two runs.
+
+## Cause
+
+Unindexed rows are searched exactly. An indexed row whose code errs by over 3.2 standard deviations ranks later than its distance would put it, and each segment has its own codes.
+
+## Fix
+
+None is possible while `ANN` is approximate. A request for a second page does not say which segments served the first, and the API has no cursor that could. So the second page must suit a first one
+that came from unindexed rows, which is exact. Hence it must be exact too, and the same holds of every page.
+
+## What failed
+
+Allowing for six deviations makes a search exact in practice, and was built. On 60,000 real passages of 768 dimensions in the bucket, each query then read 201 MB in 1,001 GETs, which is the whole namespace, where it reads 45 MB.
+That is the cost of `kNN`, which a client can already choose. To force it on every query of a large or cold namespace would be the worse bug.
