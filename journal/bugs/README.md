@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 175: 6 open, 11 partly fixed, 156 fixed, 2 refuted.
+There are 178: 7 open, 10 partly fixed, 159 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -15,7 +15,7 @@ There are 175: 6 open, 11 partly fixed, 156 fixed, 2 refuted.
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [paging](paging.md) | partly fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
+| [pages_across_a_merge](pages_across_a_merge.md) | open | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
@@ -24,7 +24,7 @@ There are 175: 6 open, 11 partly fixed, 156 fixed, 2 refuted.
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
-| [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Four small promises no longer hold to the letter, as the cost of worse bugs' fixes |
+| [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
@@ -72,10 +72,12 @@ There are 175: 6 open, 11 partly fixed, 156 fixed, 2 refuted.
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
 | [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
 | [other_receipts](other_receipts.md) | fixed | wrong answer | Receipts were accepted under another object's name, so a keyed write was applied twice |
+| [paging](paging.md) | fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
 | [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
+| [scores_at_the_cap](scores_at_the_cap.md) | fixed | wrong answer | A sum that only rounded to the greatest score ranked above greater sums that were cut to it |
 | [shown_ahead_of_the_floor](shown_ahead_of_the_floor.md) | fixed | wrong answer | A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed |
 | [signs_beside_a_near_row](signs_beside_a_near_row.md) | fixed | wrong answer | Signs ruled out too many rows when the nearest row was far nearer than the rest |
 | [slow_upload_outlasts_key](slow_upload_outlasts_key.md) | fixed | wrong answer | A slow upload outlasted the five minutes of its key, and was applied a second time |
@@ -130,6 +132,7 @@ There are 175: 6 open, 11 partly fixed, 156 fixed, 2 refuted.
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
+| [long_shortlists_read_many_times](long_shortlists_read_many_times.md) | fixed | lost service | A cold search with a long shortlist read its segments many times over, and a deep one could outgrow a small node |
 | [lost_receipts](lost_receipts.md) | fixed | lost service | Lost receipts outlasted the deletion that is meant to repair a namespace |
 | [lost_roster](lost_roster.md) | fixed | lost service | With the roster lost or damaged, no command could reach the data again |
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
