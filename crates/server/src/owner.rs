@@ -242,8 +242,13 @@ impl Owner {
     ) -> Result<Option<Error>, Failure> {
         let Some(grant) = &work.request.grant else { return Ok(None) };
         let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
-        let only_removes = matches!(write, api::Write::Batch(batch) if !batch.may_add());
-        if only_removes || (max_namespaces.is_none() && max_namespace_bytes.is_none()) {
+        let (may_add, creates) = match write {
+            api::Write::Batch(batch) => (batch.may_add(), batch.creates()),
+            api::Write::Copy(_) => (true, true),
+        };
+        let max_namespaces = max_namespaces.filter(|_| creates);
+        let max_namespace_bytes = max_namespace_bytes.filter(|_| may_add);
+        if max_namespaces.is_none() && max_namespace_bytes.is_none() {
             return Ok(None);
         }
         match self.namespaces.metadata(&work.call).boxed().await {

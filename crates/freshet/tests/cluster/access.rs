@@ -392,6 +392,11 @@ async fn a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up() {
         "`max_namespaces`",
     );
     assert_refused(write("acme-1", row(2)).await, 403, "`max_namespace_bytes` of 100");
+    let beside =
+        json!({"deletes": [9], "upsert_rows": [], "patch_rows": [], "create_namespace": true});
+    write("acme-1", beside).await.ok().unwrap();
+    let empty = json!({"create_namespace": true, "schema": {"id": "uint"}});
+    assert_refused(write("acme-3", empty).await, 403, "`max_namespaces`");
     write("acme-1", json!({"deletes": [1]})).await.ok().unwrap();
     write("acme-1", row(2)).await.ok().unwrap();
     client.delete("acme-2").await.unwrap().ok().unwrap();

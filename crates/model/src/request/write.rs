@@ -91,13 +91,16 @@ impl WriteRequest {
         self.0.returns_schema
     }
 
-    /// Whether it could create its namespace, or make it larger.
+    /// Whether it could make its namespace larger.
     pub fn may_add(&self) -> bool {
-        let operations = &self.0;
-        operations.upserts.is_some()
-            || operations.patches.is_some()
-            || operations.patch_by_filter.is_some()
-            || operations.create_namespace == Some(true)
+        let Operations { upserts, patches, patch_by_filter, .. } = &self.0;
+        upserts.iter().chain(patches).any(|table| table.rows() > 0) || patch_by_filter.is_some()
+    }
+
+    /// Whether it would create a namespace that does not exist.
+    pub fn creates(&self) -> bool {
+        let has_upserts = self.0.upserts.as_ref().is_some_and(|table| table.rows() > 0);
+        self.0.create_namespace.unwrap_or(has_upserts)
     }
 
     /// Checks the write against `schema` (`None`: the namespace does not exist) and infers what it
@@ -105,8 +108,7 @@ impl WriteRequest {
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
     pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
         let operations = &self.0;
-        let has_upserts = operations.upserts.as_ref().is_some_and(|table| table.rows() > 0);
-        let exists_after = schema.is_some() || operations.create_namespace.unwrap_or(has_upserts);
+        let exists_after = schema.is_some() || self.creates();
         let schema = match schema {
             Some(schema) => schema.clone(),
             None if operations.create_namespace == Some(false) => {
