@@ -77,6 +77,7 @@ pub(crate) async fn describe(
         Ok(description) => Reply::Described(description),
         Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
         Err(Failure::Error(Error::NotFound(_))) => Reply::NotFound,
+        Err(Failure::Error(Error::Damaged(reason))) => Reply::Damaged(reason),
         Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
     }
 }
@@ -313,6 +314,8 @@ async fn ask_owner(
     match peer::ask_owner(&registry.context, source, None, message, here).await? {
         (owner, Reply::Described(description)) => Ok((owner, description)),
         (_, Reply::NotFound) => Err(not_found(source)),
+        (_, Reply::Damaged(reason)) => Err(Error::Damaged(reason)),
+        (_, Reply::Failed(reason)) => Err(unavailable(reason)),
         _ => Err(no_longer_owner()),
     }
 }

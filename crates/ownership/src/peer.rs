@@ -61,6 +61,8 @@ pub(crate) enum Reply {
     Confirmed(Confirmation),
     News(News),
     Reports(Reports),
+    /// The source of a copy cannot be described until it is repaired.
+    Damaged(String),
 }
 
 /// Everything that a successor needs to load the final state.

@@ -125,6 +125,35 @@ fn a_source_with_a_damaged_tail_gets_no_copy_until_it_is_repaired() {
 }
 
 #[test]
+fn a_copy_of_a_source_that_cannot_be_opened_gets_a_500() {
+    for lost in ["heads/", "/log/"] {
+        tell(
+            |_| {},
+            async |client| {
+                let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
+                let _stall = world.hold_log_reads(INDEXER);
+                create(client).await;
+                let stored = storage.objects.contents().into_keys();
+                let key = stored.filter(|key| key.contains(lost)).max().unwrap();
+                client.fleet.kill(client.fleet.holders(NAME)[0]);
+                let exact = storage.read(&key);
+                storage.overwrite(&key, None);
+                client.fleet.settle().await;
+                // Some of these have the source's owner, and some another.
+                for number in 0..6 {
+                    let path = format!("/v2/namespaces/copy-{number}");
+                    let body = serde_json::json!({"copy_from_namespace": NAME});
+                    assert_eq!(client.status_of(0, "POST", path, body).await, 500, "{lost}");
+                }
+                storage.overwrite(&key, exact);
+                client.fleet.holders(NAME).into_iter().for_each(|node| client.fleet.kill(node));
+                client.fleet.settle().await;
+            },
+        );
+    }
+}
+
+#[test]
 fn a_copy_of_a_source_that_was_deleted_outlives_the_destinations_node() {
     for (key, is_killed) in [(Some(KEY), true), (Some(KEY), false), (None, true)] {
         tell(adjust, async |client| {
