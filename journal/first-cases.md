@@ -52,3 +52,25 @@ Each ran once, on `2ccaaba` unless it says otherwise.
 | 69 odd files for `freshet import` | Each was refused, or stored as documented |
 | Eleven ways to remove a value, indexed or not and with a follower or not, and then a purge | No object and no cache file held it once the purge said that it was done |
 | One node of three is refused one kind of object, twice, once writes waited for the floor | No write was lost, and service came back within 2 s of each end. If only the log, the floors or reads of pulses are refused, the node keeps its namespaces and their writes fail meanwhile. For the log, `2dae3d4` does the same |
+
+## Neighbours of the cases, on `f357e41`
+
+Each fix was read for another request, type or entry point that takes a different path. The first five rows ran on `69a4e38`, which has the same product code.
+
+| Variation | Outcome |
+|---|---|
+| 7,243 random queries and 431 writes against brute force | No new difference. A write whose whole text is a stop word with `last_as_prefix` is [still refused](suspicions.md#concurrent-writes) |
+| 20,058 more, and 2,598 writes, where indexes are left out: up to 24 text attributes, rare attributes, strings that share 1,500 bytes, and tokens of over 1 KiB | That refusal once, and one score that stops at 1e300. Orders that differed within rounding were let pass |
+| 22 of those namespaces exported, imported, exported again and then queried | The files were the same |
+| 6,000 random globs against another engine, and 6,000 regular expressions against `2dae3d4`, over odd characters | None differed |
+| 5,000 token filters over odd Unicode, under 14 random analyses, in a tail, a segment, and a segment of `2dae3d4` | The three agreed, and every text found itself |
+| 37,641 requests, most of them mangled, to this build and to `2dae3d4` | Four writes were newly refused, as documented. All 116 answers that differed came from requests with a score of an attribute or a phrase. Those that were read showed the corrections |
+| 137 writes by a pattern over 72 MB that were not cached, a share of them partial, beside upserts, merges and changes of schema | Each hit every row that matched throughout, and none that had stopped matching |
+| 257 listings of 2,445 odd names, two thirds of them deleted or never made, by keys with several prefixes | All were exact |
+| 7,200 requests by four keys, over odd paths and every method, for another tenant's namespace and a read-only one | None was allowed that should not be |
+| Twelve fusions against exact fractions | Found [fusion_rounding](bugs/fusion_rounding.md) |
+| Other programs' files in the folders of `freshet dev` and the emulator | Found [data_folder_loses_files](bugs/data_folder_loses_files.md) |
+| Six forms of delete by a key that is over its quota | Found [delete_refused_over_quota](bugs/delete_refused_over_quota.md) |
+| [Old heads](bugs/later_entries_collected.md), [bursts of branches](bugs/bursts_of_copies.md), [long queries](bugs/overtime_misjudged.md) and [a write that turns deadly](bugs/innocent_resend_refused.md) | Found [copy_of_unopened_source](bugs/copy_of_unopened_source.md), and showed [old_head_gets_objects_collected](bugs/old_head_gets_objects_collected.md) on real processes |
+
+The tools' readers, the key file and the rules for resends were read again, and not run again.

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 178: 7 open, 10 partly fixed, 159 fixed, 2 refuted.
+There are 180: 7 open, 10 partly fixed, 161 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -118,8 +118,10 @@ There are 178: 7 open, 10 partly fixed, 159 fixed, 2 refuted.
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
+| [copy_of_unopened_source](copy_of_unopened_source.md) | fixed | lost service | A copy of a source whose head or log was damaged got a 503 for ever |
 | [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
+| [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |

@@ -33,4 +33,5 @@ During such a burst the source's head is up to four times as large, and its owne
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else sent 1,500 branches at once to three real nodes of `f357e41`, on a bucket of 20-60 ms, while the source was being written. All got a 200 at their first attempt, within 9.3 s, and no write took over 0.7 s.
+So did 700 while the source's owner was killed. Of 700 while the source was deleted, 330 got a 200 and the rest a 404, and those left no namespace. Every branch had its source's rows as of one instant during its request.

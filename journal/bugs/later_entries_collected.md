@@ -27,6 +27,10 @@ A listing for orphans reads one more entry for each epoch that has entries which
 
 ## Attempts to break it
 
-Nobody but its author has tried. `late_objects_of_any_earlier_owner_rule_out_nothing` and `either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor` look for false alarms.
+`late_objects_of_any_earlier_owner_rule_out_nothing` and `either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor` look for false alarms.
 One was [staged, and is fixed](foreign_entry_outlives_deletion.md). It took two mishaps: another cluster's entry takes the place of an epoch's last one while its owner lives, the namespace is deleted, and the owner dies before it has collected that entry.
 An owner that believed an old head could also [fold and collect earlier entries](old_head_gets_objects_collected.md) that the true head needed. That is fixed too.
+
+Someone else put the heads of 42 namespaces back by one to three claims on real processes, with their floors lost or put back too, and then sent each one kind of request: a query, a write, a branch, a purge or an update.
+On `f357e41` no entry of a later epoch was deleted, and `verify` reported every namespace. But with an indexer running, 12 lost earlier entries that the true head needs, which is [old_head_gets_objects_collected](old_head_gets_objects_collected.md).
+With that fix, none lost any. A head that went back with its floor was still [believed at first](wrong_head.md). The branches found [copy_of_unopened_source](copy_of_unopened_source.md).

@@ -21,3 +21,9 @@ The router asks by the way that the query went, and first at 11 s. An attempt ge
 ## Cost
 
 A long query that reaches its owner more than 6 s after it arrived, as during a takeover, gets a 503 at 12 s. Its resend is waited for.
+
+## Attempts to break it
+
+Someone else sent real nodes of `f357e41` a query that needed 40 s, and staged one event 14 s into it. It was answered rightly through its owner and through a router, after a pause of the owner for 0.4 s or of the router for 3 s,
+and beside a delete of half its rows. It got a 503 within a second of its owner's being killed or paused for good, 3 s after the bucket was cut off, and 5.3 s after its reads fell silent.
+When its owner got SIGTERM it [was cut off](slow_query_beside_a_stop.md) 18 s later. A detour through a third node was not run.
