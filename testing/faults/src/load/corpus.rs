@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 
 use super::Clients;
+use super::replicas::has_split_a_merge;
 use crate::documents::{GROUPS, Space, TextSearch, WORDS};
 use crate::record::{Exchange, Micros, SECOND};
 use crate::request::{Filter, Load, Ranking, Request, Search};
@@ -19,6 +20,9 @@ const READERS: usize = 2;
 /// The rows in one page of an export, and in one batch of the first fill.
 const PAGE_ROWS: u64 = 10_000;
 const FILL_ROWS: u64 = 1000;
+const MAX_REFILLS: usize = 6;
+/// The largest merges begin only once writes have stopped for five seconds.
+const SECONDS_TO_MERGE: usize = 10;
 /// Long enough for segments to be rewritten under one setting, so that searches meet both kinds.
 const TEXT_SETTING_LASTS: Micros = 12 * SECOND;
 
@@ -61,21 +65,36 @@ pub const CORPORA: [Corpus; 3] = [
     },
 ];
 
-/// Gives each corpus its rows.
+/// Gives each corpus its rows. A run must see a split merge, and whether one fill brings that about
+/// depends on how its folds happen to fall. So the largest is written again until one has.
 pub async fn fill(session: &Session) -> Result<()> {
     for corpus in &CORPORA {
-        for first in (0..corpus.rows).step_by(FILL_ROWS as usize) {
-            let upserts = first..first + FILL_ROWS;
-            let load = Load { upserts, deletes: 0..0, padding: 0, ..corpus.any_load(session) };
-            let (name, load) = (corpus.name(session), Request::Load(load));
-            let accepted = session.insist(None, &name, &load, Exchange::succeeded).await;
-            ensure!(accepted, "the cluster takes no writes, before any fault");
+        corpus.fill(session).await?;
+    }
+    for _ in 0..MAX_REFILLS {
+        for _ in 0..SECONDS_TO_MERGE {
+            if has_split_a_merge(session).await {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
+        CORPORA[0].fill(session).await?;
     }
     Ok(())
 }
 
 impl Corpus {
+    async fn fill(&self, session: &Session) -> Result<()> {
+        for first in (0..self.rows).step_by(FILL_ROWS as usize) {
+            let upserts = first..first + FILL_ROWS;
+            let load = Load { upserts, deletes: 0..0, padding: 0, ..self.any_load(session) };
+            let (name, load) = (self.name(session), Request::Load(load));
+            let accepted = session.insist(None, &name, &load, Exchange::succeeded).await;
+            ensure!(accepted, "the cluster takes no writes, before any fault");
+        }
+        Ok(())
+    }
+
     pub fn name(&self, session: &Session) -> String {
         format!("{}-{}", session.setup.run, self.label)
     }

@@ -40,11 +40,14 @@ impl Clients<'_> {
 /// Offers load until `faults` ends, and then until every client has its last reply.
 pub async fn offer(session: &Session, faults: impl Future<Output = ()>) {
     let clients = &Clients { session, stopping: AtomicBool::new(false) };
+    // A node that is killed takes its counters along, so they are read before the first fault.
+    let mut counters = replicas::Counters::default();
+    counters.note_growth(session).await;
     tokio::join!(
         join_all(LEDGERS.iter().enumerate().map(|(index, kind)| kind.run(clients, index))),
         join_all(CORPORA.iter().map(|corpus| corpus.run(clients))),
         copy(clients),
-        replicas::run(clients),
+        replicas::run(clients, counters),
         stories::run(clients),
         async {
             faults.await;

@@ -18,11 +18,21 @@ use crate::session::Session;
 
 const PINNED_LEDGERS: usize = 2;
 const PINNED_REPLICAS: usize = 3;
+const SPLIT_MERGES: &[&str] = &["freshet_split_merges_total"];
 /// A node that is paused or cut off is asked again in the next round.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub(super) async fn run(clients: &Clients<'_>) {
-    tokio::join!(keep_pinned(clients), watch_counters(clients));
+/// The last reading of each node's counters.
+#[derive(Default)]
+pub(super) struct Counters(BTreeMap<(usize, &'static [&'static str]), usize>);
+
+pub(super) async fn run(clients: &Clients<'_>, mut counters: Counters) {
+    let watch = async {
+        while clients.go_on_after(900..1100).await {
+            counters.note_growth(clients.session).await;
+        }
+    };
+    tokio::join!(keep_pinned(clients), watch);
 }
 
 /// Asks again in every round, since ledgers get new names and any request may fail.
@@ -45,19 +55,26 @@ async fn pin(session: &Session, namespace: &str, replicas: Option<usize>) {
     let _ = timeout(PATIENCE, client.send("PATCH", &path, body.to_string())).await;
 }
 
-async fn watch_counters(clients: &Clients<'_>) {
-    let (session, mut last) = (clients.session, BTreeMap::new());
-    while clients.go_on_after(900..1100).await {
-        let pages = session.clients.iter().map(|it| timeout(PATIENCE, it.get("/metrics")));
-        for (node, page) in join_all(pages).await.into_iter().enumerate() {
-            let Ok(Ok(page)) = page else { continue };
-            if page.status != 200 {
-                continue;
-            }
-            let page = String::from_utf8_lossy(&page.body);
+/// The metrics of each node that answers, with its number.
+async fn read_metrics(session: &Session) -> Vec<(usize, String)> {
+    let pages = session.clients.iter().map(|it| timeout(PATIENCE, it.get("/metrics")));
+    let pages = join_all(pages).await.into_iter().enumerate().filter_map(|(node, page)| {
+        let page = page.ok()?.ok().filter(|it| it.status == 200)?;
+        Some((node, String::from_utf8_lossy(&page.body).into_owned()))
+    });
+    pages.collect()
+}
+
+pub(super) async fn has_split_a_merge(session: &Session) -> bool {
+    read_metrics(session).await.iter().any(|(_, page)| count(page, SPLIT_MERGES) > 0)
+}
+
+impl Counters {
+    pub(super) async fn note_growth(&mut self, session: &Session) {
+        for (node, page) in read_metrics(session).await {
             let mut growth = |counter: &'static [&'static str]| {
                 let total = count(&page, counter);
-                let before = last.insert((node, counter), total).unwrap_or(0);
+                let before = self.0.insert((node, counter), total).unwrap_or(0);
                 // A counter that has fallen belongs to a new process.
                 Some(total.checked_sub(before).unwrap_or(total)).filter(|growth| *growth > 0)
             };
@@ -66,7 +83,7 @@ async fn watch_counters(clients: &Clients<'_>) {
                     session.note(Event::Spread { kind, queries });
                 }
             }
-            if let Some(merges) = growth(&["freshet_split_merges_total"]) {
+            if let Some(merges) = growth(SPLIT_MERGES) {
                 session.note(Event::SplitMerges(merges));
             }
         }
