@@ -15,6 +15,21 @@ fn ballast(id: usize, mib: usize) -> Value {
     json!({"schema": schema, "upsert_rows": [{"id": id, "text": "x".repeat(mib * MIB)}]})
 }
 
+/// A node of 4 GiB was killed with 192 MiB of rows that are not indexed. Its successor is to have `memory`.
+async fn left_with_a_backlog(memory: &str) -> Site {
+    let site = Site::start(&["--cache-memory=16MiB"]).await;
+    site.stop_indexer().await;
+    let node = site.cluster.node(0);
+    node.set_variable("FRESHET_MEMORY", "4GiB");
+    node.restart().await.unwrap();
+    for id in 0..24 {
+        site.load(NAME, &ballast(id, 8)).await;
+    }
+    node.kill().await;
+    node.set_variable("FRESHET_MEMORY", memory);
+    site
+}
+
 #[tokio::test]
 async fn a_namespace_does_not_keep_its_last_write_once_that_is_indexed() {
     let site = Site::start(&["--cache-memory=16MiB"]).await;
@@ -56,17 +71,9 @@ async fn backlogs_of_deletes_and_of_distinct_words_take_about_what_they_are_char
 
 #[tokio::test]
 async fn a_node_stops_being_short_of_memory_once_that_is_freed() {
-    let site = Site::start(&["--cache-memory=16MiB"]).await;
-    site.stop_indexer().await;
+    let site = left_with_a_backlog("304MiB").await;
     let node = site.cluster.node(0);
-    node.set_variable("FRESHET_MEMORY", "4GiB");
-    node.restart().await.unwrap();
-    for id in 0..24 {
-        site.load(NAME, &ballast(id, 8)).await;
-    }
     // A smaller node has to take that backlog over, and its allocator would keep it for an hour.
-    node.kill().await;
-    node.set_variable("FRESHET_MEMORY", "304MiB");
     node.set_variable("MIMALLOC_PURGE_DELAY", 3_600_000);
     node.start().await.unwrap();
     settled(async || site.client.metadata(NAME).await).await.ok().unwrap();
@@ -129,16 +136,8 @@ async fn a_node_takes_over_no_more_backlogs_at_once_than_it_has_memory_for() {
 
 #[tokio::test]
 async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one() {
-    let site = Site::start(&["--cache-memory=16MiB"]).await;
-    site.stop_indexer().await;
+    let site = left_with_a_backlog("200MiB").await;
     let node = site.cluster.node(0);
-    node.set_variable("FRESHET_MEMORY", "4GiB");
-    node.restart().await.unwrap();
-    for id in 0..24 {
-        site.load(NAME, &ballast(id, 8)).await;
-    }
-    node.kill().await;
-    node.set_variable("FRESHET_MEMORY", "200MiB");
     node.start().await.unwrap();
     let refusal = async || Some(site.client.metadata(NAME).await.ok()?.body);
     let names_the_limit = |body: &[u8]| String::from_utf8_lossy(body).contains("--memory");

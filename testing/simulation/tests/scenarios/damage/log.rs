@@ -1,5 +1,7 @@
 //! Entries and seals that are lost, misread, or another namespace's.
 
+use freshet_simulation::world::Cut;
+
 use super::*;
 
 const FLOOR: &str = "floors/tenant";
@@ -160,33 +162,41 @@ fn another_clusters_seal_in_place_of_the_last_entry_is_damage() {
     });
 }
 
-#[test]
-fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_log() {
+/// Tells a story of an owner and a follower that its feed does not reach, until the story drops that cut.
+/// Nothing is indexed, and nobody takes over.
+fn tell_of_unfed_follower(story: impl AsyncFnOnce(&Client, usize, usize, [Cut; 2])) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
         plan.indexers = 0;
         let client = Client::new(Fleet::launch(&world, plan));
-        let fleet = &client.fleet;
-        fleet.settle().await;
+        client.fleet.settle().await;
         let (owner, follower) = create(&client).await;
-        fleet.follow(follower, NAME, owner);
+        client.fleet.follow(follower, NAME, owner);
         sleep(ms(2_000)).await;
         let _no_takeover = [0, 1, 2].map(|node| world.refuse_roster_swaps(node));
-        let _unfed = world.sever(Place::Process(owner), Place::Process(follower));
+        let unfed = world.sever(Place::Process(owner), Place::Process(follower));
+        story(&client, owner, follower, unfed).await;
+        client.check();
+    });
+    told.unwrap();
+}
+
+#[test]
+fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_log() {
+    tell_of_unfed_follower(async |client, owner, follower, _unfed| {
+        let world = &client.fleet.world;
         // The follower does answer from a probe while nothing is lost.
         let ask = || client.try_follower(follower, NAME, READ, ms(3_000));
         assert!(matches!(ask().await, Attempt::Answered(_)));
-        succeed(&client, owner, remove(1)).await;
+        succeed(client, owner, remove(1)).await;
         assert!(world.storage.read(&slot(NAME, 1, 1)).is_some());
         world.storage.overwrite(&slot(NAME, 1, 1), None);
         sleep(ms(2_000)).await;
         let _gone = world.sever(Place::Process(owner), Place::Processes);
-        assert_eq!(fleet.followers(NAME), [follower]);
+        assert_eq!(client.fleet.followers(NAME), [follower]);
         let attempt = ask().await;
         assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
-        client.check();
     });
-    told.unwrap();
 }
 
 #[test]
@@ -194,18 +204,9 @@ fn a_follower_answers_nothing_from_another_clusters_entry() {
     let key = slot(NAME, 1, 1);
     let other = entry_of_another_cluster(&key);
     for is_owner_gone in [false, true] {
-        let told = world::run(0, async |world| {
-            let mut plan = Plan::default();
-            plan.indexers = 0;
-            let client = Client::new(Fleet::launch(&world, plan));
-            let fleet = &client.fleet;
-            fleet.settle().await;
-            let (owner, follower) = create(&client).await;
-            fleet.follow(follower, NAME, owner);
-            sleep(ms(2_000)).await;
-            let _no_takeover = [0, 1, 2].map(|node| world.refuse_roster_swaps(node));
-            let unfed = world.sever(Place::Process(owner), Place::Process(follower));
-            succeed(&client, owner, remove(1)).await;
+        tell_of_unfed_follower(async |client, owner, follower, unfed| {
+            let world = &client.fleet.world;
+            succeed(client, owner, remove(1)).await;
             world.storage.overwrite(&key, other.clone());
             // The feed has only the latest entries, so it may have to read this one either way.
             let _gone = is_owner_gone.then(|| world.sever(Place::Process(owner), Place::Processes));
@@ -216,9 +217,7 @@ fn a_follower_answers_nothing_from_another_clusters_entry() {
                 client.try_follower(follower, NAME, READ, ms(3_000)).await;
                 sleep(ms(500)).await;
             }
-            client.check();
         });
-        told.unwrap();
     }
 }
 
