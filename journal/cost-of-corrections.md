@@ -143,6 +143,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | Ties, selected ids, requests of over 8 KiB and crowds of forwarded ones are charged, and so can get a 413 or a 429. The time that this takes was not measured | [ties_fill_memory](bugs/ties_fill_memory.md), [selected_ids_fill_memory](bugs/selected_ids_fill_memory.md), [unfinished_requests_fill_memory](bugs/unfinished_requests_fill_memory.md), [forwarded_crowd_fills_memory](bugs/forwarded_crowd_fills_memory.md) |
 | Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Availability | A job that keeps being lost waits until some indexer has lived as long as its pause, and one restart no longer ends a long pause | [two_deadly_jobs](bugs/two_deadly_jobs.md) |
+| Availability | A process that keeps receiving segments but cannot read the roster is evicted up to 8 s later. Reads that are cut off on a narrow link start again | [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md) |
 | Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |
 | Requests | While requests wait for a proof, a node reads the roster's floor as often as the roster. That is a new object | [old_roster](bugs/old_roster.md) |
 | Requests | A change that changes nothing reads the pulse and the roster, and a change of the head reads the roster, with a lease too | [unconfirmed_answers](bugs/unconfirmed_answers.md) |

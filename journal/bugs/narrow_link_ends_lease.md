@@ -1,9 +1,9 @@
 # Cold queries over a link that has narrowed keep a node from reading the roster
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `a_node_with_a_lease_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed` in `testing/simulation/tests/scenarios/links.rs`
-- **Left:** While cold queries flood a link to the bucket that has narrowed to 2 MB/s, hardly any of them is answered, a node with a lease is not ready, and the roster can lose a member. Nothing is lost.
+- **Test:** `cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again` and `a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link`; expected to fail, `a_node_with_a_lease_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed` and `a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member`, all in `testing/simulation/tests/scenarios/links.rs`
+- **Left:** When a link to the bucket narrows to 2 MB/s under cold queries, the node is not ready for a second or two, until what it had already asked for has passed. At 0.5 MB/s, about a hundred reads at once can still cost a member. Nothing is lost.
 
 ## How it showed
 
@@ -12,9 +12,29 @@ In the simulation, a lone node was not ready after 1.3 s, and within 40 s the ro
 
 ## Cause
 
-On the real node, the window of bytes had grown on the fast link and stayed large, since only reads that end shrink it. Reads of the roster waited behind those bytes for longer than the lease.
-The window's least size, 2 MiB, is a second of such a link too. Why the simulated cluster lost a member was not traced.
+The window of bytes had grown on the fast link, and only reads that end shrink it. About thirty reads of 1 MB then took turns on the link, and none ended for many seconds, while reads that gave up made room for new ones.
+A trace showed the roster's reads taking 1.1 s at once, and then 2-3 s for as long as the load lasted. By reading, two rules then cost a member. A step of over 0.8 s in that delay is a silence for which peers
+evict a node. And a read that gets no turn for a second seems to hang, so after 3 s the node takes the bucket for failing, and resigns.
 
-## What was considered
+## Fix
 
-No fix was built. It would take a smaller window, and another way to tell a narrow link from a distant bucket, or reads would starve whenever the bucket's own delay rises.
+When three reads of the roster in a row are late while other bytes keep arriving, all but the two oldest reads of segments are [cut off](../../crates/bucket/src/transfers.rs), and the window falls to its least size.
+They start again in turn, and more are let through while the roster's reads are prompt. A delay that remains with only two is taken for the bucket's own, so a distant bucket starves nothing.
+
+While those bytes arrive, and for 8 s after a cut, a process allows the roster 8 s more before it calls itself cut off. After a cut, calls that seem to hang do not count against the bucket for that long.
+Neither changes what a proof allows, or when a node is ready.
+
+In the simulated case the members now stay, and the node is not ready from 1.2 s to 2.4 s after the narrowing. They also stay at 0.5 MB/s with eight queries a second, and at 1 MB/s with 24.
+
+## What is left
+
+Bytes that are already in the network cannot be called back, and a node whose lease has run out must not say that it is ready (L19). Avoiding that would take a limit of about 16 reads on every link,
+however fast. The simulated link never drops a packet, so there a burst can also keep it busy for longer than all the allowances.
+
+## Cost
+
+What a read had received before it was cut off is read again. A process that receives segments but cannot read the roster is evicted up to 8 s later. Each read of a segment makes one more allocation.
+
+## Attempts to break it
+
+Only by its author, in the simulation: 8 or 24 queries a second at 0.5 to 20 MB/s, a bucket whose delay rose to 600-900 ms, and one that delayed three requests in ten.

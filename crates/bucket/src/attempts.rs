@@ -33,6 +33,7 @@ const MAX_UNSEEN_BYTES: u64 = 32 << 20;
 /// The time of a call that moves no more than this says how far away the bucket is.
 const SMALL_BYTES: u64 = 128 << 10;
 
+const TOO_MANY: &str = "too many requests are waiting";
 pub(crate) const NO_REPLY: &str = "no reply in time";
 
 /// The bucket did not answer within the bounded retries.
@@ -66,6 +67,11 @@ impl Kind {
     fn is_vital(&self) -> bool {
         matches!(self.priority, Priority::Commit | Priority::Lookup)
     }
+
+    /// Whether they are the reads that can fill the link.
+    fn is_bulk_read(&self) -> bool {
+        self.access == Some(Access::Read) && !self.is_vital()
+    }
 }
 
 /// Waits for the turn of one call.
@@ -76,7 +82,30 @@ pub(crate) async fn turn(
     cost: Cost,
 ) -> Result<Permit, Unreachable> {
     let permit = link.enter(host, kind.priority, cost).await;
-    permit.ok_or_else(|| give_up(kind, "too many requests are waiting"))
+    permit.ok_or_else(|| give_up(kind, TOO_MANY))
+}
+
+/// Makes a bulk read in its turn among the [transfers](crate::transfers), and anew whenever it is cut off.
+/// That takes newly late reads of the roster each time, and never befalls the oldest transfers.
+pub(crate) async fn transfer<'a, T>(
+    host: &Host,
+    link: &Link,
+    kind: &Kind,
+    progress: &Progress,
+    attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
+) -> Result<T, Unreachable> {
+    let (transfer, joined) = (link.transfers.join(), host.now());
+    loop {
+        let allowed = link.while_reads_end(host, transfer.until_allowed(true)).await;
+        allowed.ok_or_else(|| give_up(kind, TOO_MANY))?;
+        let mut attempts = Attempts::start(host, link, kind, progress, |_| attempt());
+        attempts.waited = host.now() - joined;
+        tokio::select! {
+            biased;
+            output = attempts.success() => return output,
+            () = transfer.until_allowed(false) => {}
+        }
+    }
 }
 
 struct Attempt<'a, T> {
@@ -100,6 +129,8 @@ pub(crate) struct Attempts<'a, T, Make> {
     /// Oldest first.
     outstanding: Vec<Attempt<'a, T>>,
     started: Instant,
+    /// Before that, for a turn among the transfers. The window must not take such a read for a quick one.
+    waited: Duration,
     last_sent: Instant,
     /// What had been received when we last looked, and when that was last seen to grow.
     received_bytes: u64,
@@ -135,6 +166,7 @@ where
             make,
             outstanding: Vec::new(),
             started,
+            waited: Duration::ZERO,
             last_sent: started,
             received_bytes: 0,
             last_progress: started,
@@ -162,6 +194,15 @@ where
                 Ok(Err(StoreError::Refused)) => return Ok(None),
                 Ok(Err(StoreError::Failed(_))) => self.back_off(),
                 Err(_) => self.send_if_due()?,
+            }
+        }
+    }
+
+    /// As `answer`, for a call that is simply repeated if it is refused.
+    pub(crate) async fn success(&mut self) -> Result<T, Unreachable> {
+        loop {
+            if let Some(output) = self.answer().await? {
+                return Ok(output);
             }
         }
     }
@@ -226,7 +267,9 @@ where
         let cause = if self.retry_at.is_some() {
             Cause::Retry
         } else if now >= self.hangs_at(timeouts) {
-            self.note_trouble();
+            if !self.link.transfers.are_draining(now) {
+                self.note_trouble();
+            }
             Cause::Hang
         } else {
             Cause::Hedge { is_overdue: self.hedges_denied > 0 }
@@ -274,12 +317,16 @@ where
     /// Never completes if nothing is outstanding. Safe to cancel.
     async fn next_ended(&mut self) -> Result<T, StoreError> {
         let (index, result) = poll_fn(|context| {
+            let received_bytes = self.progress.received_bytes();
             let mut attempts = self.outstanding.iter_mut().enumerate();
             let ended =
                 attempts.find_map(|(index, attempt)| match attempt.reply.poll_unpin(context) {
                     Poll::Ready(result) => Some((index, result)),
                     Poll::Pending => None,
                 });
+            if self.kind.is_bulk_read() && self.progress.received_bytes() > received_bytes {
+                self.link.transfers.note_arrival(self.host.now());
+            }
             ended.map_or(Poll::Pending, Poll::Ready)
         })
         .await;
@@ -311,8 +358,8 @@ where
                 monitor.note_delay(now - since);
             }
         }
-        if self.kind.access == Some(Access::Read) && !self.kind.is_vital() {
-            self.link.note_read(bytes, now - since, now);
+        if self.kind.is_bulk_read() {
+            self.link.note_read(bytes, now - since + self.waited, now);
         }
         histogram!("freshet_bucket_call_seconds", "kind" => self.kind.name)
             .record((now - self.started).as_secs_f64());

@@ -145,6 +145,11 @@ impl Bucket {
         health
     }
 
+    /// Whether the bytes of several reads keep arriving. A small read that is late is then only behind them.
+    pub fn is_receiving(&self) -> bool {
+        self.link.transfers.are_arriving(self.host.now())
+    }
+
     /// The calls' outcomes are noted like those of any others.
     async fn check_path(self) {
         let never = Precondition::Matches(Tag("1".into()));
@@ -175,15 +180,15 @@ impl Bucket {
         key: &str,
         progress: &Progress,
     ) -> Result<Option<Object>, Unreachable> {
-        let attempt = || self.store.get_watched(key, None, progress);
         let Some(run) = &self.run else {
+            let attempt = || self.store.get_watched(key, None, progress);
             return self.call(&self.kinds.get, progress, attempt).await;
         };
         let front = run.front.lock().await;
         let cost = run.seen.lock().next_cost();
         let _permit = self.turn(&self.kinds.replay, cost).await?;
         drop(front);
-        let found = self.repeat(&self.kinds.replay, progress, attempt).await?;
+        let found = self.transfer(&self.kinds.replay, key, None, progress).await?;
         run.seen.lock().note(found.as_ref());
         Ok(found)
     }
@@ -193,7 +198,14 @@ impl Bucket {
         counter!("freshet_bucket_requests_total", "kind" => "get_once", "cause" => "first")
             .increment(1);
         let sent = self.host.now();
-        let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, self.store.get(key, None)).await;
+        let (mut read, limit) = (self.store.get(key, None), sent + SINGLE_REQUEST_LIMIT);
+        let late_at = limit.min(sent + self.link.transfers.late_after());
+        let mut reply = self.host.until(late_at, &mut read).await;
+        if reply.is_err() {
+            self.link.note_late(sent, self.host.now());
+            reply = self.host.until(limit, read).await;
+        }
+        self.link.transfers.note_end(sent, matches!(reply, Ok(Ok(_))), self.host.now());
         self.link.monitor.lock().note_delay(self.host.now() - sent);
         reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into()))).map_err(|error| {
             counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
@@ -256,8 +268,7 @@ impl Bucket {
                 _own_turn = Some(self.turn(&self.kinds.range, read_cost(end - start)).await?);
             }
             let progress = Progress::of_size(end - start);
-            let attempt = || self.store.get_watched(key, Some(start..end), &progress);
-            Ok((end - start, self.repeat(kind, &progress, attempt).await?))
+            Ok((end - start, self.transfer(kind, key, Some(start..end), &progress).await?))
         };
         let starts = (range.start..range.end).step_by(PART_BYTES as usize);
         let mut reads = stream::iter(starts).map(read).buffered(PARTS_IN_FLIGHT);
@@ -330,20 +341,18 @@ impl Bucket {
         attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
     ) -> Result<T, Unreachable> {
         let _permit = self.turn(kind, NO_BYTES).await?;
-        self.repeat(kind, progress, attempt).await
+        Attempts::start(&self.host, &self.link, kind, progress, |_| attempt()).success().await
     }
 
-    async fn repeat<'a, T>(
-        &self,
-        kind: &Kind,
-        progress: &Progress,
-        attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
-    ) -> Result<T, Unreachable> {
-        let mut attempts = Attempts::start(&self.host, &self.link, kind, progress, |_| attempt());
-        loop {
-            if let Some(output) = attempts.answer().await? {
-                return Ok(output);
-            }
-        }
+    /// It is boxed, or its callers' futures would be nested too deeply for the compiler.
+    fn transfer<'a>(
+        &'a self,
+        kind: &'a Kind,
+        key: &'a str,
+        range: Option<Range<u64>>,
+        progress: &'a Progress,
+    ) -> BoxFuture<'a, Result<Option<Object>, Unreachable>> {
+        let attempt = move || self.store.get_watched(key, range.clone(), progress);
+        Box::pin(attempts::transfer(&self.host, &self.link, kind, progress, attempt))
     }
 }

@@ -21,6 +21,7 @@ mod resends;
 mod rewrites;
 mod settle;
 mod store;
+mod transfers;
 mod uncommitted;
 mod upload_note;
 mod window;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::health::Monitor;
 use crate::queue::{Cost, Limits, Permit, Priority, Queue};
 use crate::resends::Resends;
+use crate::transfers::Transfers;
 use crate::window::{self, Window};
 
 const MIB: u64 = 1 << 20;
@@ -25,6 +26,7 @@ pub(crate) struct Link {
     pub queue: Queue,
     pub resends: Mutex<Resends>,
     pub monitor: Mutex<Monitor>,
+    pub transfers: Transfers,
     window: Mutex<Window>,
     last_read: Mutex<Instant>,
 }
@@ -61,6 +63,7 @@ impl Link {
             queue: Queue::new(window::FIRST_BYTES, limits),
             resends: Mutex::new(Resends::new()),
             monitor: Mutex::default(),
+            transfers: Transfers::new(),
             window: Mutex::new(Window::new()),
             last_read: Mutex::default(),
         }
@@ -73,23 +76,49 @@ impl Link {
         priority: Priority,
         cost: Cost,
     ) -> Option<Permit> {
-        let mut entering = std::pin::pin!(self.queue.enter(priority, self.queue.ticket(0), cost));
+        let entering = self.queue.enter(priority, self.queue.ticket(0), cost);
+        if cost.bytes == 0 {
+            return host.timeout(MAX_QUEUEING, entering).await.ok();
+        }
+        self.while_reads_end(host, entering).await
+    }
+
+    pub(crate) async fn while_reads_end<F: Future>(
+        &self,
+        host: &Host,
+        wait: F,
+    ) -> Option<F::Output> {
+        let mut wait = std::pin::pin!(wait);
         loop {
-            if let Ok(permit) = host.timeout(MAX_QUEUEING, &mut entering).await {
-                return Some(permit);
+            if let Ok(output) = host.timeout(MAX_QUEUEING, &mut wait).await {
+                return Some(output);
             }
-            if cost.bytes == 0 || host.now() - *self.last_read.lock() >= MAX_QUEUEING {
+            if host.now() - *self.last_read.lock() >= MAX_QUEUEING {
                 return None;
             }
+        }
+    }
+
+    /// A small read that was `sent` past the queue is late.
+    pub(crate) fn note_late(&self, sent: Instant, now: Instant) {
+        if self.transfers.note_late(sent, now) {
+            self.resize(|window, _| window.collapse());
         }
     }
 
     /// Adjusts the window to how long a read has just taken.
     pub(crate) fn note_read(&self, bytes: u64, took: Duration, now: Instant) {
         *self.last_read.lock() = now;
+        self.transfers.note_arrival(now);
+        self.resize(|window, travelling| {
+            window.note_read(read_cost(bytes).bytes, took, travelling)
+        });
+    }
+
+    fn resize(&self, change: impl FnOnce(&mut Window, u64)) {
         self.queue.resize(|travelling_bytes| {
             let mut window = self.window.lock();
-            window.note_read(read_cost(bytes).bytes, took, travelling_bytes);
+            change(&mut window, travelling_bytes);
             gauge!("freshet_bucket_window_bytes").set(window.bytes() as f64);
             window.bytes()
         });

@@ -36,6 +36,11 @@ impl Window {
         self.bytes
     }
 
+    /// The link has turned out to be far narrower than the window.
+    pub(crate) fn collapse(&mut self) {
+        self.bytes = MIN_BYTES;
+    }
+
     /// Notes that a read of `bytes` ended after `took`. A window's worth of such reads scales the
     /// window to the size at which they would have taken the target time.
     pub(crate) fn note_read(&mut self, bytes: u64, took: Duration, travelling_bytes: u64) {

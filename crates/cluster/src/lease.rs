@@ -26,6 +26,8 @@ const MIN_SPACING: Duration = Duration::from_millis(10);
 /// We are cut off once this many periods, and at least `MIN_CUT_OFF`, have passed with no reply.
 const CUT_OFF_PERIODS: u32 = 4;
 const MIN_CUT_OFF: Duration = Duration::from_millis(800);
+/// While other bytes arrive from the bucket, the link is full and not cut, and replies get this much longer.
+const FULL_LINK_ALLOWANCE: Duration = Duration::from_secs(8);
 
 /// A roster read sent one lease before `expires` showed `incarnation`.
 #[derive(Clone, Copy)]
@@ -60,6 +62,8 @@ pub(crate) struct Lease {
     period: Duration,
     last_sent: Instant,
     silent_since: Instant,
+    /// When other bytes were last seen to arrive.
+    receiving_at: Instant,
     answered: Instant,
     recovered: Option<Instant>,
     /// Someone has asked for one early read.
@@ -80,6 +84,7 @@ impl Lease {
             period,
             last_sent: now,
             silent_since: now,
+            receiving_at: now,
             answered: Instant::default(),
             recovered: None,
             wanted: false,
@@ -125,6 +130,10 @@ impl Lease {
         sent > self.answered + self.cut_off_after().max(self.trusted)
     }
 
+    pub(crate) fn on_receiving(&mut self, now: Instant) {
+        self.receiving_at = now;
+    }
+
     /// Time for which we did not run says nothing of the bucket. The lease runs out regardless.
     pub(crate) fn on_stall(&mut self, stall: Duration, now: Instant) {
         self.silent_since = now.min(self.silent_since + stall);
@@ -142,7 +151,8 @@ impl Lease {
     }
 
     pub(crate) fn reach(&self, extra_timeout: Duration, now: Instant) -> Reach {
-        let silence = now - self.silent_since;
+        let latest = self.silent_since + FULL_LINK_ALLOWANCE;
+        let silence = now - self.receiving_at.clamp(self.silent_since, latest);
         let cut_off_for = (silence > self.cut_off_after() + extra_timeout).then_some(silence);
         Reach { cut_off_for, answered: self.answered, recovered: self.recovered }
     }

@@ -37,6 +37,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
     loop {
         let pings = {
             let (mut state, now) = shared.lock();
+            if shared.bucket.is_receiving() {
+                state.lease.on_receiving(now);
+            }
             check_self(&shared, &mut state, now);
             let health = state.health(now);
             let may_shorten_lease = shared.view.load().shorter_lease(now).is_some();

@@ -1,34 +1,46 @@
 //! Links to the bucket that cannot carry all that is asked of them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use freshet_model::Name;
+use freshet_simulation::world::World;
 use freshet_storage::head::Head;
 use freshet_storage::log::Replay;
 use freshet_storage::paths::Part;
 use freshet_storage::position::Epoch;
 
+use super::long_queries::Stage;
 use super::*;
 
 const NODES: usize = 12;
 const TENANTS: usize = 24;
 
+/// With no caches to speak of, each query reads its namespace's large rows from the bucket.
+async fn cold_tenants(
+    world: &Arc<World>,
+    nodes: usize,
+    lease: Duration,
+    tenants: usize,
+) -> (Client, Vec<String>) {
+    let mut plan = Plan::default();
+    (plan.nodes, plan.lease, plan.cache_bytes, plan.has_disks) = (nodes, lease, 1, false);
+    let client = Client::new(Fleet::launch(world, plan));
+    client.fleet.settle().await;
+    let names = Vec::from_iter((0..tenants).map(|number| format!("tenant-{number}")));
+    for name in &names {
+        for id in BALLAST_ID..BALLAST_ID + 3 {
+            client.perform(name, upsert(&client, [id], 0)).await;
+        }
+        client.await_index(name).await;
+    }
+    (client, names)
+}
+
 #[test]
 fn a_store_with_half_the_bandwidth_needed_costs_no_member_and_recovers_when_the_load_ends() {
     let told = world::run(0, async |world| {
-        // With no caches to speak of, each query reads its namespace's large rows from the bucket.
-        let mut plan = Plan::default();
-        plan.nodes = NODES;
-        plan.cache_bytes = 1;
-        plan.has_disks = false;
-        let client = Client::new(Fleet::launch(&world, plan));
-        client.fleet.settle().await;
-        let names = Vec::from_iter((0..TENANTS).map(|number| format!("tenant-{number}")));
-        for name in &names {
-            for id in BALLAST_ID..BALLAST_ID + 3 {
-                client.perform(name, upsert(&client, [id], 0)).await;
-            }
-            client.await_index(name).await;
-        }
+        let (client, names) = cold_tenants(&world, NODES, ms(1_000), TENANTS).await;
         let round = async |second: u64| {
             sleep(ms(1_000 * second)).await;
             let mut attempts = Vec::new();
@@ -143,26 +155,14 @@ fn a_replay_keeps_what_it_has_read_through_an_outage() {
 
 #[test]
 fn an_idle_node_answers_a_query_whose_reads_take_twenty_seconds() {
-    let told = world::run(0, async |world| {
-        let mut plan = Plan::default();
-        (plan.cache_bytes, plan.has_disks) = (1, false);
-        let client = Client::new(Fleet::launch(&world, plan));
-        client.fleet.settle().await;
-        for id in BALLAST_ID..BALLAST_ID + 28 {
-            client.perform(NAME, upsert(&client, [id], 0)).await;
-        }
-        client.await_index(NAME).await;
-        sleep(ms(60_000)).await;
-        let owner = client.fleet.holders(NAME)[0];
-        let before = world.storage.downloaded_bytes(owner);
-        succeed(&client, owner, READ).await;
-        let needed = (world.storage.downloaded_bytes(owner) - before) as u64;
+    let is_given_up = Stage::tell(async |stage| {
+        let Stage { ref world, ref client, owner, bytes: needed, .. } = *stage;
         let stretch_reads_to = |seconds| {
             let total_bytes_per_second = Some(needed / seconds);
             world.storage.set_weather(Weather { total_bytes_per_second, ..Weather::fair(20..=50) });
         };
         stretch_reads_to(5);
-        succeed(&client, owner, READ).await;
+        succeed(client, owner, READ).await;
 
         stretch_reads_to(20);
         for router in [owner, (owner + 1) % 2] {
@@ -178,43 +178,86 @@ fn an_idle_node_answers_a_query_whose_reads_take_twenty_seconds() {
         let attempt = client.try_once(owner, NAME, READ, ms(120_000)).await;
         !matches!(attempt, Attempt::Answered(_)) && world.now() - began < ms(40_000)
     });
-    assert!(told.unwrap());
+    assert!(is_given_up);
 }
 
-#[test]
-#[should_panic(expected = "known bug narrow_link_ends_lease")]
-fn a_node_with_a_lease_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed() {
+/// What became of a node whose link narrowed under a flood of cold queries.
+#[derive(Debug)]
+struct Flooded {
+    /// The first and last times since the narrowing at which it was not ready.
+    unready: Option<(Duration, Duration)>,
+    are_members_kept: bool,
+    answers: usize,
+}
+
+/// Each tenant is asked once a second, for 10 s in fair weather and then for 30 s in this one.
+fn flood(lease: Duration, tenants: usize, weather: Weather) -> Flooded {
     let told = world::run(0, async |world| {
-        let mut plan = Plan::default();
-        (plan.nodes, plan.cache_bytes, plan.has_disks) = (1, 1, false);
-        let client = Client::new(Fleet::launch(&world, plan));
-        client.fleet.settle().await;
-        let names = Vec::from_iter((0..8).map(|number| format!("tenant-{number}")));
-        for name in &names {
-            for id in BALLAST_ID..BALLAST_ID + 3 {
-                client.perform(name, upsert(&client, [id], 0)).await;
-            }
-            client.await_index(name).await;
-        }
+        let (client, names) = cold_tenants(&world, 1, lease, tenants).await;
         let members = || {
             Vec::from_iter(world.storage.roster().unwrap().members.iter().map(|it| it.incarnation))
         };
         let before = members();
         let round = async |second: u64| {
             sleep(ms(1_000 * second)).await;
-            join_all(names.iter().map(|name| client.try_once(0, name, READ, ms(10_000)))).await;
+            join_all(names.iter().map(|name| client.try_once(0, name, READ, ms(10_000)))).await
         };
         join_all((0..10).map(round)).await;
-        let bytes_per_second = Some(2_000_000);
-        world.storage.set_weather(Weather { bytes_per_second, ..Weather::fair(100..=200) });
-        let is_unready = || !client.fleet.node(0).unwrap().is_ready();
-        let (unready, _) =
-            tokio::join!(world.wait_for(ms(30_000), is_unready), join_all((0..30).map(round)));
-        let is_kept = members() == before;
-        assert!(
-            unready.is_none() && is_kept,
-            "known bug narrow_link_ends_lease: unready after {unready:?}, members kept: {is_kept}"
-        );
+        world.storage.set_weather(weather);
+        let watch = async {
+            let mut unready = None;
+            for time in (0..30_000).step_by(10).map(ms) {
+                if !client.fleet.node(0).unwrap().is_ready() {
+                    unready.get_or_insert((time, time)).1 = time;
+                }
+                sleep(ms(10)).await;
+            }
+            unready
+        };
+        let (unready, rounds) = tokio::join!(watch, join_all((0..30).map(round)));
+        let answers =
+            rounds.iter().flatten().filter(|it| matches!(it, Attempt::Answered(_))).count();
+        Flooded { unready, are_members_kept: members() == before, answers }
     });
-    told.unwrap();
+    told.unwrap()
+}
+
+fn narrow(bytes_per_second: u64) -> Weather {
+    Weather { bytes_per_second: Some(bytes_per_second), ..Weather::fair(100..=200) }
+}
+
+#[test]
+fn cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again() {
+    for (lease, tenants, rate) in [(1_000, 8, 2_000_000), (0, 8, 1_000_000), (1_000, 24, 2_000_000)]
+    {
+        let flooded = flood(ms(lease), tenants, narrow(rate));
+        let is_soon_ready = flooded.unready.is_none_or(|(_, last)| last < ms(6_000));
+        assert!(flooded.are_members_kept && is_soon_ready && flooded.answers > 0, "{flooded:?}");
+    }
+}
+
+#[test]
+fn a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link() {
+    let erratic = Weather { slow: 0.3, ..Weather::fair(100..=200) };
+    for weather in [Weather::fair(600..=900), erratic] {
+        let flooded = flood(ms(0), 8, weather);
+        assert!(flooded.are_members_kept && flooded.answers >= 180, "{flooded:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug narrow_link_ends_lease")]
+fn a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member() {
+    let flooded = flood(ms(0), 24, narrow(500_000));
+    assert!(flooded.are_members_kept, "known bug narrow_link_ends_lease: {flooded:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug narrow_link_ends_lease")]
+fn a_node_with_a_lease_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed() {
+    let flooded = flood(ms(1_000), 8, narrow(2_000_000));
+    assert!(
+        flooded.unready.is_none() && flooded.are_members_kept,
+        "known bug narrow_link_ends_lease: {flooded:?}"
+    );
 }

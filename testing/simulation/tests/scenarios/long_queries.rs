@@ -10,17 +10,17 @@ use super::*;
 const ON_TIME: Duration = Duration::from_millis(12_200);
 
 /// A namespace whose every query reads its large rows from the bucket.
-struct Stage {
-    world: Arc<World>,
-    client: Client,
-    owner: usize,
+pub(super) struct Stage {
+    pub world: Arc<World>,
+    pub client: Client,
+    pub owner: usize,
     other: usize,
     /// What one query reads.
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Stage {
-    fn tell<T>(story: impl AsyncFnOnce(&Self) -> T) -> T {
+    pub fn tell<T>(story: impl AsyncFnOnce(&Self) -> T) -> T {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
             (plan.cache_bytes, plan.has_disks) = (1, false);

@@ -1,0 +1,180 @@
+//! How many reads of segments and replays may share the link at once. No I/O, and it is told the time.
+//!
+//! Connections take turns on a full link, so a read of the roster waits for each of the others. The
+//! [window](crate::window) learns of that only from reads that end, and cannot call back what it has let
+//! through: on a link that has narrowed, that is a minute's worth. So when the roster's reads are late while
+//! bytes keep arriving, all but the oldest few reads are cut off, and start again in turn.
+//!
+//! Usually there is no limit. A delay that remains with those few is the bucket's own, and is not held
+//! against the link.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_host::Instant;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+const MIN_LIMIT: usize = 2;
+/// A small read is late after half of the usual lease, or after twice the bucket's own delay.
+const MIN_LATE_AFTER: Duration = Duration::from_millis(500);
+/// So many in a row, since any one may have met a slow server.
+const MAX_LATE_READS: u32 = 3;
+/// The limit is raised by half after a small read that took under this share of its time.
+const AMPLE_SHARE: f64 = 0.6;
+/// A limit that has held nothing back for this long is forgotten.
+const LIMIT_LASTS: Duration = Duration::from_secs(30);
+/// Bytes are taken to be arriving for this long after some have.
+const ARRIVING_FOR: Duration = Duration::from_millis(500);
+/// The bytes of reads that were cut off may fill the link for this long, though nobody receives them.
+const DRAINING_FOR: Duration = Duration::from_secs(8);
+
+pub(crate) struct Transfers {
+    state: Mutex<State>,
+    /// The number of the oldest transfer that must wait.
+    first_waiting: watch::Sender<u64>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each has a turn in the queue, whose limits bound their number.
+    numbers: BTreeSet<u64>,
+    next_number: u64,
+    limit: Option<usize>,
+    /// Small reads that were sent before the limit was last changed say nothing of it.
+    changed_at: Instant,
+    needed_at: Instant,
+    last_arrival: Option<Instant>,
+    last_cut: Option<Instant>,
+    late_reads: u32,
+    own_delay: Duration,
+}
+
+/// One read's place in the line, until this is dropped.
+pub(crate) struct Transfer<'a> {
+    transfers: &'a Transfers,
+    number: u64,
+}
+
+impl Transfers {
+    pub(crate) fn new() -> Self {
+        Self { state: Mutex::default(), first_waiting: watch::Sender::new(u64::MAX) }
+    }
+
+    pub(crate) fn join(&self) -> Transfer<'_> {
+        let number = self.change(|state| {
+            state.next_number += 1;
+            state.numbers.insert(state.next_number);
+            state.next_number
+        });
+        Transfer { transfers: self, number }
+    }
+
+    pub(crate) fn note_arrival(&self, now: Instant) {
+        self.state.lock().last_arrival = Some(now);
+    }
+
+    /// Whether several reads are under way and their bytes keep coming, or were until they were cut off.
+    pub(crate) fn are_arriving(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        let is_arriving = state.last_arrival.is_some_and(|it| now - it < ARRIVING_FOR);
+        state.is_draining(now) || is_arriving && state.numbers.len() > MIN_LIMIT
+    }
+
+    /// Whether reads were lately cut off. A call that seems to hang may then only be behind their bytes.
+    pub(crate) fn are_draining(&self, now: Instant) -> bool {
+        self.state.lock().is_draining(now)
+    }
+
+    pub(crate) fn late_after(&self) -> Duration {
+        self.state.lock().late_after()
+    }
+
+    /// A small read is late. Says whether reads were cut off for that.
+    pub(crate) fn note_late(&self, sent: Instant, now: Instant) -> bool {
+        self.change(|state| {
+            if sent <= state.changed_at || state.running() <= MIN_LIMIT {
+                return false;
+            }
+            state.late_reads += 1;
+            // A link that has just been cut also brought some bytes after the read was sent.
+            let is_arriving = state.last_arrival > Some(sent + (now - sent) / 2);
+            let is_full = state.late_reads >= MAX_LATE_READS && is_arriving;
+            if is_full {
+                state.last_cut = Some(now);
+                state.set_limit(MIN_LIMIT, now);
+            }
+            is_full
+        })
+    }
+
+    /// A small read has ended, with an answer or without one.
+    pub(crate) fn note_end(&self, sent: Instant, is_answered: bool, now: Instant) {
+        self.change(|state| {
+            let took = now - sent;
+            if !is_answered {
+                // In an outage, a limit would only have reads fail one after another.
+                if state.last_arrival < Some(sent) && !state.is_draining(now) {
+                    state.limit = None;
+                }
+                return;
+            }
+            if took < state.late_after() {
+                state.late_reads = 0;
+            }
+            // What was cut off may still have been on the link, for about as long again.
+            let is_light = state.running() <= MIN_LIMIT && sent > state.changed_at + took;
+            state.own_delay = if is_light { took } else { state.own_delay.min(took) };
+            let Some(limit) = state.limit else { return };
+            if state.numbers.len() > limit {
+                state.needed_at = now;
+                if sent > state.changed_at && took < state.late_after().mul_f64(AMPLE_SHARE) {
+                    state.set_limit(limit + limit / 2, now);
+                }
+            } else if now - state.needed_at >= LIMIT_LASTS {
+                state.limit = None;
+            }
+        });
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let output = change(&mut state);
+        let first = state.limit.and_then(|limit| state.numbers.iter().nth(limit));
+        let first = first.copied().unwrap_or(u64::MAX);
+        self.first_waiting.send_if_modified(|it| std::mem::replace(it, first) != first);
+        output
+    }
+}
+
+impl State {
+    fn running(&self) -> usize {
+        self.numbers.len().min(self.limit.unwrap_or(usize::MAX))
+    }
+
+    fn is_draining(&self, now: Instant) -> bool {
+        self.last_cut.is_some_and(|it| now - it < DRAINING_FOR)
+    }
+
+    fn late_after(&self) -> Duration {
+        MIN_LATE_AFTER.max(self.own_delay * 2)
+    }
+
+    fn set_limit(&mut self, limit: usize, now: Instant) {
+        (self.limit, self.changed_at, self.needed_at, self.late_reads) = (Some(limit), now, now, 0);
+    }
+}
+
+impl Transfer<'_> {
+    /// Waits until it may run, or else until it must stop.
+    pub(crate) async fn until_allowed(&self, is_allowed: bool) {
+        let mut first_waiting = self.transfers.first_waiting.subscribe();
+        let _ = first_waiting.wait_for(|first| (self.number < *first) == is_allowed).await;
+    }
+}
+
+impl Drop for Transfer<'_> {
+    fn drop(&mut self) {
+        self.transfers.change(|state| state.numbers.remove(&self.number));
+    }
+}
