@@ -146,15 +146,23 @@ fn a_bucket_that_refuses_most_requests_for_long_sets_no_namespace_aside() {
             }
             let (world, fair) = (&client.fleet.world, Weather::fair(100..=200));
             world.storage.set_weather(Weather { unavailable: 0.8, ..fair.clone() });
-            let keep_busy = async |name: &String| loop {
-                let operation = if world.dice.chance(0.2) { upsert(client, [1], 0) } else { READ };
-                client.try_once(world.dice.pick(&[0, 1, 2]), name, operation, ms(5_000)).await;
-                world.storage.take_requests();
-                sleep(ms(1_000)).await;
+            let end = world.now() + 20 * MINUTE;
+            // A request that is dropped halfway is not recorded, though it may take effect.
+            let keep_busy = async |name: &String| {
+                while world.now() < end {
+                    let operation =
+                        if world.dice.chance(0.2) { upsert(client, [1], 0) } else { READ };
+                    client.try_once(world.dice.pick(&[0, 1, 2]), name, operation, ms(5_000)).await;
+                    world.storage.take_requests();
+                    sleep(ms(1_000)).await;
+                }
             };
-            let _ = tokio::time::timeout(20 * MINUTE, join_all(names.iter().map(keep_busy))).await;
-            world.storage.set_weather(fair);
-            sleep(ms(30_000)).await;
+            let recover = async {
+                sleep(20 * MINUTE).await;
+                world.storage.set_weather(fair);
+                sleep(ms(30_000)).await;
+            };
+            tokio::join!(join_all(names.iter().map(keep_busy)), recover);
             for name in &names {
                 let attempt = client.try_once(0, name, READ, CALM_PATIENCE).await;
                 assert!(matches!(attempt, Attempt::Answered(_)), "{name}: {attempt:?}");
