@@ -17,7 +17,7 @@ use crate::world::{Obstruction, Phase, Step, Weather, ms};
 /// Longer than any request of the earlier faults can stay on its way.
 const CALM_BEFORE: Duration = ms(20_000);
 
-const FAULTS: [Fault; 21] = [
+const FAULTS: [Fault; 24] = [
     Fault::Crash,
     Fault::CrashAll,
     Fault::Stop,
@@ -39,6 +39,9 @@ const FAULTS: [Fault; 21] = [
     Fault::ObstructAll,
     Fault::ObstructAll,
     Fault::ObstructAll,
+    Fault::LoseJobs,
+    Fault::LoseJobs,
+    Fault::LoseJobs,
 ];
 
 /// How one fault is spread over the time.
@@ -70,16 +73,14 @@ pub(crate) async fn run(workload: &Arc<Workload>) {
 }
 
 async fn strike_until(workload: &Arc<Workload>, end: Duration) {
-    let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
+    let world = &workload.client.fleet.world;
     let dice = &world.dice;
     let fault = dice.pick(&FAULTS);
     let rhythm = dice.pick(&[Rhythm::Steady, Rhythm::Relapsing, Rhythm::Flapping]);
     metrics::counter!("long faults", "rhythm" => format!("{rhythm:?}")).increment(1);
     let mut strike = Strike::aim(workload);
     if dice.chance(0.3) {
-        let nodes = fleet.node_addresses();
-        let indexers = Vec::from_iter(fleet.addresses().filter(|it| !nodes.contains(it)));
-        strike.victim = dice.pick(&indexers);
+        strike.victim = dice.pick(&strike.indexers());
     }
     let follows_the_owner = dice.chance(0.25);
     let draw_length = || match rhythm {
@@ -140,6 +141,23 @@ impl Strike {
             Vec::from_iter(self.fleet.addresses().map(|it| world.obstruct(obstruction(it))));
         self.at_owner().evict_victim();
         self.linger().await;
+    }
+
+    /// Jobs take milliseconds here, so crashes alone would seldom meet one, and never five in a row.
+    pub(super) async fn lose_jobs(&self) {
+        let (world, indexers) = (self.world(), self.indexers());
+        let end = self.lasts_until.expect("only a long fault does this");
+        let _held = Vec::from_iter(indexers.iter().map(|it| world.hold_uploads(*it)));
+        let at_once = Self { lasts_until: Some(Duration::ZERO), ..self.clone() };
+        while world.now() < end {
+            sleep(world.dice.millis(2_000..=15_000).min(end - world.now())).await;
+            at_once.crash(&indexers).await;
+        }
+    }
+
+    fn indexers(&self) -> Vec<usize> {
+        let nodes = self.fleet.node_addresses();
+        self.fleet.addresses().filter(|it| !nodes.contains(it)).collect()
     }
 
     /// Connections between the victim and most of its peers fail at once.

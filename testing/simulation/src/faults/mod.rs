@@ -82,6 +82,8 @@ pub(crate) enum Fault {
     BreakLinks,
     /// An owner is evicted, and every process's requests of one kind fail, as when a prefix is throttled.
     ObstructAll,
+    /// Indexers keep dying, and none lives to finish a job.
+    LoseJobs,
 }
 
 impl Fault {
@@ -232,6 +234,7 @@ impl Strike {
                 self.linger().await;
             }
             Fault::ObstructAll => self.obstruct_all().await,
+            Fault::LoseJobs => self.lose_jobs().await,
             Fault::BreakLinks => self.break_links().await,
             Fault::Ambush
             | Fault::DeposeIntoAmbush
