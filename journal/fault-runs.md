@@ -221,3 +221,7 @@ A run must tell each of the three kinds of story, or it fails. That needs no luc
   listing omit a namespace whose deletion was sent only afterwards. Since 85c17f6, `extend_listings` lets only a deletion
   excuse an absence, and only a write a presence. A staged record of that case is now refused, and its correct twin is not
   (`only_a_deletion_under_way_excuses_a_name_missing_from_a_listing`). The runs before 85c17f6 were not checked with this rule.
+
+## A split merge in every run
+Runs saw one to five split merges. In one that was examined, the only one came from the first fill, before any fault, and whether a fill brings one depends on how its folds fall. A run that has none after the fill now waits ten seconds for it,
+and writes the largest corpus again, up to six times. With indexers of 512 MiB, which split nothing, a run made all six fills and failed for that lack alone. A split merge *during* the faults is likely, and has never been required.

@@ -368,8 +368,15 @@ Such a seed took 2.6 s of CPU on a busy machine, where the mean of all 2,000 fix
 Those 500 passed, as did the 100 among the fixed seeds. The first version left any number of writes in doubt, and the checker gave no verdict on seed 1002580. A namespace now gets four,
 and further writes go to one whose history is not recorded. [One bug](bugs/crash_loop_sets_aside.md) of this kind was found and fixed, and only a staged story reaches it.
 
-The random long faults have yet to show that they can find such a bug. With the fix for [a throttled bucket](bugs/throttled_bucket.md) switched off, all 100 fixed long seeds still passed.
-A fault that fails one kind of request for every process was then added, and the 100 pass with it. Two short runs with it and without that fix were cut off with no failure.
+To see whether they can find such bugs, three fixes were taken out in turn, and the 100 fixed long seeds were run. On a busy machine, a run was cut off after seven minutes.
+
+| Fix taken out | Outcome |
+|---|---|
+| [no_node_ready](bugs/no_node_ready.md): a process on probation is unready even with weight | Caught by seeds 120 and 1460: "no node is ready" |
+| [set_aside_outlasts_fault](bugs/set_aside_outlasts_fault.md): every lost job counts, and each doubles the pause | Not caught at first. Simulated jobs take milliseconds, so crashes never met five in a row. With a new fault, in which indexers keep dying while their uploads hang, 3 of the first 54 seeds failed (520, 860 and 1100): "is not indexed" |
+| [throttled_bucket](bugs/throttled_bucket.md): a process that survived its takeover counts all the same, and the first pause is five minutes | Not caught, here or in earlier runs, even with a fault that fails one kind of request for every process. Only its staged story reaches it |
+
+With the new fault and every fix in place, the 100 pass. It changed the draw of faults, so the two seeds of the first row now take other courses.
 
 ## What the large runs found after the new placement and containment
 | Commit | Seeds | Failures |
