@@ -48,3 +48,5 @@ The original script passes on a release build.
 
 In the simulation, pulses were unwritable for 200 s under writes, which failed none but one that met a killed node. Before the second fix, all pulses were also deleted under writes to 2,000 namespaces. About two seconds' worth of writes failed,
 their namespaces were claimed again, and all later writes succeeded. The original script passes with the reads of the pulse, with and without a lease.
+
+With the vouching, the original script passes on a development build, with and without a lease. The test of the hourly deletion was seen to fail without its guard. Nobody but its author has attacked the vouching.

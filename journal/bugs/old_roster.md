@@ -56,3 +56,5 @@ served a deleted row for good. Hence the read before every swap.
 
 A floor that was lost, or written *after* an adoption, said nothing to a sleeping node, which returned a deleted row. Both were staged in the simulation, and led to the look at the head.
 To refuse on such a floor was weighed and dropped: one stray floor of another cluster would then stop every node of a sound one.
+
+Each new test was seen to fail with its part of the fix switched off. The original script and that of the check from outside pass on a development build. Nobody but its author has attacked the look at the head.

@@ -35,3 +35,4 @@ Two shorter ways were weighed, and not built. A 404 would tell a client whose fi
 ## Attempts to break it
 
 None yet by anyone but its author, who sent seven updates twice each, and compared whole replies after more writes, a takeover, a deletion and another takeover.
+Each test was seen to fail with its part of the fix switched off. The race with a deletion was run again on real processes, and all 200 updates got a definite answer.
