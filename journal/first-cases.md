@@ -60,7 +60,7 @@ Each fix was read for another request, type or entry point that takes a differen
 | Variation | Outcome |
 |---|---|
 | 7,243 random queries and 431 writes against brute force | No new difference. A write whose whole text is a stop word with `last_as_prefix` is [still refused](suspicions.md#concurrent-writes) |
-| 20,058 more, and 2,598 writes, where indexes are left out: up to 24 text attributes, rare attributes, strings that share 1,500 bytes, and tokens of over 1 KiB | That refusal once, and one score that stops at 1e300. Orders that differed within rounding were let pass |
+| 20,058 more, and 2,598 writes, where indexes are left out: up to 24 text attributes, rare attributes, strings that share 1,500 bytes, and tokens of over 1 KiB | That refusal once, and [one score that stopped at 1e300](bugs/scores_stop_short.md). Orders that differed within rounding were let pass |
 | 22 of those namespaces exported, imported, exported again and then queried | The files were the same |
 | 6,000 random globs against another engine, and 6,000 regular expressions against `2dae3d4`, over odd characters | None differed |
 | 5,000 token filters over odd Unicode, under 14 random analyses, in a tail, a segment, and a segment of `2dae3d4` | The three agreed, and every text found itself |

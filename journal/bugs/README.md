@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 180: 6 open, 11 partly fixed, 161 fixed, 2 refuted.
+There are 181: 6 open, 11 partly fixed, 162 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -78,6 +78,7 @@ There are 180: 6 open, 11 partly fixed, 161 fixed, 2 refuted.
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
 | [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
 | [scores_at_the_cap](scores_at_the_cap.md) | fixed | wrong answer | A sum that only rounded to the greatest score ranked above greater sums that were cut to it |
+| [scores_stop_short](scores_stop_short.md) | fixed | wrong answer | Scores stopped at 1e300, so the greatest floats tied and came in the order of their ids |
 | [shown_ahead_of_the_floor](shown_ahead_of_the_floor.md) | fixed | wrong answer | A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed |
 | [signs_beside_a_near_row](signs_beside_a_near_row.md) | fixed | wrong answer | Signs ruled out too many rows when the nearest row was far nearer than the rest |
 | [slow_upload_outlasts_key](slow_upload_outlasts_key.md) | fixed | wrong answer | A slow upload outlasted the five minutes of its key, and was applied a second time |

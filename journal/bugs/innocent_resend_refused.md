@@ -62,7 +62,5 @@ At `69a4e38` the check broke L7 in this way again. A node stopped while a link w
 Resends of a write were refused during it. The record shows the resend on its way to the node that was killed. The only other node to end in the 30 s before was the one that had stopped, just after a partition. That led to the last three rules.
 The same profile and seed were then run on a debug build. Two calls were given up, where ten had been, and each was refused for 0.4 s, where it had been up to 13 s. L7 held in 10,317 requests, and so did every other promise that was tried.
 
-Resends of a write were refused during it. Which two nodes were counted was not traced. If one was the node that stopped, then an orderly exit should not count as a death, which has not been tried.
-
-Someone else tried to make that last change shelter a deadly request, on real processes of `f357e41`. A write was applied, its resend was told that the outcome was unknown, and then it became deadly.
+Someone else tried to make the clearing of notes by a final refusal shelter a deadly request, on real processes of `f357e41`. A write was applied, its resend was told that the outcome was unknown, and then it became deadly.
 One call of it was given up after two deaths, in both runs. Two calls at once cost two nodes in one run, and three in the other. By reading, a node sends no other final refusal than that one.

@@ -10,7 +10,7 @@ By attacking [long_scores_at_extremes](long_scores_at_extremes.md) on real proce
 
 ## Cause
 
-A score is cut to 1e300. A long value that rounded to just that was not cut, and kept its last digits.
+A score was cut to 1e300, [as it no longer is](scores_stop_short.md). A long value that rounded to just that was not cut, and kept its last digits.
 
 ## Fix
 

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use freshet_model::request::limits::MAX_SUBQUERIES;
 use freshet_model::request::{OutputRequest, Subquery, unsupported};
-use freshet_model::{Answer, Error, MAX_SCORE, Measure, Row, refuse};
+use freshet_model::{Answer, Error, Measure, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -17,7 +17,7 @@ const DEFAULT_RANK_CONSTANT: u64 = 60;
 /// Up to here, the terms of neighbouring ranks differ by far more than [`ROUNDING`].
 const MAX_RANK_CONSTANT: u64 = 1_000_000_000;
 /// Within these, no sum overflows and no term comes to nothing.
-const WEIGHTS: RangeInclusive<f64> = 1e-300..=MAX_SCORE;
+const WEIGHTS: RangeInclusive<f64> = 1e-300..=1e300;
 /// The share by which two equal sums can differ as floats, since their terms or their orders do.
 const ROUNDING: f64 = 2.0 * MAX_SUBQUERIES as f64 * f64::EPSILON;
 

@@ -3,8 +3,8 @@
 use crate::text::{Analysis, Bm25Parameters};
 use crate::{AttributeId, Field, Filter, Worth};
 
-/// Every part of a score is kept within this, so that no sum of parts overflows.
-pub const MAX_SCORE: f64 = 1e300;
+/// Every sum and product in a score stops here, since infinities of both signs would add up to NaN.
+pub const MAX_SCORE: f64 = f64::MAX;
 
 /// How much a document is worth to a query.
 #[derive(Clone, Debug, PartialEq)]

@@ -61,7 +61,7 @@ impl Worth {
     pub fn sum(parts: impl Iterator<Item = Self>) -> Self {
         parts.fold(0.0.into(), |sum: Self, part| {
             if sum.is_plain() && part.is_plain() {
-                return (sum.to_f64() + part.to_f64()).into();
+                return Self::from(sum.to_f64() + part.to_f64()).clamped();
             }
             let is_long = sum.is_long || part.is_long;
             Self::new(sum.value.plus(part.value), is_long, sum.lean.plus(part.lean))
@@ -76,7 +76,7 @@ impl Worth {
     /// Its product with `weight`, which is not negative.
     pub fn times(self, weight: f64) -> Self {
         if self.is_plain() || weight == 0.0 {
-            return (weight * self.to_f64()).into();
+            return Self::from(weight * self.to_f64()).clamped();
         }
         Self::new(self.value.times(weight), self.is_long, self.lean)
     }
@@ -94,17 +94,22 @@ impl Worth {
     /// Itself, or the nearer bound if it reaches [`MAX_SCORE`] in either direction. A value that only
     /// rounds to the bound is cut too, or its last digits would put it above greater ones that were cut.
     pub fn clamped(self) -> Self {
-        if self.to_f64().abs() < MAX_SCORE {
-            return self;
+        if self.to_f64().abs() >= MAX_SCORE {
+            return Self { value: bounded(self.value), lean: 0.0.into(), ..self };
         }
-        Self::new(self.to_f64().clamp(-MAX_SCORE, MAX_SCORE).into(), self.is_long, 0.0.into())
+        self
     }
 
     fn new(value: Number, is_long: bool, lean: Number) -> Self {
         // Adding zero turns -0 into +0, so that scores order as their bits do.
         let value = if is_long { value.plus(0.0.into()) } else { (value.to_f64() + 0.0).into() };
-        Self { value, is_long, lean }
+        Self { value, is_long, lean: bounded(lean) }.clamped()
     }
+}
+
+fn bounded(number: Number) -> Number {
+    let nearest = number.to_f64();
+    if nearest.abs() >= MAX_SCORE { MAX_SCORE.copysign(nearest).into() } else { number }
 }
 
 #[cfg(test)]
@@ -128,6 +133,20 @@ mod tests {
         let sum =
             |value| Worth::sum([long(value).clamped(), MAX_SCORE.into()].into_iter()).clamped();
         assert!(sum(1e20) <= sum(f64::MAX));
+    }
+
+    #[test]
+    fn every_float_keeps_its_value_and_no_overflow_gives_nan() {
+        assert_eq!(long(f64::MAX).clamped().to_f64(), f64::MAX);
+        assert!(long(1e305).clamped() > long(1e301).clamped());
+        let twice = |part: Worth| Worth::sum([part, part].into_iter());
+        for greatest in [long(f64::MAX), f64::MAX.into()] {
+            assert_eq!(twice(greatest).to_f64(), f64::MAX);
+            assert_eq!(greatest.times(2.0).to_f64(), f64::MAX);
+        }
+        let curved = |decays| long(f64::MAX).under(Curve { decays, midpoint: 1.0, exponent: 1.0 });
+        let opposed = Worth::sum([true, false].map(curved).map(twice).into_iter());
+        assert_eq!(opposed, 2.0.into());
     }
 
     #[test]
