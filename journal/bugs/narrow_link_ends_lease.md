@@ -25,6 +25,7 @@ While those bytes arrive, and for 8 s after a cut, a process allows the roster 8
 Neither changes what a proof allows, or when a node is ready.
 
 In the simulated case the members now stay, and the node is not ready from 1.2 s to 2.4 s after the narrowing. They also stay at 0.5 MB/s with eight queries a second, and at 1 MB/s with 24.
+With the cutting off disabled, the new test fails: the node is unready to the end and answers nothing, though in that run it stayed a member.
 The real node's case was run again on a debug build. It was not ready for about a second at the start and ready from then on, and it answered every query to a cached namespace. Nearly all of the 60 cold queries a second got a 429.
 
 ## What is left

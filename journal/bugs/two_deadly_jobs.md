@@ -19,7 +19,8 @@ A job that is set aside is [tried](../../crates/namespace/src/index/losses/mod.r
 what the indexers then live. So an outage keeps pauses short, while deadly jobs leave each indexer alive for longer than the last. A pause doubles only if the death came at once twice running, or after the job's usual time.
 Long pauses are stretched at random, which parts a sound job from a deadly one that it was lost beside.
 
-In the rule's test, two jobs now kill about 24 indexers in the first hour and ten kill about 65. Hours later, each kills about one an hour. The tests fail with the old rule and pass with this one.
+In the rule's test, two jobs now kill about 24 indexers in the first hour and ten kill about 65. Hours later, each kills about one an hour. The three tests fail with the old rule and pass with this one. In the simulation, the old rule let three jobs kill 103 indexers in ten minutes.
+On real processes, both cases of [set_aside_outlasts_fault](set_aside_outlasts_fault.md) still pass: writes were accepted 4 and 7 s after the fault.
 
 ## Cost
 
