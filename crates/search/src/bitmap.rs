@@ -7,6 +7,10 @@ pub(crate) fn words_for(rows: u32) -> usize {
     rows.div_ceil(64) as usize
 }
 
+pub(crate) fn bytes_for(rows: u32) -> u64 {
+    (words_for(rows) * size_of::<u64>()) as u64
+}
+
 /// The set of `members`, among `rows` rows.
 pub(crate) fn of(rows: u32, members: &[u32]) -> Vec<u64> {
     let mut words = vec![0; words_for(rows)];

@@ -7,7 +7,9 @@
 use std::ops::{ControlFlow, Range};
 
 use freshet_format::{Damaged, ReadError, Reader, Round, RowRecord};
+use freshet_governor::{hold, release};
 
+use crate::bitmap;
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::{PAGE_KEYS, Span};
 use crate::index::column::Column;
@@ -21,12 +23,20 @@ const _: () = assert!(MIN_SHARE_BYTES <= Window::MAX_BYTES);
 /// What a posting and its key take in a column, roughly.
 pub(crate) const POSTING_BYTES: u64 = 16;
 
-/// Bounds what a query's scans keep pinned.
+/// A scan lists this many of its rows at a time, which is more than a round asks for.
+const BATCH_ROWS: usize = 1 << 18;
+/// A scan of up to this many rows is smaller as a list of them than as a set.
+const MOST_LISTED_ROWS: usize = 1 << 12;
+/// A search may [keep](Window::keep) this much uncharged, so that a usual one takes no lock.
+const UNCHARGED_BYTES: u64 = 256 << 10;
+
+/// Bounds what a query's scans keep pinned, and counts what its stages keep from round to round.
 pub(crate) struct Window {
     share_bytes: u64,
     consumed_bytes: u64,
     /// Whether rows have been read since the last round.
     has_read_rows: bool,
+    kept_bytes: u64,
 }
 
 impl Window {
@@ -34,16 +44,39 @@ impl Window {
     pub const MAX_BYTES: u64 = 32 << 20;
     /// For a caller that starts afresh in every round, and so must keep everything.
     pub const UNBOUNDED: Self =
-        Self { share_bytes: u64::MAX, consumed_bytes: 0, has_read_rows: false };
+        Self { share_bytes: u64::MAX, consumed_bytes: 0, has_read_rows: false, kept_bytes: 0 };
 
     pub fn shared_by(segments: usize) -> Self {
         let share_bytes = MIN_SHARE_BYTES.max(Self::MAX_BYTES / segments.max(1) as u64);
-        Self { share_bytes, consumed_bytes: 0, has_read_rows: false }
+        Self { share_bytes, ..Self::UNBOUNDED }
     }
 
     /// Whether what it has read is ever let go of.
     pub fn is_bounded(&self) -> bool {
         self.share_bytes != Self::UNBOUNDED.share_bytes
+    }
+
+    /// Whether scans may ask for more than they need to go on. Each has a share for every segment, and
+    /// a query may have hundreds of scans.
+    fn has_room(&self, reader: &Reader) -> bool {
+        !self.is_bounded() || reader.missing_cost() < 2 * Self::MAX_BYTES
+    }
+
+    /// Charges `bytes` until the search ends. It does not return if there is no room.
+    pub fn keep(&mut self, bytes: u64) {
+        let before = self.charged_bytes();
+        self.kept_bytes += bytes;
+        hold(self.charged_bytes() - before);
+    }
+
+    /// Takes all that back, since one request may make thousands of searches in turn.
+    pub fn release_kept(&mut self) {
+        release(self.charged_bytes());
+        self.kept_bytes = 0;
+    }
+
+    fn charged_bytes(&self) -> u64 {
+        self.kept_bytes.saturating_sub(UNCHARGED_BYTES)
     }
 
     pub fn consume(&mut self, bytes: u64) {
@@ -69,14 +102,26 @@ impl Window {
 
 /// Visits chosen rows of the row table.
 pub(crate) struct RowScan {
-    rows: Vec<u32>,
-    done: usize,
+    rows: Chosen,
+    /// Those below this row have been visited.
+    next_row: u32,
+}
+
+enum Chosen {
+    Listed(Vec<u32>),
+    Set(Vec<u64>),
 }
 
 impl RowScan {
     /// `rows` ascend.
-    pub fn new(rows: Vec<u32>) -> Self {
-        Self { rows, done: 0 }
+    pub fn new(rows: Vec<u32>, window: &mut Window) -> Self {
+        let end = rows.last().map_or(0, |last| last + 1);
+        let (list_bytes, set_bytes) = (size_of_val(&rows[..]) as u64, bitmap::bytes_for(end));
+        let is_listed = rows.len() <= MOST_LISTED_ROWS || list_bytes <= set_bytes;
+        window.keep(if is_listed { list_bytes } else { set_bytes });
+        let rows =
+            if is_listed { Chosen::Listed(rows) } else { Chosen::Set(bitmap::of(end, &rows)) };
+        Self { rows, next_row: 0 }
     }
 
     pub fn run(
@@ -86,26 +131,57 @@ impl RowScan {
         window: &mut Window,
         mut visit: impl FnMut(u32, StoredRow<'_>) -> Result<(), Damaged>,
     ) -> Result<(), ReadError> {
-        let table = segment.table();
-        let mut runs = table.runs(&self.rows[self.done..]);
-        for run in runs.by_ref() {
-            let cost_before = reader.missing_cost();
-            let visited = table.visit_run(run, RowRecord::Attributes, reader, |row, record| {
-                visit(row, StoredRow(record))
-            });
-            if Round::default().attempt(visited)?.is_none() {
-                let has_room = |_: &_| reader.missing_cost() - cost_before < window.share_bytes;
-                for run in runs.take_while(has_room) {
-                    // Only for the note of what is missing; damage shows again when it is read.
-                    let _ = table.visit_run(run, RowRecord::Attributes, reader, |_, _| Ok(()));
-                }
-                return Err(ReadError::Missing);
+        let Self { rows, next_row } = self;
+        let set = match rows {
+            Chosen::Set(set) => set,
+            Chosen::Listed(rows) => {
+                let rest = &rows[rows.partition_point(|row| row < next_row)..];
+                return visit_rows(rest, next_row, segment, reader, window, &mut visit);
             }
-            self.done += run.len();
-            window.note_rows_read();
+        };
+        loop {
+            let first_word = *next_row / u64::BITS;
+            let rest = bitmap::ones(&set[first_word as usize..]);
+            let rest = rest.map(|row| first_word * u64::BITS + row).filter(|row| row >= next_row);
+            let batch = Vec::from_iter(rest.take(BATCH_ROWS));
+            if batch.is_empty() {
+                return Ok(());
+            }
+            visit_rows(&batch, next_row, segment, reader, window, &mut visit)?;
         }
-        Ok(())
     }
+}
+
+/// Visits the ascending `rows`, and moves `next_row` past each run of them that is done.
+fn visit_rows(
+    rows: &[u32],
+    next_row: &mut u32,
+    segment: &Segment,
+    reader: &Reader,
+    window: &mut Window,
+    visit: &mut impl FnMut(u32, StoredRow<'_>) -> Result<(), Damaged>,
+) -> Result<(), ReadError> {
+    let table = segment.table();
+    let mut runs = table.runs(rows);
+    for run in runs.by_ref() {
+        let cost_before = reader.missing_cost();
+        let visited = table.visit_run(run, RowRecord::Attributes, reader, |row, record| {
+            visit(row, StoredRow(record))
+        });
+        if Round::default().attempt(visited)?.is_none() {
+            let has_room = |_: &_| {
+                reader.missing_cost() - cost_before < window.share_bytes && window.has_room(reader)
+            };
+            for run in runs.take_while(has_room) {
+                // Only for the note of what is missing; damage shows again when it is read.
+                let _ = table.visit_run(run, RowRecord::Attributes, reader, |_, _| Ok(()));
+            }
+            return Err(ReadError::Missing);
+        }
+        *next_row = run[run.len() - 1] + 1;
+        window.note_rows_read();
+    }
+    Ok(())
 }
 
 /// Visits a column's postings in order of key, and within one key in ascending order of id.
@@ -181,6 +257,9 @@ impl ColumnScan {
     }
 
     fn want_from(&mut self, from: u32, column: &Column, blocks: Blocks<'_>, window: &Window) {
+        if !window.has_room(blocks.reader) {
+            return;
+        }
         let ahead = self.ahead.min(window.share_bytes / POSTING_BYTES).min(u32::MAX.into()) as u32;
         // Even a descending walk reads each key's postings forward.
         let start = if self.descending { from.saturating_sub(ahead) } else { from };

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader};
+use freshet_governor::Scratch;
 use smallvec::SmallVec;
 
 use super::plan::{Plan, Rule};
@@ -84,17 +85,25 @@ impl<'a> Compiler<'a> {
     }
 
     fn join(&mut self, parts: &[Predicate], join: fn(Vec<Plan>) -> Plan) -> Result<Plan, Damaged> {
-        let mut plans = Vec::new();
-        for part in parts {
-            if plans.len() == MAX_PARTS {
+        let most_bytes = MAX_PARTS as u64 * bitmap::bytes_for(self.rows);
+        let (mut plans, mut bytes, mut memory) = (Vec::new(), 0, Scratch::default());
+        for (index, part) in parts.iter().enumerate() {
+            let plan = self.compile(part)?;
+            bytes += plan.own_bytes();
+            plans.push(plan);
+            let is_last = index + 1 == parts.len();
+            // Parts may be combinations too, so their number alone would bound nothing.
+            if (plans.len() == MAX_PARTS && !is_last) || bytes > most_bytes {
                 let joined = join(plans);
-                plans = vec![if self.guessed {
-                    guess(joined.share)
-                } else {
-                    joined.flatten(self.rows)
-                }];
+                let one =
+                    if self.guessed { guess(joined.share) } else { joined.flatten(self.rows) };
+                (bytes, plans) = (one.own_bytes(), vec![one]);
             }
-            plans.push(self.compile(part)?);
+            // Each level of nesting keeps its parts while the next is compiled.
+            if parts.get(index + 1).is_some_and(|it| !matches!(it, Predicate::Test(_))) {
+                drop(memory);
+                memory = Scratch::of(bytes);
+            }
         }
         Ok(join(plans))
     }
@@ -242,7 +251,11 @@ impl<'a> Compiler<'a> {
         };
         let array = matches!(column.shape, Bitmaps::Array { .. });
         let is_short = bitmaps.is_empty() && listed <= rows / LISTED_ONE_IN;
-        Ok(Plan::deferred(share, move || {
+        let bytes = match is_short {
+            true => u64::from(listed) * size_of::<u32>() as u64,
+            false => bitmap::bytes_for(rows),
+        };
+        Ok(Plan::deferred(share, bytes, move || {
             // Only a forged block has a row beyond the last. Evaluating cannot fail, so it is ignored.
             if is_short {
                 let mut listed = Vec::with_capacity(listed as usize);

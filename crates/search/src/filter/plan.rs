@@ -32,8 +32,8 @@ pub(super) enum Rule {
         stored: SmallVec<[LoadedBitmap; 2]>,
     },
     /// A rule that is worked out when it is first used. A search never looks into most of a large
-    /// namespace's segments, and should not pay for their postings.
-    Deferred(LazyCell<Box<Plan>, Box<dyn FnOnce() -> Box<Plan> + Send>>),
+    /// namespace's segments, and should not pay for their postings. It will take so many bytes.
+    Deferred(LazyCell<Box<Plan>, Box<dyn FnOnce() -> Box<Plan> + Send>>, u64),
     /// Most selective first.
     And(Vec<Plan>),
     /// Least selective first.
@@ -46,9 +46,13 @@ impl Plan {
         Self { rule: Rule::Constant(value), share: if value { 1.0 } else { 0.0 } }
     }
 
-    pub(super) fn deferred(share: f64, rule: impl FnOnce() -> Rule + Send + 'static) -> Self {
+    pub(super) fn deferred(
+        share: f64,
+        bytes: u64,
+        rule: impl FnOnce() -> Rule + Send + 'static,
+    ) -> Self {
         let plan = move || Box::new(Self { rule: rule(), share });
-        Self { rule: Rule::Deferred(LazyCell::new(Box::new(plan))), share }
+        Self { rule: Rule::Deferred(LazyCell::new(Box::new(plan)), bytes), share }
     }
 
     pub(super) fn not(self) -> Self {
@@ -88,12 +92,24 @@ impl Plan {
         matches!(self.rule, Rule::Constant(constant) if constant == value)
     }
 
+    /// The memory of its sets of rows, but for those that it shares with the cache.
+    pub(super) fn own_bytes(&self) -> u64 {
+        match &self.rule {
+            Rule::Constant(_) => 0,
+            Rule::Listed(rows) => size_of_val(&rows[..]) as u64,
+            Rule::Parity { marked, .. } => size_of_val(&marked[..]) as u64,
+            Rule::Deferred(_, bytes) => *bytes,
+            Rule::And(parts) | Rule::Or(parts) => parts.iter().map(Self::own_bytes).sum(),
+            Rule::Not(inner) => inner.own_bytes(),
+        }
+    }
+
     /// A short ascending list that holds every match, and the plans that a match also passes.
     pub(super) fn shortlist(&self) -> Option<(&[u32], &[Plan])> {
         match &self.rule {
             Rule::Constant(false) => Some((&[], &[])),
             Rule::Listed(rows) => Some((rows, &[])),
-            Rule::Deferred(plan) => plan.shortlist(),
+            Rule::Deferred(plan, _) => plan.shortlist(),
             Rule::And(parts) => match parts[0].shortlist()? {
                 (rows, []) => Some((rows, &parts[1..])),
                 _ => None,
@@ -159,7 +175,7 @@ impl Plan {
                 words.flip(marked, stored, other);
                 bitmap::intersect(mask, other);
             }
-            Rule::Deferred(plan) => plan.keep::<WORDS>(words, mask),
+            Rule::Deferred(plan, _) => plan.keep::<WORDS>(words, mask),
             Rule::And(parts) => parts.iter().for_each(|it| it.keep::<WORDS>(words, mask)),
             Rule::Or(parts) => {
                 other.copy_from_slice(mask);

@@ -51,7 +51,8 @@ impl SegmentFilter {
                 let mut undecided = select_assuming(true, &prepared.predicate, live, reader)?;
                 let matched = select_assuming(false, &prepared.predicate, live, reader)?;
                 bitmap::subtract(&mut undecided, &matched);
-                let scan = RowScan::new(bitmap::ones(&undecided).collect());
+                let scan = RowScan::new(bitmap::ones(&undecided).collect(), window);
+                window.keep(bitmap::bytes_for(segment.rows()));
                 *self = Self::Scanning { scan, matched };
                 return self.prepare(filter, schema, live, reader, window);
             }
@@ -62,6 +63,7 @@ impl SegmentFilter {
                     *share = plan.share;
                     return Err(ReadError::Missing);
                 }
+                window.keep(plan.own_bytes());
                 plan
             }
             (Self::Scanning { scan, matched }, Some(prepared)) => {

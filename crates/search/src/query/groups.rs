@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
-use freshet_governor::{hold, spend};
+use freshet_governor::{hold, release, spend};
 use freshet_model::{Aggregate, Aggregated, Answer, Document, Field, Grouping, Schema};
 
 use super::scope::{Scope, SegmentScope, type_of_field};
@@ -36,17 +36,20 @@ struct Cells {
     cells: Vec<(u32, u32)>,
     /// The rows that are not null, if that was asked for.
     present: Vec<u64>,
+    charged_bytes: u64,
 }
 
 impl Cells {
     fn read_values(&mut self, field: Field, scope: &mut SegmentScope<'_>) -> Result<(), ReadError> {
         self.scan.run(field, scope, |key, row| {
             // A column gives the rows of one value together.
-            if self.values.last().is_none_or(|last| last.as_key() != key) {
-                hold(2 * size_of::<OwnedKey>() as u64 + key.heap_bytes());
-                self.values.push(key.to_owned());
-            }
-            hold(2 * size_of::<(u32, u32)>() as u64);
+            let is_new = self.values.last().is_none_or(|last| last.as_key() != key);
+            let value_bytes =
+                if is_new { 2 * size_of::<OwnedKey>() as u64 + key.heap_bytes() } else { 0 };
+            let bytes = value_bytes + 2 * size_of::<(u32, u32)>() as u64;
+            hold(bytes);
+            self.charged_bytes += bytes;
+            self.values.extend(is_new.then(|| key.to_owned()));
             self.cells.push((row, self.values.len() as u32 - 1));
         })
     }
@@ -94,7 +97,9 @@ impl Groups {
             table.add_segment(cells, &selection.matches(live)?.to_bitmap());
         }
         in_tail.documents(snapshot.tail()).for_each(|document| table.add_document(document));
-        Ok(table.finish()?)
+        let answer = table.finish()?;
+        release(self.segments.drain(..).flatten().map(|cells| cells.charged_bytes).sum());
+        Ok(answer)
     }
 }
 

@@ -212,7 +212,9 @@ impl Search {
 
     /// Goes on as far as the blocks in memory allow. Call it again after [`ReadError::Missing`].
     pub fn run(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
-        self.advance(reader).inspect_err(|_| self.scope.window.slide(reader))
+        let answer = self.advance(reader).inspect_err(|_| self.scope.window.slide(reader))?;
+        self.scope.window.release_kept();
+        Ok(answer)
     }
 
     /// [Runs](Self::run) each of `searches` with its reader. Those that rank by distance share one

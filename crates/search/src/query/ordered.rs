@@ -285,7 +285,9 @@ fn plan(order: Order, scope: &mut SegmentScope<'_>) -> Result<Vec<Pass>, ReadErr
     let (live, filter) = (scope.live, scope.filter);
     let blocks = live.segment.through(scope.reader);
     let column = match live.segment.access(order.field) {
-        Access::Rows => return Ok(vec![Pass::Rows(RowScan::new(scope.matches()?.to_list()))]),
+        Access::Rows => {
+            return Ok(vec![Pass::Rows(RowScan::new(scope.matches()?.to_list(), scope.window))]);
+        }
         Access::Column(column) => Some(column),
         Access::Null => None,
     };
@@ -313,7 +315,7 @@ fn plan(order: Order, scope: &mut SegmentScope<'_>) -> Result<Vec<Pass>, ReadErr
         estimate.saturating_mul(live.segment.info().row_part().end / u64::from(rows.max(1)));
     let rows_fit = is_bounded || row_bytes <= MIN_SHARE_BYTES.max(expected * POSTING_BYTES);
     if estimate == 0 || (!implied && rows_fit && estimate * POSTINGS_PER_ROW_READ < expected) {
-        return Ok(vec![Pass::Rows(RowScan::new(matches.to_list()))]);
+        return Ok(vec![Pass::Rows(RowScan::new(matches.to_list(), scope.window))]);
     }
     let values = span.map(|span| Pass::Values(ColumnScan::new(span, order.descending, expected)));
     let nulls = (null_rows > 0).then(|| {

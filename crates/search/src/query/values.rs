@@ -44,9 +44,11 @@ impl ValueScan {
                     Access::Column(column) if u64::from(column.present) < read_cost => {
                         let whole = column.dictionary.whole();
                         let walk = ColumnScan::new(whole, false, column.present.into());
-                        Self::Column(walk, matches.to_bitmap())
+                        let matches = matches.to_bitmap();
+                        scope.window.keep(size_of_val(&matches[..]) as u64);
+                        Self::Column(walk, matches)
                     }
-                    _ => Self::Rows(RowScan::new(matches.to_list())),
+                    _ => Self::Rows(RowScan::new(matches.to_list(), scope.window)),
                 };
                 return self.run(field, scope, visit);
             }
@@ -83,7 +85,7 @@ impl Presence {
         let rows = match (&mut self.rows, segment.access(field)) {
             (Some(rows), _) => rows,
             (unset, Access::Rows) => {
-                self.scan = Some(RowScan::new(scope.matches()?.to_list()));
+                self.scan = Some(RowScan::new(scope.matches()?.to_list(), scope.window));
                 unset.insert(bitmap::of(segment.rows(), &[]))
             }
             (unset, _) => {

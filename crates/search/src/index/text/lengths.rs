@@ -55,6 +55,11 @@ impl Lengths {
         Self { pages, are_wide }
     }
 
+    /// What it takes beside the blocks that it shares with the cache.
+    pub fn resident_bytes(&self) -> u64 {
+        size_of_val(&self.pages[..]) as u64
+    }
+
     pub(super) fn width(are_wide: bool) -> usize {
         if are_wide { size_of::<u32>() } else { size_of::<u16>() }
     }

@@ -187,6 +187,11 @@ impl List {
         Ok(Self { count, positions, groups: SmallVec::from_slice(groups), bytes })
     }
 
+    /// What it takes beside the blocks that it shares with the cache.
+    pub fn resident_bytes(&self) -> u64 {
+        (size_of::<Self>() + size_of_val(self.groups())) as u64
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.bytes.len() as u64
     }

@@ -3,6 +3,8 @@
 //! Lists are intersected from the shortest up, so a common word is decoded only where the rarer ones
 //! have left candidates. Positions are decoded only for the rows that have all the words.
 
+use std::borrow::Borrow;
+
 use freshet_format::{Damaged, ReadError, Round};
 use freshet_governor::{Scratch, spend};
 use freshet_model::text::{Phrase, Position, Proximity, TokenRule, TokenTest};
@@ -17,27 +19,44 @@ use crate::bitmap;
 /// Roughly what it takes to decode a position, and to sort one among those of other lists.
 const POSITION_NANOS: u64 = 3;
 const GATHERED_NANOS: u64 = 40;
+/// A rare term's group may span a whole segment. Beyond this many words of rows, it is decoded sooner
+/// than they are searched for a candidate.
+const MOST_TESTED_WORDS: usize = 1024;
 
 /// The set of rows, hidden or not, that pass `test`.
 pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>, ReadError> {
     let mut round = Round::default();
     let whole = round.attempt(index.lists(test.terms.iter()))?.unwrap_or_default();
+    let mut memory = Scratch::of(whole.iter().map(List::resident_bytes).sum());
     let mut prefixed = Vec::new();
     for prefix in &test.prefixes {
         prefixed.extend(round.attempt(index.lists_with_prefix(prefix))?);
     }
     round.finish()?;
-    // A term is one list, or for a prefix any number.
-    let terms = Vec::from_iter(whole.chunks(1).chain(prefixed.iter().map(Vec::as_slice)));
     let everything = vec![u64::MAX; bitmap::words_for(index.rows())];
     let proximity = match &test.rule {
-        TokenRule::Any => return Ok(holding_any(terms.iter().copied().flatten(), &everything)?),
-        TokenRule::All => return Ok(holding_all(terms, everything)?),
+        TokenRule::Any => {
+            let lists = whole.into_iter().map(Ok).chain(prefixed.into_iter().flatten());
+            return Ok(holding_any(lists, &everything)?);
+        }
+        TokenRule::All => {
+            let candidates = holding_all(whole.chunks(1).collect(), everything)?;
+            let narrow = |candidates: Vec<u64>, lists| holding_any(lists, &candidates);
+            return Ok(prefixed.into_iter().try_fold(candidates, narrow)?);
+        }
         TokenRule::Near(proximity) => proximity,
     };
+    // They are moved as their vector doubles.
+    let mut charge = |list: &List| memory.grow(list.resident_bytes() + size_of::<List>() as u64);
+    let mut kept = Vec::new();
+    for lists in prefixed {
+        kept.push(lists.map(|list| list.inspect(&mut charge)).collect::<Result<Vec<_>, _>>()?);
+    }
+    // A term is one list, or for a prefix any number.
+    let terms = Vec::from_iter(whole.chunks(1).chain(kept.iter().map(Vec::as_slice)));
     if let [phrases] = &proximity.operands[..]
         && let [phrase] = &phrases[..]
-        && prefixed.is_empty()
+        && kept.is_empty()
     {
         return holding_phrase(index, phrase, &whole);
     }
@@ -117,17 +136,20 @@ fn narrow_starts(
 }
 
 /// Those of the `candidates` that are in any of the `lists`.
-fn holding_any<'a>(
-    lists: impl IntoIterator<Item = &'a List>,
+fn holding_any(
+    lists: impl Iterator<Item = Result<impl Borrow<List>, Damaged>>,
     candidates: &[u64],
 ) -> Result<Vec<u64>, Damaged> {
     let mut holding = vec![0; candidates.len()];
     for list in lists {
+        let list = list?;
+        let list = list.borrow();
         let mut cursor = Cursor::new(list);
         for index in 0..list.groups().len() {
             let rows = list.rows_of(index);
             let words = rows.start as usize / 64..bitmap::words_for(rows.end);
-            if candidates[words].iter().any(|word| *word != 0) {
+            spend(words.len().min(MOST_TESTED_WORDS) as u64 / 2);
+            if words.len() > MOST_TESTED_WORDS || candidates[words].iter().any(|it| *it != 0) {
                 bitmap::set_each(&mut holding, cursor.rows(index)?);
             }
         }
@@ -141,7 +163,9 @@ fn holding_all(mut terms: Vec<&[List]>, candidates: Vec<u64>) -> Result<Vec<u64>
     terms.sort_by_key(|lists| lists.iter().map(|list| u64::from(list.count)).sum::<u64>());
     // A phrase may repeat a word.
     terms.dedup_by(|next, kept| std::ptr::eq(*next, *kept));
-    terms.into_iter().try_fold(candidates, |candidates, lists| holding_any(lists, &candidates))
+    terms
+        .into_iter()
+        .try_fold(candidates, |candidates, lists| holding_any(lists.iter().map(Ok), &candidates))
 }
 
 /// Those of the `candidates` that hold, for each operand, all the terms of one of its phrases.

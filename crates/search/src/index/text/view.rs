@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Round};
+use freshet_governor::spend;
 use freshet_host::planted;
 
 use super::cursor::Cursor;
@@ -20,6 +21,8 @@ use crate::key::{Cut, Key, Side};
 /// A list is fetched beside its page of the dictionary if all that page's lists take no more than
 /// this. That saves a cold query a round for its rarer words.
 const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
+/// Roughly what it takes to read the start of a list.
+const LIST_NANOS: u64 = 100;
 
 /// One attribute's text index.
 #[derive(Clone, Copy)]
@@ -77,16 +80,19 @@ impl TextView<'_> {
         Ok(Terms { totals: all.minus(gone), lengths, lists, hidden_counts })
     }
 
-    /// The lists of all the terms that start with `prefix`.
-    pub(super) fn lists_with_prefix(self, prefix: &str) -> Result<Vec<List>, ReadError> {
+    /// The lists of all the terms that start with `prefix`. There may be millions, so they come one by one.
+    pub(super) fn lists_with_prefix(
+        self,
+        prefix: &str,
+    ) -> Result<impl Iterator<Item = Result<List, Damaged>> + use<>, ReadError> {
         // No byte of UTF-8 is 0xff, so this lies above every such term.
         let stored =
             self.lists_between(prefix.as_bytes(), &[prefix.as_bytes(), &[0xff]].concat())?;
-        let (mut offset, mut lists) = (0, Vec::new());
-        while offset < stored.len() {
-            lists.push(List::read(&stored, &mut offset, self.rows())?);
-        }
-        Ok(lists)
+        let (mut offset, rows) = (0, self.rows());
+        Ok(std::iter::from_fn(move || {
+            spend(LIST_NANOS);
+            (offset < stored.len()).then(|| List::read(&stored, &mut offset, rows))
+        }))
     }
 
     /// The list of each of `terms`. All that is missing is noted at once.

@@ -17,7 +17,7 @@ const ROUNDING_SLACK: f64 = 1.0 + 1e-9;
 /// The rows are thinned out once there are this many more than twice those that are wanted.
 const SPARE_ROWS: usize = 256;
 /// A row's number, in a list that doubles as it grows.
-const TIED_ROW_BYTES: u64 = 2 * size_of::<u32>() as u64;
+pub(super) const TIED_ROW_BYTES: u64 = 2 * size_of::<u32>() as u64;
 
 /// The best rows so far, of all parts.
 pub(super) struct Best {
@@ -116,8 +116,6 @@ impl Best {
     /// for the rest, in ascending order.
     pub fn finish(mut self) -> (Vec<(Worth, Place)>, Option<Tied>) {
         self.thin_out();
-        // The lists last as long as the query does.
-        std::mem::forget(self.tied_memory);
         self.tied.iter_mut().flat_map(|it| it.rows.values_mut()).for_each(|it| it.sort_unstable());
         (self.rows, self.tied)
     }

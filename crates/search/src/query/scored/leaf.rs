@@ -6,9 +6,10 @@
 use std::ops::Range;
 
 use freshet_format::Damaged;
-use freshet_model::Number;
+use freshet_governor::spend;
 
-use super::formula::TermScorer;
+use super::formula::{Function, TermScorer};
+use super::worths::Worths;
 use crate::bitmap;
 use crate::index::text::{Cursor, GROUP_POSTINGS, Lengths, List, RUN_ROWS};
 
@@ -21,8 +22,7 @@ pub(super) enum Leaf<'a> {
     Term(&'a List, &'a Lengths, TermScorer),
     /// A set of rows, and the weight of each.
     Filter(&'a [u64], f64),
-    /// Each row's worth as a float, and the values of the rows whose worth is more than that float.
-    Function(&'a [f64], &'a [Option<Number>]),
+    Function(&'a Function, &'a Worths),
 }
 
 impl Leaf<'_> {
@@ -58,19 +58,21 @@ pub(super) type Candidate = (u32, f64);
 pub(super) enum Walker<'a> {
     Term(Box<Cursor<'a>>, &'a Lengths, TermScorer),
     Filter(&'a [u64], f64),
-    Function(&'a [f64]),
+    Function(&'a Function, &'a Worths),
+    /// A term that no row of the part has.
+    Absent,
 }
 
 impl<'a> Walker<'a> {
     pub fn new(leaf: Leaf<'a>) -> Self {
         match leaf {
             // Most chunks of the tail lack most terms, and those need no cursor.
-            Leaf::Term(list, ..) if list.count == 0 => Self::Function(&[]),
+            Leaf::Term(list, ..) if list.count == 0 => Self::Absent,
             Leaf::Term(list, lengths, scorer) => {
                 Self::Term(Box::new(Cursor::new(list)), lengths, scorer)
             }
             Leaf::Filter(set, weight) => Self::Filter(set, weight),
-            Leaf::Function(worths, _) => Self::Function(worths),
+            Leaf::Function(function, worths) => Self::Function(function, worths),
         }
     }
 
@@ -83,7 +85,11 @@ impl<'a> Walker<'a> {
             }
             Self::Filter(set, _) if bitmap::is_empty(words_of(set, rows)) => 0.0,
             Self::Filter(_, weight) => *weight,
-            Self::Function(worths) => within(worths, rows).iter().copied().fold(0.0, f64::max),
+            Self::Function(function, worths) => {
+                spend(rows.len() as u64);
+                rows.clone().map(|row| worths.get(function, row).to_f64()).fold(0.0, f64::max)
+            }
+            Self::Absent => 0.0,
         }
     }
 
@@ -97,6 +103,9 @@ impl<'a> Walker<'a> {
         mut visit: impl FnMut(&[Candidate]),
     ) -> Result<(), Damaged> {
         let rows = &window.rows;
+        if !matches!(self, Self::Term(..)) {
+            spend(rows.len() as u64);
+        }
         match self {
             Self::Term(cursor, lengths, scorer) => {
                 let (lengths, groups) = (lengths.starting_at(rows.start), cursor.list().groups());
@@ -122,15 +131,16 @@ impl<'a> Walker<'a> {
             Self::Filter(set, weight) => bitmap::ones(words_of(set, rows))
                 .filter(|offset| window.allows(*offset))
                 .for_each(|offset| visit(&[(rows.start + offset, *weight)])),
-            Self::Function(worths) => (rows.clone().zip(within(worths, rows)))
-                .filter(|(row, _)| window.allows(*row))
-                .for_each(|(row, worth)| visit(&[(row, *worth)])),
+            Self::Function(function, worths) => (rows.clone().filter(|row| window.allows(*row)))
+                .for_each(|row| visit(&[(row, worths.get(function, row).to_f64())])),
+            Self::Absent => {}
         }
         Ok(())
     }
 
     /// Adds its worth to each of a window's ascending `candidates`.
     pub fn add_to(&mut self, window: &Window, candidates: &mut [Candidate]) -> Result<(), Damaged> {
+        spend(candidates.len() as u64);
         let Self::Term(cursor, lengths, scorer) = self else {
             return candidates
                 .iter_mut()
@@ -159,15 +169,12 @@ impl<'a> Walker<'a> {
             },
             Self::Filter(set, weight) if bitmap::contains(set, row) => *weight,
             Self::Filter(..) => 0.0,
-            Self::Function(worths) => worths.get(row as usize).copied().unwrap_or(0.0),
+            Self::Function(function, worths) => worths.get(function, row).to_f64(),
+            Self::Absent => 0.0,
         })
     }
 }
 
 fn words_of<'a>(set: &'a [u64], rows: &Range<u32>) -> &'a [u64] {
     &set[rows.start as usize / 64..bitmap::words_for(rows.end)]
-}
-
-fn within<'a>(worths: &'a [f64], rows: &Range<u32>) -> &'a [f64] {
-    worths.get(rows.start as usize..worths.len().min(rows.end as usize)).unwrap_or_default()
 }

@@ -8,6 +8,7 @@
 //! is scored.
 
 use freshet_format::Damaged;
+use freshet_governor::spend;
 use freshet_model::Worth;
 use freshet_vector::Part;
 
@@ -19,6 +20,8 @@ use crate::query::rows::Place;
 
 /// Looking a row up in a list costs about as much as walking past this many postings.
 const POSTINGS_PER_LOOKUP: u64 = 4;
+/// Roughly what one leaf adds to the scoring of a row, or to the bounding of a window.
+const SCORED_LEAF_NANOS: u64 = 5;
 
 /// Working memory. One serves all the parts of a search, since it is large.
 pub(super) struct Scratch {
@@ -146,6 +149,7 @@ impl<'a> MaxScore<'a> {
         scratch: &mut Scratch,
         best: &mut Best,
     ) -> Result<(), Damaged> {
+        spend(self.leaves.len() as u64 * SCORED_LEAF_NANOS);
         let Scratch { leaves, window, .. } = scratch;
         let bounds = self.bounding.iter_mut().map(|walker| walker.bound(&window.rows)).zip(0..);
         leaves.clear();
@@ -213,15 +217,12 @@ impl<'a> MaxScore<'a> {
             self.scoring.extend(self.leaves.iter().copied().map(Walker::new));
             self.values.resize(self.leaves.len(), 0.0);
         }
-        for (value, walker) in self.values.iter_mut().zip(&mut self.scoring) {
-            *value = walker.value(row)?;
-        }
+        spend(self.leaves.len() as u64 * SCORED_LEAF_NANOS);
         self.worths.clear();
-        for (leaf, &value) in self.leaves.iter().zip(&self.values) {
-            if let Leaf::Function(_, long) = leaf {
-                let function = &self.formula.functions[self.worths.len()];
-                let long = long.get(row as usize).filter(|it| it.is_some());
-                self.worths.push(long.map_or(value.into(), |it| function.worth(*it)));
+        for (value, walker) in self.values.iter_mut().zip(&mut self.scoring) {
+            match walker {
+                Walker::Function(function, worths) => self.worths.push(worths.get(function, row)),
+                _ => *value = walker.value(row)?,
             }
         }
         best.offer(

@@ -10,26 +10,26 @@ mod maxscore;
 mod scorer;
 mod terms;
 mod ties;
+mod worths;
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_governor::hold;
 use freshet_model::text::Analysis;
-use freshet_model::{AttributeId, Number, Scalar, Score, Worth};
+use freshet_model::{AttributeId, Score};
 use freshet_vector::Part;
 
 use self::best::Best;
-use self::formula::{Formula, Function, TermScorer};
+use self::formula::{Formula, TermScorer};
 use self::leaf::Leaf;
 use self::maxscore::{MaxScore, Scratch};
 pub(super) use self::scorer::DocumentScorer;
 use self::terms::Gathering;
 use self::ties::Ties;
+use self::worths::Worths;
 use super::rows::{Ranked, rank};
-use super::scope::{Scope, SegmentScope, type_of_field};
-use super::values::ValueScan;
+use super::scope::{Scope, SegmentScope};
+use crate::Snapshot;
 use crate::filter::SegmentFilter;
 use crate::predicate::Prepared;
-use crate::{Chunk, Snapshot};
 
 /// Rough warm costs, in nanoseconds.
 const SCORED_ROW_NANOS: u64 = 2;
@@ -50,60 +50,6 @@ pub(super) struct ByScore {
     worths: Vec<Vec<Worths>>,
     /// Set once the rows have been scored.
     ties: Option<Ties>,
-}
-
-/// What a function is worth in each matching row of a segment.
-#[derive(Default)]
-struct Worths {
-    scan: ValueScan,
-    by_row: Vec<f64>,
-    /// The value of each row whose worth is more than that float. It is empty until there is one.
-    long: Vec<Option<Number>>,
-}
-
-impl Worths {
-    fn prepare(&mut self, function: &Function, scope: &mut SegmentScope) -> Result<(), ReadError> {
-        let scalar_type = type_of_field(scope.schema, function.field);
-        let rows = scope.live.segment.rows() as usize;
-        hold(((rows - self.by_row.len()) * size_of::<f64>()) as u64);
-        let Self { scan, by_row, long } = self;
-        by_row.resize(rows, function.worth(None).to_f64());
-        // A column gives the rows of one value together.
-        let mut last = (None, function.worth(None));
-        scan.run(function.field, scope, |key, row| {
-            let number = key.to_number(scalar_type);
-            if number != last.0 {
-                last = (number, function.worth(number));
-            }
-            Self::set(by_row, long, row as usize, last);
-        })
-    }
-
-    fn of_chunk(function: &Function, chunk: &Chunk) -> Self {
-        hold((chunk.documents().len() * size_of::<f64>()) as u64);
-        let (mut by_row, mut long) = (vec![0.0; chunk.documents().len()], Vec::new());
-        for (row, document) in chunk.documents().iter().enumerate() {
-            let number = document.scalar(function.field).and_then(Scalar::to_number);
-            Self::set(&mut by_row, &mut long, row, (number, function.worth(number)));
-        }
-        Self { scan: ValueScan::default(), by_row, long }
-    }
-
-    fn set(
-        by_row: &mut [f64],
-        long: &mut Vec<Option<Number>>,
-        row: usize,
-        (number, worth): (Option<Number>, Worth),
-    ) {
-        by_row[row] = worth.to_f64();
-        if !worth.is_plain() {
-            if long.is_empty() {
-                hold((by_row.len() * size_of::<Option<Number>>()) as u64);
-                long.resize(by_row.len(), None);
-            }
-            long[row] = number;
-        }
-    }
 }
 
 impl ByScore {
@@ -179,22 +125,24 @@ impl ByScore {
         round.finish()
     }
 
-    fn search(&mut self, scope: &Scope) -> Result<Best, ReadError> {
+    fn search(&mut self, scope: &mut Scope) -> Result<Best, ReadError> {
         let Formula { queries, filter_weights, functions, .. } = &self.formula;
-        let snapshot = &scope.snapshot;
+        let Scope { snapshot, window, .. } = scope;
         let mut terms = Vec::new();
         for ((query, weight), gathering) in queries.iter().zip(self.terms.drain(..)) {
-            let parts = gathering.finish(query, snapshot)?;
+            let parts = gathering.finish(query, snapshot, window)?;
             terms.push((TermScorer::for_query(query, *weight, &parts), parts));
         }
         let allowed = Sets::new(snapshot, scope.filter.as_ref(), &scope.selections)?;
-        // Each filter has its matches twice, as a bit for every row.
-        hold(self.filters.len() as u64 * snapshot.size().rows / 4);
+        let rows: u64 = snapshot.segments().map(|(it, _)| u64::from(it.rows())).sum();
+        let rows = rows + snapshot.size().unindexed_rows;
+        window.keep((self.filters.len() as u64 + 1) * rows / u64::from(u8::BITS));
         let boosted =
             self.filters.iter().map(|(it, selections)| Sets::new(snapshot, Some(it), selections));
         let boosted: Vec<_> = boosted.collect::<Result<_, _>>()?;
         for (function, worths) in functions.iter().zip(&mut self.worths) {
-            worths.extend(snapshot.chunks().map(|chunk| Worths::of_chunk(function, chunk)));
+            let of_chunk = |chunk| Worths::of_chunk(function, snapshot.schema(), chunk, window);
+            worths.extend(snapshot.chunks().map(of_chunk));
         }
 
         let segments = (0..snapshot.live_segments().len() as u32).map(Part::Segment);
@@ -212,9 +160,8 @@ impl ByScore {
             }
             let filters = boosted.iter().zip(filter_weights);
             leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set.of(index), *weight)));
-            leaves.extend(
-                self.worths.iter().map(|it| Leaf::Function(&it[index].by_row, &it[index].long)),
-            );
+            let worths = functions.iter().zip(&self.worths);
+            leaves.extend(worths.map(|(function, it)| Leaf::Function(function, &it[index])));
             // Most chunks of the tail are too small to have a chance.
             if !self.formula.is_bounded
                 || best.could_take(leaves.iter().map(Leaf::rough_bound).sum())

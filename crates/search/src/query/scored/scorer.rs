@@ -35,7 +35,7 @@ impl DocumentScorer {
         }
         round.finish()?;
         for ((query, weight), terms) in self.formula.queries.iter().zip(self.terms.drain(..)) {
-            let parts = terms.finish(query, &scope.snapshot)?;
+            let parts = terms.finish(query, &scope.snapshot, &mut scope.window)?;
             self.scorers.push(TermScorer::for_query(query, *weight, &parts));
         }
         Ok(())

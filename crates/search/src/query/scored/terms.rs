@@ -35,21 +35,26 @@ impl Gathering {
     }
 
     /// Once it is prepared, what each part holds: the segments first, and then the chunks.
-    pub fn finish(self, query: &Bm25, snapshot: &Snapshot) -> Result<Vec<Terms>, ReadError> {
+    pub fn finish(
+        self,
+        query: &Bm25,
+        snapshot: &Snapshot,
+        window: &mut Window,
+    ) -> Result<Vec<Terms>, ReadError> {
         let segments = self.0.into_iter().map(|terms| match terms {
             SegmentTerms::Ready(terms) => Ok(terms),
             _ => unreachable!("it has been prepared"),
         });
         let chunks = snapshot.tail().chunks().iter();
-        segments.chain(chunks.map(|it| of_chunk(query, it).inspect(count_lists))).collect()
+        let chunks = chunks.map(|it| of_chunk(query, it).inspect(|it| count_lists(it, window)));
+        segments.chain(chunks).collect()
     }
 }
 
 /// A score may have a million terms in all, and each has a list in every part.
-fn count_lists(terms: &Terms) {
-    let bytes = |list: &List| (size_of::<List>() + size_of_val(list.groups())) as u64;
-    let bytes = terms.lists.iter().map(bytes).sum();
-    hold(bytes);
+fn count_lists(terms: &Terms, window: &mut Window) {
+    let bytes = terms.lists.iter().map(List::resident_bytes).sum();
+    window.keep(bytes + terms.lengths.resident_bytes());
     spend(bytes);
 }
 
@@ -90,7 +95,8 @@ impl SegmentTerms {
                 }
                 Some(index) => index.terms(query.terms.iter().map(|(term, _)| term), hidden)?,
                 None => {
-                    let scan = RowScan::new(bitmap::ones(&hidden.live(segment.rows())).collect());
+                    let rows = bitmap::ones(&hidden.live(segment.rows())).collect();
+                    let scan = RowScan::new(rows, window);
                     *self = Self::Scanning(scan, Tally::new(query, segment.rows()));
                     return self.prepare(query, live, reader, window);
                 }
@@ -106,7 +112,7 @@ impl SegmentTerms {
             }
         };
         window.consume(terms.lists.iter().map(List::stored_bytes).sum());
-        count_lists(&terms);
+        count_lists(&terms, window);
         *self = Self::Ready(terms);
         Ok(())
     }

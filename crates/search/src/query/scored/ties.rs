@@ -9,7 +9,7 @@ use freshet_format::{ReadError, Reader, Round};
 use freshet_model::Worth;
 use freshet_vector::Part;
 
-use super::best::Tied;
+use super::best::{TIED_ROW_BYTES, Tied};
 use crate::query::rows::Place;
 use crate::query::scope::Scope;
 use crate::scan::ColumnScan;
@@ -40,7 +40,7 @@ impl Ties {
     pub fn new(
         (mut rows, tied): (Vec<(Worth, Place)>, Option<Tied>),
         count: usize,
-        scope: &Scope,
+        scope: &mut Scope,
     ) -> Self {
         let last_score = tied.as_ref().map_or(0.0.into(), |tied| tied.score);
         let (needed, mut walks) = (count - rows.len(), Vec::new());
@@ -51,6 +51,7 @@ impl Ties {
                     let segment = &scope.snapshot.live_segments()[index as usize].segment;
                     let expected = u64::from(segment.rows()) * needed as u64 / tied.len() as u64;
                     let scan = ColumnScan::new(segment.ids().dictionary.whole(), false, expected);
+                    scope.window.keep(tied.len() as u64 * TIED_ROW_BYTES);
                     walks.push(Walk { segment: index as usize, tied, scan, found: 0 });
                 }
                 Part::Segment(_) => rows.extend(tied.iter().map(scored)),
