@@ -4,6 +4,7 @@
 //! bytes, and not on how many segments hold them.
 
 use freshet_format::{ReadError, Reader, Round, RowRecord};
+use freshet_governor::{hold, release};
 
 use crate::Part;
 use crate::candidates::{Candidates, list_range};
@@ -14,6 +15,8 @@ use crate::top_k::TopK;
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// The filter is evaluated on this many rows at a time.
 const STEP_ROWS: u32 = 4096;
+/// No more rows than this wait at once, however little they seem to lack.
+const MAX_WAITING_ROWS: usize = 1 << 20;
 
 /// The progress of a scan.
 #[derive(Default)]
@@ -35,12 +38,19 @@ impl ExactScan {
         best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
-        let waited = std::mem::take(&mut self.waiting);
-        for (segment, rows) in &waited {
-            self.offer(*segment, segments[*segment].0, rows, best, reader)?;
+        let waited_rows = self.waiting_rows();
+        for (segment, rows) in std::mem::take(&mut self.waiting) {
+            // A few blocks that say where rows are may have come first. Only now does their cost show.
+            if self.is_window_full(reader) {
+                self.waiting.push((segment, rows));
+                continue;
+            }
+            release(size_of_val(&rows[..]) as u64);
+            self.offer(segment, segments[segment].0, &rows, best, reader)?;
         }
-        let is_window_over = !waited.is_empty() && self.waiting.is_empty();
-        if is_window_over && self.next_segment < segments.len() {
+        let is_window_over = self.waiting_rows() < waited_rows
+            && (self.waiting.is_empty() || reader.pinned_bytes() > MAX_WINDOW_BYTES / 4);
+        if is_window_over && (self.next_segment < segments.len() || !self.waiting.is_empty()) {
             reader.unpin_all();
         }
         let mut rows = Vec::new();
@@ -51,7 +61,7 @@ impl ExactScan {
                 self.next_row = 0;
                 continue;
             }
-            if !self.waiting.is_empty() && reader.missing_cost() >= MAX_WINDOW_BYTES {
+            if self.is_window_full(reader) || self.waiting_rows() >= MAX_WAITING_ROWS {
                 break;
             }
             let step = self.next_row..end.min(self.next_row.saturating_add(STEP_ROWS));
@@ -61,6 +71,14 @@ impl ExactScan {
             self.next_row = step.end;
         }
         if self.waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
+    }
+
+    fn waiting_rows(&self) -> usize {
+        self.waiting.iter().map(|(_, rows)| rows.len()).sum()
+    }
+
+    fn is_window_full(&self, reader: &Reader) -> bool {
+        !self.waiting.is_empty() && reader.missing_cost() >= MAX_WINDOW_BYTES
     }
 
     /// Offers those of `rows` that are in memory. The others wait.
@@ -82,6 +100,8 @@ impl ExactScan {
             }
         }
         if !missing.is_empty() {
+            // Hundreds of queries may be waiting with such lists.
+            hold(size_of_val(&missing[..]) as u64);
             self.waiting.push((segment, missing));
         }
         Ok(())
