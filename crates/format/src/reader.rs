@@ -24,6 +24,8 @@ const FIRST_BLOCK_MAPS: usize = 8;
 /// What a record costs beyond its bytes: to keep track of, and to read if no neighbour is read too.
 const RECORD_COST_BYTES: u64 = 256;
 const READ_COST_BYTES: u64 = 16 << 10;
+/// What a pinned block or record takes beyond its bytes, which for a short vector is most of it.
+const PIN_COST_BYTES: u64 = 128;
 
 /// Roughly what is done with a block once it is found. Counting here lets every loop over blocks
 /// be interrupted.
@@ -220,6 +222,17 @@ impl Reader {
         self.missing_cost.get()
     }
 
+    /// Counts each missing block once in the [cost](Self::missing_cost), however often it was noted.
+    pub fn forget_repeated_blocks(&self) {
+        let mut missing = self.missing.borrow_mut();
+        missing.sort_unstable();
+        missing.dedup_by(|next, kept| {
+            let repeated_bytes = if next == kept { next.1.payload_bytes } else { 0 };
+            self.missing_cost.update(|cost| cost.saturating_sub(repeated_bytes.into()));
+            next == kept
+        });
+    }
+
     /// The records to fetch before the next round, sorted, each once. For each, either the record
     /// or its whole block must be [pinned](Self::pin).
     pub fn take_missing_records(&self) -> Vec<(ObjectId, RecordRef)> {
@@ -267,9 +280,9 @@ impl Reader {
         self.pinned.borrow().iter().map(|(key, block)| (*key, block.clone())).collect()
     }
 
-    /// The size of the pinned blocks.
+    /// The memory that the pinned blocks take.
     pub fn pinned_bytes(&self) -> u64 {
-        self.pinned.borrow().values().map(|block| block.len() as u64).sum()
+        self.pinned.borrow().values().map(|block| block.len() as u64 + PIN_COST_BYTES).sum()
     }
 
     /// Lets go of pinned blocks. A long scan calls this once it has saved its progress.

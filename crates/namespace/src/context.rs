@@ -46,6 +46,8 @@ pub struct Context {
     /// Checks the segments that the store has copied.
     pub(crate) scrubber: Scrubber,
     pub(crate) pins: Pins,
+    /// The same for commits and openings, so that no query makes those wait.
+    pub(crate) id_pins: Pins,
     pub(crate) audit_budget: Budget,
     pub(crate) inherited_receipts: InheritedReceipts,
 }
@@ -64,6 +66,7 @@ impl Context {
         let settings = Settings { grace, ..settings };
         let memory = Governor::new(settings.request_memory_bytes, settings.backlog_memory_bytes);
         let pins = Pins::new(cache.memory_bytes());
+        let id_pins = Pins::within(settings.request_memory_bytes / 4);
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),
@@ -77,6 +80,7 @@ impl Context {
             memory,
             holds: Holds::default(),
             pins,
+            id_pins,
             audit_budget: Budget::default(),
             inherited_receipts,
         }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
 use freshet_format::{ReadError, Reader, Tier};
-use freshet_governor::Reservation;
-use freshet_host::{Account, Lane};
+use freshet_governor::{Pool, Reservation, UNCHARGED_REQUEST_BYTES};
+use freshet_host::{Account, Lane, Share};
 use freshet_model::{Error, Name};
-use freshet_search::{Purpose, Segment, SegmentInfo, ranges_to_open};
+use freshet_search::{IdLookups, Purpose, Segment, SegmentInfo, ranges_to_open};
 use freshet_storage::errors::{damaged, unreadable};
 use freshet_storage::paths::{self, Part};
 
@@ -27,12 +27,17 @@ const BUCKET_PATIENCE: Duration = Duration::from_secs(2);
 const LATER_BUCKET_PATIENCE: Duration = Duration::from_secs(4);
 /// It waits this long for a turn to pin much memory. Those who have one keep it for all their rounds.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(4);
+/// A query may pin this many times what its turn counts for, before its key is charged for the rest.
+const UNCHARGED_TURNS: u64 = 2;
+/// What each block or record takes while it is being fetched, in the lists that it passes through.
+const LISTED_PIECE_BYTES: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
     Query,
     DryRun,
     Audit,
+    Ids,
     Other,
 }
 
@@ -54,6 +59,13 @@ impl<'a> Loader<'a> {
     pub fn new(context: &'a Context, name: &'a Name) -> Self {
         let cache = context.cache.namespace(name);
         Self { context, name, cache, task: Task::Other, memory: None, fetched: 0, from_bucket: 0 }
+    }
+
+    /// A loader for looking up the ids that change a snapshot, and their progress. That cannot be refused,
+    /// so it goes a window at a time, and waits for its turn if it needs much.
+    pub fn for_ids(context: &'a Context, name: &'a Name) -> (Self, IdLookups) {
+        let lookups = IdLookups::within(context.id_pins.turn_bytes());
+        (Self { task: Task::Ids, ..Self::new(context, name) }, lookups)
     }
 
     /// A loader that fails rather than pin more than `memory` can grow to.
@@ -149,7 +161,8 @@ impl<'a> Loader<'a> {
         mut work: W,
         round: impl Fn(W, Reader) -> F,
     ) -> Result<T, Error> {
-        let mut charge = self.context.pins.charge();
+        let pins = if self.task == Task::Ids { &self.context.id_pins } else { &self.context.pins };
+        let (mut charge, mut excess) = (pins.charge(), None);
         for _ in 0..MAX_ROUNDS {
             let result;
             (result, work, reader) = round(work, reader).await;
@@ -157,7 +170,7 @@ impl<'a> Loader<'a> {
                 Ok(output) => return Ok(output),
                 // Boxed, so that the warm path's future stays small.
                 Err(ReadError::Missing) => {
-                    reader = Box::pin(self.fetch_missing(reader, &mut charge)).await?
+                    reader = Box::pin(self.fetch_missing(reader, &mut charge, &mut excess)).await?
                 }
                 Err(error) => return Err(unreadable(&paths::prefix(self.name), error)),
             }
@@ -169,6 +182,7 @@ impl<'a> Loader<'a> {
         &mut self,
         mut reader: Reader,
         charge: &mut Charge<'a>,
+        excess: &mut Option<Box<Reservation>>,
     ) -> Result<Reader, Error> {
         let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
         reader.release_block_maps();
@@ -178,14 +192,24 @@ impl<'a> Loader<'a> {
             memory.resize(reader.pinned_bytes() + wanted_bytes)?;
         }
         if self.task != Task::Other {
+            let listed_bytes = (blocks.len() + records.len()) as u64 * LISTED_PIECE_BYTES;
+            // It waits with its lists, but pins nothing more until it has its turn.
+            self.cover(excess, listed_bytes, reader.pinned_bytes())?;
             let needs_bucket =
                 || wanted().any(|(id, it)| reader.tier(id, it.offset) == Tier::Bucket);
             if !charge.try_raise(reader.pinned_bytes(), wanted_bytes, needs_bucket) {
                 reader.unpin_all();
                 let (host, turn) = (&self.context.host, charge.wait_for_turn(wanted_bytes));
-                let turn = self.context.pins.line.wait_for(host, host.now(), MEMORY_PATIENCE, turn);
-                turn.await.map_err(fetch_failed)?;
+                if self.task == Task::Ids {
+                    turn.await;
+                } else {
+                    let line = &self.context.pins.line;
+                    line.wait_for(host, host.now(), MEMORY_PATIENCE, turn)
+                        .await
+                        .map_err(fetch_failed)?;
+                }
             }
+            self.cover(excess, listed_bytes, reader.pinned_bytes() + wanted_bytes)?;
         }
         let cache = self.cache.clone();
         match self.task {
@@ -199,9 +223,29 @@ impl<'a> Loader<'a> {
                 self.fetch_round(&mut reader, cache.fetch_within(&blocks, &records, patience))
                     .await?
             }
-            Task::Other => self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?,
+            Task::Ids | Task::Other => {
+                self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?
+            }
         }
         Ok(reader)
+    }
+
+    /// Makes `excess` cover a query's lists of what it lacks, and what it pins beyond what its turn allows.
+    fn cover(
+        &self,
+        excess: &mut Option<Box<Reservation>>,
+        listed_bytes: u64,
+        pinned_bytes: u64,
+    ) -> Result<(), Error> {
+        *excess = None;
+        let allowed_bytes = UNCHARGED_TURNS * self.context.pins.turn_bytes();
+        let bytes = listed_bytes + pinned_bytes.saturating_sub(allowed_bytes);
+        if self.task != Task::Ids && bytes > UNCHARGED_REQUEST_BYTES {
+            let held_bytes = Account::current().map_or(0, |query| query.memory.request_bytes());
+            let memory = self.context.memory.reserve(Pool::Requests, Share::current().tenant);
+            excess.insert(Box::new(memory.beside(held_bytes))).grow(bytes)?;
+        }
+        Ok(())
     }
 
     /// Pins what `fetch` brings.

@@ -5,8 +5,8 @@
 //! through a round trip to the bucket while many others do. Its loader refuses one that waits too long.
 //!
 //! A query lets go of its blocks before it waits for a turn, and once it has one it never waits
-//! again, however much more it fetches. So queries cannot deadlock, and what one takes beyond the
-//! limit only keeps others out for longer.
+//! again, however much more it fetches. So queries cannot deadlock. What one takes far beyond its
+//! turn is charged to its key by its loader.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -45,9 +45,18 @@ pub(crate) struct Charge<'a> {
 
 impl Pins {
     pub fn new(cache_memory_bytes: u64) -> Self {
-        let limit_bytes = (cache_memory_bytes / CACHE_FRACTION).max(MIN_LIMIT_BYTES);
+        Self::within(cache_memory_bytes / CACHE_FRACTION)
+    }
+
+    pub fn within(limit_bytes: u64) -> Self {
+        let limit_bytes = limit_bytes.max(MIN_LIMIT_BYTES);
         let (charged_bytes, uncharged_bytes, front, line) = Default::default();
         Self { limit_bytes, charged_bytes, uncharged_bytes, front, line }
+    }
+
+    /// The most that one turn counts for.
+    pub fn turn_bytes(&self) -> u64 {
+        self.limit_bytes / MAX_CHARGE_FRACTION
     }
 
     /// The share of a query that has pinned nothing yet.
@@ -90,8 +99,7 @@ impl Charge<'_> {
     }
 
     fn set(&mut self, pinned_bytes: u64) {
-        let max_bytes = self.pins.limit_bytes / MAX_CHARGE_FRACTION;
-        let bytes = pinned_bytes.clamp(MIN_CHARGE_BYTES, max_bytes);
+        let bytes = pinned_bytes.clamp(MIN_CHARGE_BYTES, self.pins.turn_bytes());
         self.pins.charged_bytes.send_modify(|total| *total = *total - self.bytes + bytes);
         self.bytes = bytes;
     }

@@ -184,9 +184,9 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
         check_directories_fit(context, &segments)?;
-        let mut loader = Loader::new(context, name);
+        let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
-            Snapshot::open(schema.clone(), opened, reader)
+            Snapshot::open(&Checkpoint::default(), schema.clone(), &opened, &mut lookups, reader)
         });
         Ok(Self { snapshot: opened.await?, created_at, updated_at })
     }
@@ -201,12 +201,12 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
         check_directories_fit(context, &segments)?;
-        let mut loader = Loader::new(context, name);
+        let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let (opened, checkpoint) =
             futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);
         let opened = opened?;
         let snapshot = loader.run(Some(Lane::Write), move |reader| {
-            Snapshot::open_from(&checkpoint, schema.clone(), opened.clone(), reader)
+            Snapshot::open(&checkpoint, schema.clone(), &opened, &mut lookups, reader)
         });
         Ok(Self { snapshot: snapshot.await?, created_at, updated_at })
     }
@@ -231,14 +231,10 @@ impl Live {
         written_at: i64,
     ) -> Result<Self, Error> {
         let created_at = before.as_ref().map_or(written_at, |live| live.created_at);
-        let mut loader = Loader::new(context, name);
-        let appended = loader.run(Some(Lane::Write), move |reader| match &before {
-            Some(live) => live.snapshot.append(schema.clone(), &chunks, reader),
-            None => Snapshot::open(schema.clone(), vec![], reader)?.append(
-                schema.clone(),
-                &chunks,
-                reader,
-            ),
+        let before = before.map_or_else(|| Snapshot::empty(schema.clone()), |live| live.snapshot);
+        let (mut loader, mut lookups) = Loader::for_ids(context, name);
+        let appended = loader.run(Some(Lane::Write), move |reader| {
+            before.append(schema.clone(), &chunks, &mut lookups, reader)
         });
         Ok(Self { snapshot: appended.await?, created_at, updated_at: written_at.max(created_at) })
     }
@@ -431,8 +427,9 @@ impl State {
         self.revision = head.revision;
         if let Documents::Live(live) = &mut self.documents {
             let snapshot = live.snapshot.clone();
-            let rebase = move |reader: &_| snapshot.rebase(folded, &segments, reader);
-            live.snapshot = Loader::new(context, name).run(Some(Lane::Write), rebase).await?;
+            let (mut loader, mut lookups) = Loader::for_ids(context, name);
+            let rebase = move |reader: &_| snapshot.rebase(folded, &segments, &mut lookups, reader);
+            live.snapshot = loader.run(Some(Lane::Write), rebase).await?;
         }
         Ok(self)
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Reader};
 use freshet_model::{Changes, Id, Name, Scalar, Schema};
-use freshet_search::{Built, Chunk, Search, Segment, Snapshot, fold};
+use freshet_search::{Built, Checkpoint, Chunk, IdLookups, Search, Segment, Snapshot, fold};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -71,8 +71,14 @@ fn open(schema: Arc<Schema>, built: &Built) -> Result<(Snapshot, Arc<InMemory>)>
     let deleted = (0..u64::from(built.info.rows)).step_by(10).map(|id| Id(Scalar::Uint(id)));
     let deletes = Chunk::new(&schema, Changes { upserts: Vec::new(), deletes: deleted.collect() })?;
     let segments = vec![Segment::open(&built.info, &reader)?];
-    let whole = Snapshot::open(schema.clone(), segments, &reader)?;
-    Ok((whole.append(schema, &[deletes], &reader)?, source))
+    let whole = Snapshot::open(
+        &Checkpoint::default(),
+        schema.clone(),
+        &segments,
+        &mut IdLookups::unbounded(),
+        &reader,
+    )?;
+    Ok((whole.append(schema, &[deletes], &mut IdLookups::unbounded(), &reader)?, source))
 }
 
 /// A kind such as `heading, 10%` has a filter that so many of the rows pass.

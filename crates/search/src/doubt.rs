@@ -15,7 +15,7 @@ use freshet_format::{Block, BlockKey, Reader};
 use freshet_host::planted;
 use freshet_model::{Answer, Field, Output, Projection, Query, Ranking, Row, Schema, Score};
 
-use crate::{Chunk, Search, Snapshot};
+use crate::{Chunk, IdLookups, Search, Snapshot};
 
 /// One entry that keeps the schema, searchable by itself. Cheap to clone.
 #[derive(Clone)]
@@ -39,8 +39,8 @@ impl Doubt {
     /// The entry that was prepared as `chunk`.
     pub fn new(schema: Arc<Schema>, chunk: &Chunk) -> Self {
         let (chunks, reader) = (std::slice::from_ref(chunk), &no_blocks());
-        let empty = Snapshot::open(schema.clone(), vec![], reader);
-        let alone = empty.and_then(|empty| empty.append(schema, chunks, reader));
+        let empty = Snapshot::empty(schema.clone());
+        let alone = empty.append(schema, chunks, &mut IdLookups::unbounded(), reader);
         Self(alone.expect("only segments have blocks to read"))
     }
 

@@ -41,8 +41,8 @@ pub use index::text::{text_bytes, text_room_bytes};
 pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{
-    Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, fold_within, merge,
-    merge_without, ranges_to_open, share_count,
+    Built, Front, IdLookups, Purpose, Segment, SegmentInfo, Share, Split, check, fold, fold_within,
+    merge, merge_without, ranges_to_open, share_count,
 };
 pub use snapshot::Snapshot;
 pub use tail::Chunk;

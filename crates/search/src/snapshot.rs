@@ -16,7 +16,7 @@ use freshet_model::{Field, Id, Schema, Size, Vector, VectorId};
 
 use crate::key::Key;
 use crate::segment::Split;
-use crate::segment::{LiveSegment, Segment, needless_tombstones};
+use crate::segment::{IdLookups, LiveSegment, Lookup, Segment};
 use crate::tail::{Chunk, Tail};
 use crate::{Checkpoint, Hidden, Round, bitmap};
 
@@ -44,40 +44,36 @@ impl Snapshot {
         Self(Arc::new(Contents { schema, segments, tail, size }))
     }
 
-    /// Segments, oldest first, with an empty tail. Works out which rows newer segments hide.
-    pub fn open(
-        schema: Arc<Schema>,
-        segments: Vec<Arc<Segment>>,
-        reader: &Reader,
-    ) -> Result<Self, ReadError> {
-        Self::open_from(&Checkpoint::default(), schema, segments, reader)
+    /// No documents.
+    pub fn empty(schema: Arc<Schema>) -> Self {
+        Self::new(schema, Vec::new(), Tail::default())
     }
 
-    /// The same, comparing only the pairs of segments that `checkpoint` does not cover. Whatever
-    /// was in the checkpoint's tail must be in these segments, or be appended before any search.
-    pub fn open_from(
+    /// Segments, oldest first, with an empty tail. Works out which rows newer segments hide, for the
+    /// pairs of segments that `checkpoint` does not cover. Whatever was in the checkpoint's tail must
+    /// be in these segments, or be appended before any search.
+    pub fn open(
         checkpoint: &Checkpoint,
         schema: Arc<Schema>,
-        segments: Vec<Arc<Segment>>,
+        segments: &[Arc<Segment>],
+        lookups: &mut IdLookups,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
-        let mut round = Round::default();
-        let (mut live, mut covered) = (Vec::<LiveSegment>::new(), Vec::new());
-        for newer in segments {
-            let known = checkpoint.get(newer.info().object, newer.rows());
-            for (older, &is_covered) in live.iter_mut().zip(&covered) {
-                if !(is_covered && known.is_some()) {
-                    round.attempt(older.hide_under(&newer, reader))?;
-                }
-            }
-            covered.push(known.is_some());
-            live.push(LiveSegment { segment: newer, hidden: known.cloned().unwrap_or_default() });
-        }
-        round.finish()?;
+        let known =
+            &Vec::from_iter(segments.iter().map(|it| checkpoint.get(it.info().object, it.rows())));
+        let mut live = Vec::from_iter(segments.iter().zip(known).map(|(segment, known)| {
+            LiveSegment { segment: segment.clone(), hidden: known.cloned().unwrap_or_default() }
+        }));
+        let wanted = (0..segments.len()).flat_map(|older| {
+            let newer = (older + 1..segments.len())
+                .filter(move |newer| known[older].is_none() || known[*newer].is_none());
+            newer.flat_map(|newer| Lookup::under(&segments[newer])).map(move |it| (older, it))
+        });
+        lookups.run(&mut live, wanted, reader)?;
         Ok(Self::new(schema, live, Tail::default()))
     }
 
-    /// Its hidden rows, for a later [`Self::open_from`].
+    /// Its hidden rows, for a later [`Self::open`].
     pub fn checkpoint(&self) -> Checkpoint {
         let segments = self.0.segments.iter();
         Checkpoint(segments.map(|live| (live.segment.info().object, live.hidden.clone())).collect())
@@ -88,6 +84,7 @@ impl Snapshot {
         &self,
         schema: Arc<Schema>,
         chunks: &[Chunk],
+        lookups: &mut IdLookups,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let mut tail = self.0.tail.clone();
@@ -96,11 +93,8 @@ impl Snapshot {
         chunks.iter().for_each(|chunk| tail.push(chunk, &mut new_ids));
         let ids = sorted_keys(new_ids);
         let mut segments = self.0.segments.clone();
-        let mut round = Round::default();
-        for live in &mut segments {
-            round.attempt(live.hide(&ids, reader))?;
-        }
-        round.finish()?;
+        let wanted = (0..segments.len()).map(|index| (index, Lookup::Listed(&ids)));
+        lookups.run(&mut segments, wanted, reader)?;
         Ok(Self::new(schema, segments, tail))
     }
 
@@ -109,12 +103,15 @@ impl Snapshot {
         &self,
         entries: usize,
         segment: Option<Arc<Segment>>,
+        lookups: &mut IdLookups,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let (tail, changed_again) = self.0.tail.without_oldest(entries);
         let mut segments = self.0.segments.clone();
         if let Some(mut live) = segment.map(LiveSegment::new) {
-            live.hide(&sorted_keys(changed_again), reader)?;
+            let ids = sorted_keys(changed_again);
+            let wanted = [(0, Lookup::Listed(&ids))].into_iter();
+            lookups.run(std::slice::from_mut(&mut live), wanted, reader)?;
             segments.push(live);
         }
         Ok(Self::new(self.0.schema.clone(), segments, tail))
@@ -125,18 +122,33 @@ impl Snapshot {
         Split::whole(&self.0.schema, &self.0.segments[inputs])
     }
 
-    /// For each of the segments at `inputs`, the tombstones that their merge can leave out.
+    /// For each of the segments at `inputs`, the ordinals of the tombstones that their merge can leave out.
+    ///
+    /// A tombstone holds the id of a deleted row, which must leave the bucket as the row does. It is needed
+    /// just while an older segment holds a row with that id. Merges only take rows away from those
+    /// segments, so one that is needless in any snapshot is needless for good.
     pub fn needless_tombstones(
         &self,
         inputs: Range<usize>,
+        lookups: &mut IdLookups,
         reader: &Reader,
     ) -> Result<Vec<Hidden>, ReadError> {
-        let (mut round, mut needless) = (Round::default(), Vec::new());
-        let older = &self.0.segments[..inputs.start];
-        for live in &self.0.segments[inputs] {
-            needless.extend(round.attempt(needless_tombstones(&live.segment, older, reader))?);
-        }
-        round.finish().map(|()| needless)
+        // A row that a tombstone names is hidden.
+        let older = self.0.segments[..inputs.start].iter().filter(|live| live.hidden.count() > 0);
+        let unmarked = |live: &LiveSegment| LiveSegment::new(live.segment.clone());
+        let mut held = Vec::from_iter(self.0.segments[inputs].iter().map(unmarked));
+        let count = held.len();
+        let wanted = older.flat_map(|older| {
+            (0..count).map(|input| (input, Lookup::TombstonesHeldBy(&older.segment)))
+        });
+        lookups.run(&mut held, wanted, reader)?;
+        let others = |LiveSegment { segment, hidden: held }| {
+            let mut needless = Hidden::default();
+            let unheld = held.live(segment.tombstones().end().ordinal);
+            bitmap::ones(&unheld).for_each(|ordinal| needless.hide(ordinal));
+            needless
+        };
+        Ok(held.into_iter().map(others).collect())
     }
 
     /// With the segments at `inputs` replaced by the `outputs` merged from them, perhaps long ago.
@@ -146,6 +158,7 @@ impl Snapshot {
         inputs: Range<usize>,
         outputs: &[Arc<Segment>],
         known: &[ObjectId],
+        lookups: &mut IdLookups,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let mut outputs = Vec::from_iter(outputs.iter().cloned().map(LiveSegment::new));
@@ -153,17 +166,10 @@ impl Snapshot {
         let changed = sorted_keys(changed.map(|(id, _)| id));
         let newer = self.0.segments[inputs.end..].iter().map(|live| &live.segment);
         let newer = newer.filter(|segment| !known.contains(&segment.info().object));
-        let mut round = Round::default();
-        for output in &mut outputs {
-            for segment in newer.clone() {
-                if planted("merge-ignores-rowless-segments") && segment.rows() == 0 {
-                    continue;
-                }
-                round.attempt(output.hide_under(segment, reader))?;
-            }
-            round.attempt(output.hide(&changed, reader))?;
-        }
-        round.finish()?;
+        let newer = newer.filter(|it| !planted("merge-ignores-rowless-segments") || it.rows() > 0);
+        let each = newer.flat_map(|it| Lookup::under(it)).chain([Lookup::Listed(&changed)]);
+        let wanted = (0..outputs.len()).flat_map(|output| each.clone().map(move |it| (output, it)));
+        lookups.run(&mut outputs, wanted, reader)?;
         let mut segments = self.0.segments.clone();
         segments.splice(inputs, outputs);
         Ok(Self::new(self.0.schema.clone(), segments, self.0.tail.clone()))
@@ -175,24 +181,22 @@ impl Snapshot {
         &self,
         entries: usize,
         segments: &[Arc<Segment>],
+        lookups: &mut IdLookups,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let (tail, _) = self.0.tail.without_oldest(entries);
         let changed = tail.chunks().iter().flat_map(|live| live.chunk.ids());
         let changed = sorted_keys(changed.map(|(id, _)| id));
-        let (mut round, mut rebased) = (Round::default(), Vec::new());
+        let (mut rebased, mut wanted) = (Vec::new(), Vec::new());
         for (index, segment) in segments.iter().enumerate() {
             let kept = self.0.segments.iter().find(|live| live.segment.info() == segment.info());
-            let mut live = kept.cloned().unwrap_or_else(|| LiveSegment::new(segment.clone()));
+            rebased.push(kept.cloned().unwrap_or_else(|| LiveSegment::new(segment.clone())));
             if kept.is_none() {
-                for newer in &segments[index + 1..] {
-                    round.attempt(live.hide_under(newer, reader))?;
-                }
-                round.attempt(live.hide(&changed, reader))?;
+                let newer = segments[index + 1..].iter().flat_map(|it| Lookup::under(it));
+                wanted.extend(newer.chain([Lookup::Listed(&changed)]).map(|it| (index, it)));
             }
-            rebased.push(live);
         }
-        round.finish()?;
+        lookups.run(&mut rebased, wanted.into_iter(), reader)?;
         Ok(Self::new(self.0.schema.clone(), rebased, tail))
     }
 

@@ -110,8 +110,10 @@ impl Merge {
         let Tenure { context, name, .. } = tenure;
         let mut needless = None;
         if let Some((snapshot, run)) = self.tombstones.take() {
-            let judge = move |reader: &_| snapshot.needless_tombstones(run.clone(), reader);
-            needless = Some(Loader::new(context, name).run(Some(Lane::Background), judge).await?);
+            let (mut loader, mut lookups) = Loader::for_ids(context, name);
+            let judge =
+                move |reader: &_| snapshot.needless_tombstones(run.clone(), &mut lookups, reader);
+            needless = Some(loader.run(Some(Lane::Background), judge).await?);
         }
         if self.whole.memory_bytes(0) <= self.limit_bytes {
             let work = self.work(&self.whole, 0, self.family, needless);

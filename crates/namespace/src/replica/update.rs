@@ -4,13 +4,14 @@
 //! go on reading the old ones. They are then installed together with the tail's list of entries,
 //! which takes no time.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::{ObjectId, ReadError, Reader};
 use freshet_host::Lane;
 use freshet_model::{Error, Name, Schema};
-use freshet_search::{Chunk, Segment, Snapshot};
+use freshet_search::{Chunk, IdLookups, Segment, Snapshot};
 
 use crate::context::Context;
 use crate::loader::Loader;
@@ -67,10 +68,17 @@ impl Update {
                 Ok(Documents::Live(live.await?))
             }
             (Self::Publish(steps), Documents::Live(live)) => {
-                let (snapshot, steps) = (live.snapshot.clone(), steps.clone());
-                let take_steps = move |reader: &Reader| take_steps(&snapshot, &steps, reader);
-                let snapshot =
-                    Loader::new(context, name).run(Some(Lane::Write), take_steps).await?;
+                let (mut snapshot, mut steps) =
+                    (live.snapshot.clone(), VecDeque::from(steps.clone()));
+                let (mut loader, mut lookups) = Loader::for_ids(context, name);
+                let take_steps = move |reader: &Reader| {
+                    while let Some(step) = steps.front() {
+                        snapshot = step.take(&snapshot, &mut lookups, reader)?;
+                        steps.pop_front();
+                    }
+                    Ok(snapshot.clone())
+                };
+                let snapshot = loader.run(Some(Lane::Write), take_steps).await?;
                 Ok(Documents::Live(Live { snapshot, ..*live }))
             }
             (Self::Publish(_), documents) | (Self::Replace(documents), _) => Ok(documents.clone()),
@@ -102,13 +110,20 @@ impl Step {
             Self::Merge { .. } => 0,
         }
     }
-}
 
-fn take_steps(snapshot: &Snapshot, steps: &[Step], reader: &Reader) -> Result<Snapshot, ReadError> {
-    steps.iter().cloned().try_fold(snapshot.clone(), |snapshot, step| match step {
-        Step::Fold(entries, segment) => snapshot.publish_fold(entries, segment, reader),
-        Step::Merge { run, outputs, known } => {
-            snapshot.publish_merge(run, &outputs, &known, reader)
+    fn take(
+        &self,
+        snapshot: &Snapshot,
+        lookups: &mut IdLookups,
+        reader: &Reader,
+    ) -> Result<Snapshot, ReadError> {
+        match self {
+            Self::Fold(entries, segment) => {
+                snapshot.publish_fold(*entries, segment.clone(), lookups, reader)
+            }
+            Self::Merge { run, outputs, known } => {
+                snapshot.publish_merge(run.clone(), outputs, known, lookups, reader)
+            }
         }
-    })
+    }
 }

@@ -10,7 +10,7 @@ use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within}
 use freshet_host::{Lane, Share};
 use freshet_model::request::check_row_text;
 use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
-use freshet_search::{Snapshot, TestedRows};
+use freshet_search::{IdLookups, Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
 use freshet_storage::indexer::write_limit_bytes;
 use freshet_storage::paths;
@@ -397,7 +397,12 @@ impl Resolver<'_> {
         let mut ids = Vec::new();
         if let Some(snapshot) = &self.before.committed {
             // The filter may name attributes that this batch or a pending one adds.
-            let snapshot = snapshot.append(self.batch.schema.clone(), &[], self.reader)?;
+            let snapshot = snapshot.append(
+                self.batch.schema.clone(),
+                &[],
+                &mut IdLookups::unbounded(),
+                self.reader,
+            )?;
             let superseded: usize = self.layers().map(Writes::len).sum();
             let limit = most_rows + superseded + 1;
             ids = snapshot.matching_ids(filter, limit, &mut tested.lock(), self.reader)?;

@@ -7,7 +7,7 @@ use freshet_model::{
     Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
 };
-use freshet_search::{Chunk, Purpose, Segment, Snapshot, fold};
+use freshet_search::{Checkpoint, Chunk, IdLookups, Purpose, Segment, Snapshot, fold};
 use rand::RngExt;
 
 use crate::generate::{Generator, attribute, field, rows, scalar};
@@ -47,8 +47,15 @@ static LARGE: LazyLock<Table> = LazyLock::new(|| {
 fn open(table: &Table, count: usize, memory: Arc<Memory>) -> usize {
     let opened = table.objects.try_read_from(memory, |reader| {
         let infos = table.snapshot.segments().take(count).map(|(segment, _)| segment.info());
-        let segments = infos.map(|info| Segment::open(info, reader)).collect::<Result<_, _>>()?;
-        Snapshot::open(table.schema.clone(), segments, reader)
+        let segments =
+            infos.map(|info| Segment::open(info, reader)).collect::<Result<Vec<_>, _>>()?;
+        Snapshot::open(
+            &Checkpoint::default(),
+            table.schema.clone(),
+            &segments,
+            &mut IdLookups::unbounded(),
+            reader,
+        )
     });
     opened.unwrap().1.bytes
 }
@@ -98,8 +105,14 @@ fn opening_for_a_write_reads_enough_to_apply_it_and_little_else() {
     assert_eq!(open(&LARGE, 3, memory.clone()), 0);
     let (upserts, deletes) = generator().changes(100, 0.2);
     let chunk = Chunk::new(&LARGE.schema, freshet_model::Changes { upserts, deletes }).unwrap();
-    let append =
-        |it: &_| LARGE.snapshot.append(LARGE.schema.clone(), std::slice::from_ref(&chunk), it);
+    let append = |it: &_| {
+        LARGE.snapshot.append(
+            LARGE.schema.clone(),
+            std::slice::from_ref(&chunk),
+            &mut IdLookups::unbounded(),
+            it,
+        )
+    };
     assert_eq!(LARGE.objects.try_read_from(memory, append).unwrap().1.rounds, 0);
 }
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, Damaged, ObjectId};
 use freshet_model::{Changes, Document, Id, Precision, Scalar, ScalarType, Value, Vector, Vectors};
-use freshet_search::{Chunk, Hidden, Search, Segment, SegmentInfo, Snapshot, check, fold, merge};
+use freshet_search::{
+    Checkpoint, Chunk, Hidden, IdLookups, Search, Segment, SegmentInfo, Snapshot, check, fold,
+    merge,
+};
 use rand::RngExt;
 
 use crate::generate::{Generator, ID_TYPES, attribute};
@@ -33,10 +36,20 @@ fn exercise(
     let checked = infos.iter().try_for_each(|info| objects.try_read(|it| check(schema, info, it)));
     let open = |info| objects.try_read(|reader| Segment::open(info, reader));
     let segments: Vec<_> = infos.iter().map(open).collect::<Result<_, _>>()?;
-    let snapshot = objects.try_read(|it| Snapshot::open(schema.clone(), segments.clone(), it))?;
+    let snapshot = objects.try_read(|it| {
+        Snapshot::open(
+            &Checkpoint::default(),
+            schema.clone(),
+            &segments,
+            &mut IdLookups::unbounded(),
+            it,
+        )
+    })?;
     let (upserts, deletes) = generator.changes(20, 0.5);
     let chunks = [Chunk::new(schema, Changes { upserts, deletes }).unwrap()];
-    let snapshot = objects.try_read(|reader| snapshot.append(schema.clone(), &chunks, reader))?;
+    let snapshot = objects.try_read(|reader| {
+        snapshot.append(schema.clone(), &chunks, &mut IdLookups::unbounded(), reader)
+    })?;
     let mut outcome = Ok(());
     for _ in 0..12 {
         let mut search = Search::new(snapshot.clone(), generator.query(true));

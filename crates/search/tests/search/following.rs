@@ -71,7 +71,9 @@ fn a_snapshot_that_skips_publishes_and_rebases_hides_the_same_rows() {
             let (upserts, deletes) = generator.changes(100, 0.2);
             table.write(upserts, deletes);
             let chunk = [table.snapshot.chunks().last().unwrap().clone()];
-            follower = table.objects.read(|it| follower.append(table.schema.clone(), &chunk, it));
+            follower = table
+                .objects
+                .look_up(|ids, it| follower.append(table.schema.clone(), &chunk, ids, it));
             if table.log.len() > 1 {
                 table.fold(1);
             }
@@ -81,7 +83,8 @@ fn a_snapshot_that_skips_publishes_and_rebases_hides_the_same_rows() {
             if generator.pick(&[true, false]) {
                 let folded = follower.chunks().count() - table.log.len();
                 let segments = Vec::from_iter(table.snapshot.segments().map(|it| it.0.clone()));
-                follower = table.objects.read(|it| follower.rebase(folded, &segments, it));
+                follower =
+                    table.objects.look_up(|ids, it| follower.rebase(folded, &segments, ids, it));
                 let hidden = |(_, hidden)| hidden;
                 assert!(follower.segments().map(hidden).eq(table.snapshot.segments().map(hidden)));
                 assert_eq!(follower.size(), table.snapshot.size());

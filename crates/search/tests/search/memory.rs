@@ -19,12 +19,12 @@ fn table(attributes: Vec<Attribute>) -> Table {
 }
 
 /// It has the first attributes, one for each of `values`.
-fn document(id: u64, values: impl IntoIterator<Item = Value>) -> Document {
+pub fn document(id: u64, values: impl IntoIterator<Item = Value>) -> Document {
     let attributes = (0..).map(AttributeId).zip(values).collect();
     Document { id: Id(Scalar::Uint(id)), vectors: Vectors::NONE, attributes }
 }
 
-fn text(text: &str) -> Value {
+pub fn text(text: &str) -> Value {
     Value::Scalar(Scalar::String(text.into()))
 }
 
@@ -145,7 +145,7 @@ fn rows_that_tie_for_the_last_place_take_little_and_are_charged() {
 }
 
 /// What `work` takes at most, when it may hold `bytes`, and whether that was enough.
-fn taken_within(bytes: u64, work: impl FnOnce()) -> (u64, bool) {
+pub fn taken_within(bytes: u64, work: impl FnOnce()) -> (u64, bool) {
     let mut fits = false;
     let taken = allocation_counter::measure(|| {
         fits = freshet_governor::within(Duration::from_secs(3600), bytes, work).is_some();
@@ -219,7 +219,7 @@ fn distinct_words(numbers: std::ops::Range<u64>) -> String {
     Vec::from_iter(numbers.map(|it| format!("{it:x}"))).join(" ")
 }
 
-fn analyse_with(table: &mut Table, options: &str) {
+pub fn analyse_with(table: &mut Table, options: &str) {
     let setting = TextOptions::parse(options, None).unwrap().to_setting();
     change_attributes(table, |it| it.full_text_search = Some(setting.clone()));
 }

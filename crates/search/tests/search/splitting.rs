@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_model::{
     AttributeId, Document, Id, Scalar, ScalarType, Schema, Value, Vector, VectorId,
 };
-use freshet_search::Snapshot;
+use freshet_search::{IdLookups, Snapshot};
 
 use crate::generate::{attribute, vector_attribute};
 use crate::table::{Memory, Table};
@@ -138,8 +138,15 @@ fn opening_from_a_checkpoint_reads_no_ids_unless_a_segment_is_newer() {
     let checkpoint = table.snapshot.checkpoint();
     let open = |table: &Table| {
         let segments = Vec::from_iter(table.snapshot.segments().map(|(it, _)| it.clone()));
-        let open =
-            |it: &_| Snapshot::open_from(&checkpoint, table.schema.clone(), segments.clone(), it);
+        let open = |it: &_| {
+            Snapshot::open(
+                &checkpoint,
+                table.schema.clone(),
+                &segments,
+                &mut IdLookups::unbounded(),
+                it,
+            )
+        };
         let (opened, fetches) =
             table.objects.try_read_from(Arc::new(Memory::default()), open).unwrap();
         (opened.size().rows, fetches.bytes)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use freshet_format::{Block, HEADER_BYTES, ObjectId, ReadError, Reader, envelope};
 use freshet_model::{AttributeId, Changes, Document, Id, ScalarType, Schema, Value, Vector};
-use freshet_search::{Built, Segment, SegmentInfo, Snapshot, fold};
+use freshet_search::{Built, Checkpoint, Segment, SegmentInfo, Snapshot, fold};
 
 use crate::generate::{Generator, TYPES, attribute, scalar};
 use crate::oracle;
@@ -114,8 +114,9 @@ fn check_answers(Built { info, bytes }: Built) {
     let mut table = Table::new(generator.schema.clone());
     table.objects.put(&Built { info: info.clone(), bytes });
     let segments = vec![table.objects.open(&info)];
-    table.snapshot =
-        table.objects.read(|it| Snapshot::open(table.schema.clone(), segments.clone(), it));
+    table.snapshot = table.objects.look_up(|ids, it| {
+        Snapshot::open(&Checkpoint::default(), table.schema.clone(), &segments, ids, it)
+    });
     let documents =
         changes(&table.schema).upserts.into_iter().map(|it| (it.id.clone(), it)).collect();
     for _ in 0..500 {

@@ -13,8 +13,8 @@ use freshet_format::{
 };
 use freshet_model::{Answer, Changes, Document, Id, Query, Schema};
 use freshet_search::{
-    Built, Checkpoint, Chunk, Purpose, Search, Segment, SegmentInfo, Snapshot, fold, merge,
-    ranges_to_open,
+    Built, Checkpoint, Chunk, IdLookups, Purpose, Search, Segment, SegmentInfo, Snapshot, fold,
+    merge, ranges_to_open,
 };
 
 /// More than any test needs: a computation that goes on longer makes no progress.
@@ -116,6 +116,15 @@ impl Objects {
         self.try_read(compute).unwrap()
     }
 
+    /// Changes a snapshot, through a window so small that large tables pass through several.
+    pub fn look_up<T>(
+        &self,
+        mut change: impl FnMut(&mut IdLookups, &Reader) -> Result<T, ReadError>,
+    ) -> T {
+        let mut lookups = IdLookups::within(256 << 10);
+        self.read(|reader| change(&mut lookups, reader))
+    }
+
     pub fn open(&self, info: &SegmentInfo) -> Arc<Segment> {
         self.read(|reader| Segment::open(info, reader))
     }
@@ -141,7 +150,7 @@ pub struct Table {
 impl Table {
     pub fn new(schema: Schema) -> Self {
         let (schema, objects) = (Arc::new(schema), Objects::default());
-        let snapshot = objects.read(|reader| Snapshot::open(schema.clone(), Vec::new(), reader));
+        let snapshot = Snapshot::empty(schema.clone());
         Self {
             schema,
             snapshot,
@@ -157,8 +166,9 @@ impl Table {
         deletes.iter().for_each(|id| drop(self.documents.remove(id)));
         let changes = Changes { upserts, deletes };
         let chunks = [Chunk::new(&self.schema, changes.clone()).unwrap()];
-        self.snapshot =
-            self.objects.read(|it| self.snapshot.append(self.schema.clone(), &chunks, it));
+        self.snapshot = self
+            .objects
+            .look_up(|ids, it| self.snapshot.append(self.schema.clone(), &chunks, ids, it));
         self.log.push(changes);
     }
 
@@ -171,8 +181,9 @@ impl Table {
         let (object, changes) = (self.objects.fresh_id(), self.log.drain(..entries).collect());
         let built = fold(object, &self.schema, changes, self.segment_count() > 0).unwrap();
         let segment = self.store(built);
-        self.snapshot =
-            self.objects.read(|it| self.snapshot.publish_fold(entries, segment.clone(), it));
+        self.snapshot = self
+            .objects
+            .look_up(|ids, it| self.snapshot.publish_fold(entries, segment.clone(), ids, it));
     }
 
     pub fn fold_all(&mut self) {
@@ -203,9 +214,9 @@ impl Table {
     }
 
     pub fn publish_merge(&mut self, Merged { inputs, outputs, known }: Merged) {
-        let publish =
-            |it: &Reader| self.snapshot.publish_merge(inputs.clone(), &outputs, &known, it);
-        self.snapshot = self.objects.read(publish);
+        self.snapshot = self.objects.look_up(|ids, it| {
+            self.snapshot.publish_merge(inputs.clone(), &outputs, &known, ids, it)
+        });
     }
 
     pub fn merge(&mut self, inputs: Range<usize>) {
@@ -217,12 +228,13 @@ impl Table {
     pub fn reopen(&mut self) {
         let segments = self.snapshot.segments().map(|(it, _)| self.objects.open(it.info()));
         let segments: Vec<_> = segments.collect();
-        let opened = self.objects.read(|it| {
-            Snapshot::open_from(&self.checkpoint, self.schema.clone(), segments.clone(), it)
+        let opened = self.objects.look_up(|ids, it| {
+            Snapshot::open(&self.checkpoint, self.schema.clone(), &segments, ids, it)
         });
         let chunk = |changes: &Changes| Chunk::new(&self.schema, changes.clone()).unwrap();
         let chunks: Vec<_> = self.log.iter().map(chunk).collect();
-        self.snapshot = self.objects.read(|it| opened.append(self.schema.clone(), &chunks, it));
+        self.snapshot =
+            self.objects.look_up(|ids, it| opened.append(self.schema.clone(), &chunks, ids, it));
     }
 
     /// The blocks of the segments' fronts, without the codes of large ones.

@@ -10,7 +10,9 @@ use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::Filter;
 use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Reader};
 use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
-use freshet_search::{Built, Chunk, Segment, SegmentInfo, Snapshot, fold, merge};
+use freshet_search::{
+    Built, Checkpoint, Chunk, IdLookups, Segment, SegmentInfo, Snapshot, fold, merge,
+};
 use rayon::prelude::*;
 use rustix::time::ClockId;
 
@@ -113,10 +115,16 @@ impl Table {
         let fronts = Arc::new(fronts.map(|(key, block)| (*key, block.clone())).collect());
         let blocks = Arc::new(blocks);
         let reader = Reader::new(blocks.clone());
-        let segments: Result<_, _> =
+        let segments: Result<Vec<_>, _> =
             infos.iter().map(|info| Segment::open(info, &reader)).collect();
-        let snapshot = Snapshot::open(schema.clone(), segments?, &reader)?
-            .append(schema, &chunks?, &reader)?;
+        let snapshot = Snapshot::open(
+            &Checkpoint::default(),
+            schema.clone(),
+            &segments?,
+            &mut IdLookups::unbounded(),
+            &reader,
+        )?
+        .append(schema, &chunks?, &mut IdLookups::unbounded(), &reader)?;
         let block_maps = Arc::new(BlockMaps::new(&blocks));
         let has_text = options.text_bytes > 0;
         Ok(Self { data, snapshot, blocks, block_maps, fronts, has_text })
@@ -157,8 +165,16 @@ fn merge_all(
     job_bytes: u64,
 ) -> Result<(Vec<SegmentInfo>, Blocks)> {
     let reader = Reader::new(Arc::new(blocks));
-    let segments: Result<_, _> = infos.iter().map(|info| Segment::open(info, &reader)).collect();
-    let whole = Snapshot::open(schema.clone(), segments?, &reader)?.merge_of(0..infos.len());
+    let segments: Result<Vec<_>, _> =
+        infos.iter().map(|info| Segment::open(info, &reader)).collect();
+    let whole = Snapshot::open(
+        &Checkpoint::default(),
+        schema.clone(),
+        &segments?,
+        &mut IdLookups::unbounded(),
+        &reader,
+    )?
+    .merge_of(0..infos.len());
     let (split, seconds) = timed(ClockId::ProcessCPUTime, || whole.within(job_bytes, 1, &reader));
     let (split, mut outputs, mut blocks) = (split?, Vec::new(), Blocks::default());
     println!("split into {} shares in {seconds:.2} s of CPU", split.count());

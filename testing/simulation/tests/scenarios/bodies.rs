@@ -1,4 +1,4 @@
-//! A request is charged for what its body is parsed into.
+//! A request is charged for what its body is parsed into, and for the blocks that it leads to.
 
 use serde_json::json;
 
@@ -30,6 +30,31 @@ fn small_bodies_that_parse_into_much_memory_take_turns() {
             assert!((4..12).contains(&refused_at_once), "{replies:?}");
             assert!(replies.iter().all(|(status, _)| matches!(status, 200 | 429)), "{replies:?}");
             assert_eq!(write().await, 200);
+        },
+    );
+}
+
+#[test]
+fn a_small_filter_is_charged_for_the_blocks_that_it_pins() {
+    const ROWS: usize = 220;
+    tell(
+        |plan| (plan.nodes, plan.cache_bytes, plan.settings.request_memory_bytes) = (1, 1, 8 << 20),
+        async |client| {
+            // Each value has a page of the column to itself.
+            for id in 0..ROWS {
+                let row = json!({"id": id, "draft": format!("{id:03}{}", "x".repeat(200_000))});
+                let (path, body) = ("/v2/namespaces/drafts".into(), json!({"upsert_rows": [row]}));
+                assert_eq!(client.status_of(0, "POST", path, body).await, 200);
+            }
+            client.await_index("drafts").await;
+            for (pages, status) in [(ROWS / 2, 200), (ROWS, 413)] {
+                let drafts = Vec::from_iter((0..pages).map(|id| format!("{id:03}w")));
+                let query = json!({"top_k": 1, "filters": ["draft", "In", drafts]});
+                let path = "/v2/namespaces/drafts/query".into();
+                assert_eq!(client.status_of(0, "POST", path, query).await, status);
+            }
+            let path = "/v2/namespaces/drafts".into();
+            assert_eq!(client.status_of(0, "DELETE", path, json!({})).await, 200);
         },
     );
 }

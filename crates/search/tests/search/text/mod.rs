@@ -11,7 +11,7 @@ use freshet_model::{
     AttributeId, Bm25, Computation, Computed, Curve, Document, Field, Filter, Id, Measure, Output,
     Query, Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, Vectors,
 };
-use freshet_search::{Search, Segment, Snapshot, Widened, check};
+use freshet_search::{IdLookups, Search, Segment, Snapshot, Widened, check};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -396,7 +396,13 @@ fn mutated_text_indexes_never_cause_a_panic() {
             detected += usize::from(!world.verify());
             let opened = world.table.objects.try_read(|reader| {
                 let segments = vec![Segment::open(&info, reader)?];
-                Snapshot::open_from(&checkpoint, schema.clone(), segments, reader)
+                Snapshot::open(
+                    &checkpoint,
+                    schema.clone(),
+                    &segments,
+                    &mut IdLookups::unbounded(),
+                    reader,
+                )
             });
             for snapshot in opened.iter().cycle().take(4) {
                 let mut search = Search::new(snapshot.clone(), world.query().0);
