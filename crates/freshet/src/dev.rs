@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use freshet_local::{Latency, LocalCluster, Options, Process};
 
-use crate::process::{keep_new_files_private, termination};
+use crate::process::{keep_new_files_private, memory_bytes, termination};
 use crate::units;
 
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -71,11 +71,30 @@ struct NodeFlags {
 }
 
 impl NodeFlags {
-    fn into_arguments(self) -> Vec<String> {
+    /// Each node would otherwise take all of the machine's memory for its own limit. So their caches share
+    /// a quarter of it, and their other work a half, which leaves a quarter for an indexer.
+    fn memory_and_cache(&self, nodes: u64, machine_bytes: u64) -> (Option<u64>, Option<u64>) {
+        let is_given = |flag: &str, variable: &str| {
+            self.others.iter().any(|it| it.starts_with(flag))
+                || std::env::var_os(variable).is_some()
+        };
+        if is_given("--memory", "FRESHET_MEMORY")
+            || is_given("--cache-memory", "FRESHET_CACHE_MEMORY")
+            || is_given("--config", "FRESHET_CONFIG")
+        {
+            return (None, self.cache_memory);
+        }
+        let cache_bytes = self.cache_memory.unwrap_or(machine_bytes / 4 / nodes);
+        (Some(cache_bytes + machine_bytes / 2 / nodes), Some(cache_bytes))
+    }
+
+    fn into_arguments(self, nodes: u64, machine_bytes: u64) -> Vec<String> {
+        let (memory, cache_memory) = self.memory_and_cache(nodes, machine_bytes);
         let named = [
+            ("memory", memory.map(|bytes| bytes.to_string())),
             ("backlog-limit", self.backlog_limit.map(|bytes| bytes.to_string())),
             ("lease", self.lease.map(units::duration_text)),
-            ("cache-memory", self.cache_memory.map(|bytes| bytes.to_string())),
+            ("cache-memory", cache_memory.map(|bytes| bytes.to_string())),
             ("cache-disk", self.cache_disk.map(|bytes| bytes.to_string())),
             ("grace", self.grace.map(units::duration_text)),
             ("purge-within", self.purge_within.map(units::duration_text)),
@@ -96,7 +115,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         port: arguments.port,
         latency: arguments.latency,
         api_key: arguments.api_key,
-        node_flags: arguments.node.into_arguments(),
+        node_flags: arguments.node.into_arguments(arguments.nodes.into(), memory_bytes()),
         indexer_flags: arguments.indexer_flag,
         ..Options::new(std::env::current_exe()?, arguments.data)
     };
@@ -174,4 +193,24 @@ Write through one node, and search through another:
 fn say(text: &str) {
     use std::io::Write;
     let _ = writeln!(std::io::stdout(), "{text}");
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn the_nodes_divide_the_machines_memory_unless_they_are_given_a_limit() {
+        let flags = |given: &[&str]| {
+            let command = NodeFlags::augment_args(Command::new("dev").no_binary_name(true));
+            NodeFlags::from_arg_matches(&command.get_matches_from(given))
+                .unwrap()
+                .into_arguments(3, 1200)
+        };
+        assert_eq!(flags(&[]), ["--memory=300", "--cache-memory=100"]);
+        assert_eq!(flags(&["--cache-memory=50"]), ["--memory=250", "--cache-memory=50"]);
+        assert_eq!(flags(&["--", "--memory=1GiB"]), ["--memory=1GiB"]);
+    }
 }
