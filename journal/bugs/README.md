@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 181: 6 open, 11 partly fixed, 162 fixed, 2 refuted.
+There are 187: 6 open, 11 partly fixed, 168 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -99,7 +99,9 @@ There are 181: 6 open, 11 partly fixed, 162 fixed, 2 refuted.
 | [costly_pattern](costly_pattern.md) | fixed | crash or hang | One request of 1.5 KB with a regular expression or a glob hung nodes |
 | [deadly_job](deadly_job.md) | fixed | crash or hang | Acknowledged writes made jobs that killed each indexer in turn |
 | [deadly_request](deadly_request.md) | fixed | crash or hang | The router resent a deadly request until every node was dead |
+| [dev_overcommits_memory](dev_overcommits_memory.md) | fixed | crash or hang | Each node of `freshet dev` took all of the machine's memory for its own limit |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | fixed | crash or hang | A write of words that never repeat killed the indexer that folded it |
+| [filter_sets_fill_memory](filter_sets_fill_memory.md) | fixed | crash or hang | A filter of many parts killed a node, with a set of rows for each part |
 | [first_write_never_set_aside](first_write_never_set_aside.md) | fixed | crash or hang | A namespace whose first write killed nodes was never set aside, and could not be deleted |
 | [forwarded_crowd_fills_memory](forwarded_crowd_fills_memory.md) | fixed | crash or hang | Thousands of small writes that other nodes passed on killed their owner |
 | [greedy_body](greedy_body.md) | fixed | crash or hang | One write of 140 KB killed a node while it was parsed |
@@ -109,6 +111,9 @@ There are 181: 6 open, 11 partly fixed, 162 fixed, 2 refuted.
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |
 | [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
+| [pinned_blocks_fill_memory](pinned_blocks_fill_memory.md) | fixed | crash or hang | Cold vector searches killed a node with the blocks and records that they fetched |
+| [scattered_ids_fill_memory](scattered_ids_fill_memory.md) | fixed | crash or hang | A small write with scattered ids killed the owner of a large namespace, after it was logged |
+| [scoring_cannot_be_stopped](scoring_cannot_be_stopped.md) | fixed | crash or hang | Some scores and prefixes kept a thread long after their client had gone |
 | [selected_ids_fill_memory](selected_ids_fill_memory.md) | fixed | crash or hang | A delete by filter that matched millions of rows killed a node |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
@@ -135,6 +140,7 @@ There are 181: 6 open, 11 partly fixed, 162 fixed, 2 refuted.
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
+| [long_scores_refused](long_scores_refused.md) | fixed | lost service | A ranking of eight million rows by times in nanoseconds got a 413 on a node of 1 GiB |
 | [long_shortlists_read_many_times](long_shortlists_read_many_times.md) | fixed | lost service | A cold search with a long shortlist read its segments many times over, and a deep one could outgrow a small node |
 | [lost_receipts](lost_receipts.md) | fixed | lost service | Lost receipts outlasted the deletion that is meant to repair a namespace |
 | [lost_roster](lost_roster.md) | fixed | lost service | With the roster lost or damaged, no command could reach the data again |

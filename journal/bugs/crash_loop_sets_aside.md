@@ -31,3 +31,5 @@ A short first pause alone would be over before a supervisor that backs off had r
 ## Attempts to break it
 
 Only by its author. Every node was replaced every 20, 45, 70 or 130 s for 25 minutes while reads of the log hung, under eight seeds each. A read was always answered a minute later.
+
+Someone else then read `failed_opens.rs`, with wrong clocks, restarts during a pause and more than sixteen processes in mind, and found nothing. They ran only its existing scenarios.

@@ -30,4 +30,4 @@ None caused a panic or a `$dist` that is not a number. One of them, and one of f
 Two more differ from exact fractions only among rows that show one `$dist`, and were left. Distances of 0 and 1 tie under a midpoint of 1e30, as they do in floats.
 And where a steep `Decay` underflows to 0, nulls come before long values. Making those tie was tried and dropped, since it lost the order of the long values.
 
-[The search for deadly requests](../deadly-requests.md) found that the wider scores made [ties fill a node](ties_fill_memory.md). A ranking of eight million rows by times in nanoseconds gets a 413 on a node of 1 GiB, for the 32 bytes that each row now takes.
+[The search for deadly requests](../deadly-requests.md) found that the wider scores made [ties fill a node](ties_fill_memory.md). They also had [a ranking by times in nanoseconds refused](long_scores_refused.md).

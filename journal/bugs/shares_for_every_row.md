@@ -25,6 +25,9 @@ A share with a piece that nearly fills a job, or overfills it, may be forecast u
 
 ## Attempts to break it
 
-Nobody but its author has tried. The test's 201 rows were split into 101 shares without the fix, and it allows 12.
+The test's 201 rows were split into 101 shares without the fix, and it allows 12.
 With counts printed, the seed showed seven shares halved into 58.
 With the fix switched on only for the merge that began after the faults, that one kept its seven, and the seed passed. It also passes with the fix on throughout.
+
+Someone else then made 2,000 rows searchable on real processes, with an indexer of 1 GiB. Eight of them had 8 MB of punctuation, or in a second namespace a million different words.
+The indexes were built in 6 s and 15 s, the indexer peaked at 0.18 GiB, and a search counted the right rows.

@@ -1,0 +1,29 @@
+# Cold vector searches killed a node with the blocks and records that they fetched
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `a_cold_search_among_short_vectors_asks_for_a_window_of_rows_at_a_time` in `crates/search/tests/search/many_rows.rs`; `a_small_filter_is_charged_for_the_blocks_that_it_pins` in `testing/simulation/tests/scenarios/bodies.rs`
+
+## How it showed
+
+Sixteen `kNN` queries, or sixteen calls of the recall endpoint, killed a node of 1 GiB that had eight million short vectors. So did sixteen `ANN` queries for 10,000 rows among four million, from far away.
+One `kNN` query among those took it to 992 MiB.
+
+## Cause
+
+A query's turn to pin blocks counted for at most 16 MiB, whatever it then pinned. A record counted only for its bytes, which for a short vector is a small part of what it takes.
+An exact scan filled its window by the cost of what was missing. If that was at first only the few blocks that say where rows are, it took in every row, and then asked for them all at once.
+The window for measuring a shortlist grew with the answer, to over a gigabyte.
+
+## Fix
+
+A query's key is charged for what it pins beyond two turns, and for its lists of what it lacks. A pinned record counts for its overhead. An exact scan keeps to its window in every round.
+The window for a shortlist was bounded by the fix to [long_shortlists_read_many_times](long_shortlists_read_many_times.md).
+
+## Cost
+
+Large cold queries can get a 429, and one that needs over 224 MiB of blocks at once on a node of 1 GiB gets a 413. A filter of 27,000 values, scattered over three columns of four million rows, was such a one.
+
+## Attempts to break it
+
+Nobody but its author has tried. [The search that found it](../deadly-requests.md) was run again after the fix.

@@ -1,0 +1,29 @@
+# A small write with scattered ids killed the owner of a large namespace, after it was logged
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `scattered_ids_are_looked_up_a_window_at_a_time` in `crates/search/tests/search/many_rows.rs`
+
+## How it showed
+
+Five namespaces each had four million ids of 64 bytes. One write to each deleted 20,000 of them, from all over. Their owner, a node of 1 GiB, passed its memory in two seconds.
+The entries were in the log by then, so the next node had the same work to do. By reading, one namespace with a gigabyte of ids would have killed every such node that opened it.
+
+## Cause
+
+To hide the rows that an entry replaces, its ids are looked up in every segment. That started afresh in each round, and so kept every page of ids that it had read. Nothing counted those.
+Opening without a checkpoint, publishing, following a head and judging tombstones did the same.
+
+## Fix
+
+[The look-ups](../../crates/search/src/segment/lookups.rs) keep their place, ask for a window of blocks at a time, and let go of those that are done with. Those that need over 2 MiB take turns, apart from queries.
+
+## Cost
+
+Where the ids are not cached, a commit or an opening takes one or two more round trips for each window of them. A window is 16 MiB on a node of 1 GiB, and a sixteenth of the pool for requests on larger ones.
+Four full windows are read at once, in order of asking, so one tenant's large look-ups can make another's wait.
+
+## Attempts to break it
+
+Nobody but its author has tried. [The search that found it](../deadly-requests.md) was run again after the fix. The five writes then took the node to 436 MiB, and their replay took the next to 376 MiB. The counts were right.
+The test with an unlimited window stands for the old code. The random histories of that crate now make their look-ups through this one, with nothing in memory.
