@@ -54,7 +54,10 @@ fn warm(query: &Query) -> Answer {
 fn tree(depth: u32, leaf: &Json) -> Json {
     match depth {
         0 => leaf.clone(),
-        _ => json!([if depth % 2 == 0 { "And" } else { "Or" }, vec![tree(depth - 1, leaf); 8]]),
+        _ => json!([
+            if depth.is_multiple_of(2) { "And" } else { "Or" },
+            vec![tree(depth - 1, leaf); 8]
+        ]),
     }
 }
 
