@@ -142,7 +142,7 @@ mod tests {
             let schema = Arc::new(Schema::new(ScalarType::Uint, vec![], vec![]));
             let held = Arc::downgrade(&schema);
             let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
-            let snapshot = Snapshot::open(schema, vec![], &reader).unwrap();
+            let snapshot = Snapshot::empty(schema);
             let query = Query { filter: None, output: Output::Aggregates(vec![]) };
             let (sender, passed) = oneshot::channel();
             scans.waiting.lock().push_back((
