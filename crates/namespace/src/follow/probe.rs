@@ -127,9 +127,6 @@ impl Prober {
             known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
         let (log, head) = self.read(&known).await?;
         check_head(&head, from, log.end)?;
-        if head.ahead_of_floor == Some(Aspect::Contents) {
-            return Err(unavailable("the floor has yet to reach the head"));
-        }
         self.check_end(&head, log.end).await?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
@@ -251,6 +248,13 @@ fn check_head(head: &Head, mut from: Applied, end: Position) -> Result<(), Error
     }
     if head.generation != from.generation || head.position > from.end {
         return Err(unavailable("the head has moved on"));
+    }
+    // The floor follows the owner's hearing of its swap, so waiting for it would hide that bug.
+    if planted("answer-while-replacing") {
+        return Ok(());
+    }
+    if head.ahead_of_floor == Some(Aspect::Contents) {
+        return Err(unavailable("the floor has yet to reach the head"));
     }
     Ok(())
 }
