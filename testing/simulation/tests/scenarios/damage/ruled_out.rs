@@ -24,6 +24,13 @@ async fn go_back_one_owner(rig: &Rig) -> (Objects, Objects, Rows) {
     (older, exact, expected)
 }
 
+/// The old head is believed, since the claim does not see that the second epoch has been begun.
+async fn open_with_first_entry_hidden(rig: &Rig) {
+    let entry = rig.replace(&slot(NAME, 2, 0), None);
+    rig.rows(NAME).await.unwrap();
+    rig.replace(&slot(NAME, 2, 0), entry);
+}
+
 /// The guide's steps for a head that rules out an object. Gives the objects that were moved out.
 async fn follow_the_guide(rig: &Rig, exact: &Objects, has_floor: bool) -> Vec<String> {
     assert!(rig.damage().await.iter().any(|it| it.contains("rules out")));
@@ -79,7 +86,7 @@ fn a_later_owners_entries_are_not_collected_under_a_head_that_went_back_with_its
             if is_released_first {
                 let _unswept = rig.world.refuse_listings(NODE);
                 rig.restart_node().await;
-                rig.rows(NAME).await.unwrap();
+                open_with_first_entry_hidden(rig).await;
                 rig.fleet.stop(NODE).await;
             }
             rig.restart_node().await;
@@ -320,7 +327,7 @@ fn an_owner_notices_an_old_head_as_soon_as_it_would_delete_what_it_inherited() {
             rig.replace(key, Some(older[key].clone()));
         }
         restart_unswept(rig).await;
-        rig.rows(NAME).await.unwrap();
+        open_with_first_entry_hidden(rig).await;
         sleep(SWEEPING_TIME).await;
         assert!(rig.world.storage.read(&slot(NAME, 1, 0)).is_some(), "the true head needs it");
         assert_eq!(rig.rows(NAME).await, Err(500));
