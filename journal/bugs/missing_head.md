@@ -34,6 +34,10 @@ In an upgraded cluster, a request to a name that was never used takes one listin
 
 Listing for every request to an unused name closes what is left, and was built and tested. It breaks the promise that no write or query lists the bucket, and adds a round trip to every 404 and first write, against a loss of three particular objects at once. The condition is `may_lack_floor` in `Registry::acquire`.
 
+Without a listing, a request can read only keys that follow from the name. Beside those three, they are the log's slots. A claim now reads [the first slot of its epoch](wrong_head.md), so no write starts the name anew while the very first entry, or a seal in its place, is there.
+Once that has been collected, all that is left has random bits in its key, or is a seal at a slot that nothing points to. Every read then finds what it would for a name that was never used.
+A fourth object, in the namespace's own folder, would make it take four losses in place of three. It was not built, since a deleted namespace is promised to leave only seals there, and a seal in every log would show where users expect an empty one.
+
 ## Attempts to break it
 
 With the head and the floor both lost, a write got a 200 and started the namespace anew, until the object under `names/` was added.

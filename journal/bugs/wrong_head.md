@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file
-- **Left:** A head that goes back together with its floor is believed until a sweep or the census has listed the namespace, within about an hour. The newer segments are kept, and it then gives errors. If they are lost too, or there are none, as after a change of settings, nothing can notice an old head whose floor is old or lost. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
+- **Left:** A head that goes back together with its floor is believed, unless the next epoch's first entry or seal is still there, until its owner, a sweep or the census has listed the namespace, within about an hour. The newer segments are kept, and it then gives errors. If they are lost too, or there are none, as after a change of settings, nothing can notice an old head whose floor is old or lost. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
 
 ## How it showed
 
@@ -26,13 +26,25 @@ So the id of each object now holds its [claim's stamp](head_of_another_cluster.m
 the log nor the head has, shows that the head is old. `verify` checks that, and so does a claim that finds no floor, before it swaps anything. So does every listing for orphans, before any is collected.
 An owner that finds such an object gives the namespace up, and raises the floor so far that it refuses every head until an operator has put the right ones back.
 
-**What remains.** Beside its own floor, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state and takes writes, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).
+A claim also reads the first slot of the epoch that it begins, beside its swap. An entry or a seal there shows that the epoch has been begun before, and the claim fails in the same way, before any answer.
+`the_first_slot_of_its_own_epoch_shows_a_claim_that_its_head_and_floor_went_back` tests that.
+
+**What remains.** Beside its own floor, and with that slot empty, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state and takes writes, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).
 If the newer objects are lost too, the bucket is exactly what it once was, and nothing can notice. An old head of a copy's destination looks like a copy that was abandoned, unless a write or a claim has followed.
 A namespace of an earlier build has no floor until this build first opens it, and its head does not say whose it is. Another's head is then noticed only if it names a segment.
 
+## What failed
+
+Reading predictable keys was tried, and closes only the case above. Without a listing, a claim can read only keys that follow from the name, the old head and the old floor. Those are the head, the floor, the object under `names/`,
+the objects that the old head names, and log slots. Once the true history has folded and collected its entries, the slots near the old position and at the start of each epoch are as empty as they were. A tidy release leaves no seal,
+and any other seal is at a slot that only the true head knows. All that is newer has random bits in its key. So if the objects that the old head names are there, each such read finds what it found when that head was current.
+
+Only further objects would help: ones that are written once, under keys that follow from a revision, and that outlive the entries. Keeping one for each binary prefix of the latest revision would let a claim notice any older head with a few GETs.
+That was not built. It adds a PUT and a deletion to most swaps of a head, leaves more objects behind a deleted namespace than is promised, and still fails if the newer objects are lost too.
+
 ## Cost
 
-A claim makes one more GET beside that of the head, and a GET and a PUT afterwards. A probe makes one more GET. An owner makes at most one more PUT a second, besides those that are waited for.
+A claim makes one more GET beside that of the head, one beside its swap, and a GET and a PUT afterwards. A probe makes one more GET. An owner makes at most one more PUT a second, besides those that are waited for.
 A deletion, a copy and a change of settings take one more round trip. A claim that finds no floor lists the namespace. An object id has 48 random bits beside its stamp and slot, where it had 96.
 Each name that was ever claimed has one more small object. A namespace and its branch no longer share blocks that are cached singly.
 

@@ -29,6 +29,7 @@ use freshet_storage::errors::{not_found, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::{Replay, Room, short_of_memory};
 use freshet_storage::marker::put_marker;
+use freshet_storage::newer_objects::check_epoch_is_new;
 use freshet_storage::paths;
 use futures::future::OptionFuture;
 use tokio::sync::oneshot;
@@ -290,6 +291,7 @@ async fn swap_and_load(
 ) -> Result<(Tag, State), Error> {
     let Context { host, bucket, .. } = &**context;
     let claim = swap(context, name, expected, head);
+    let claim = Box::pin(check_epoch_is_new(host, bucket, (name, head), claim));
     let room = &Arc::new(Room::new(host, &context.memory));
     // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
     // that it needs had been collected. Sealing waits, since only a claim gives leave to write.

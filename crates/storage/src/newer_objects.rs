@@ -18,7 +18,8 @@ use freshet_host::Host;
 use freshet_model::{Error, Name};
 
 use crate::claims::Provenance;
-use crate::errors::damaged;
+use crate::errors::{damaged, report_damage};
+use crate::floor::{Floor, SavedFloor};
 use crate::head::{Head, SavedHead};
 use crate::log::{Record, SEAL_BYTES, read_record};
 use crate::old_entries::OldEntries;
@@ -41,6 +42,34 @@ pub async fn check_none_is_newer(
         Finding::RuledOut(part) => Err(rules_out(name, part)),
         Finding::Strays(strays) => Ok(strays),
     }
+}
+
+/// Fails if the epoch that `head` is to begin has been begun before, so that the claim rests on an old
+/// head. It needs no listing. `claim` saves that head meanwhile, and nothing else may be written yet.
+pub async fn check_epoch_is_new<T>(
+    host: &Host,
+    bucket: &Bucket,
+    (name, head): (&Name, &Head),
+    claim: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let first = head.epoch.start();
+    let (claimed, record) = futures::join!(claim, read_record(host, bucket, name, first));
+    let claimed = claimed?;
+    match record {
+        Ok(Some(_)) => {}
+        Ok(None) | Err(Error::Damaged(_)) => return Ok(claimed),
+        Err(error) => return Err(error),
+    }
+    // If we were slow, it is a successor's seal. A second read rules out a single wrong reply.
+    let is_there = read_record(host, bucket, name, first).await?.is_some();
+    let latest = SavedHead::read(bucket, name).await?;
+    if !is_there || latest.is_none_or(|latest| latest.head.token != head.token) {
+        return Ok(claimed);
+    }
+    let error = rules_out(name, Part::Log(first));
+    report_damage(name, &error);
+    SavedFloor::default().raise(bucket, name, Floor::HIGHEST).await?;
+    Err(error)
 }
 
 /// The size of each part that is `listed`.

@@ -335,3 +335,34 @@ fn an_owner_notices_an_old_head_as_soon_as_it_would_delete_what_it_inherited() {
         check_repaired(rig, expected).await;
     });
 }
+
+/// The slot holds a later owner's entry, or the seal of one that wrote nothing.
+#[test]
+fn the_first_slot_of_its_own_epoch_shows_a_claim_that_its_head_and_floor_went_back() {
+    for idle_owners in [0, 1] {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.write(NAME, &[1, 2, 3], &[]).await;
+            let older = rig.objects();
+            for _ in 0..=idle_owners {
+                rig.restart_node().await;
+                rig.rows(NAME).await.unwrap();
+            }
+            rig.write(NAME, &[4], &[1]).await;
+            let expected = rig.rows(NAME).await;
+            rig.kill_all_and_let_requests_land().await;
+            let exact = rig.objects();
+            for key in [HEAD, FLOOR] {
+                rig.replace(key, Some(older[key].clone()));
+            }
+            let unswept = rig.world.refuse_listings(NODE);
+            for _ in 0..2 {
+                rig.restart_node().await;
+                assert_eq!(rig.rows(NAME).await, Err(500));
+            }
+            drop(unswept);
+            assert_eq!(follow_the_guide(rig, &exact, true).await, [""; 0]);
+            check_repaired(rig, expected).await;
+        });
+    }
+}
