@@ -26,4 +26,5 @@ An owner that deletes anything which it inherited makes one listing, reads the h
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else wrote a case for real processes, in which 42 heads go back by one to three claims and are then used in seven ways. The old build deleted entries in 12 of them.
+With this fix, and with a claim's [look at its epoch's first slot](wrong_head.md), none was deleted. That look alone stops those cases, so only the simulation has tested the listing.
