@@ -67,3 +67,5 @@ No pages differed from one search: with ties, under `limit.per`, or when they to
 
 With the one effort, its author compared four pages of unequal sizes with one search, in four states of a namespace of up to 12,000 rows, from mostly unindexed to wholly indexed. There were 600 queries by `ANN`, and 30 each by BM25, by a sum of scores,
 by one key and by two, by BM25 under `limit.per`, by `kNN`, fused with and without `ANN`, and as a multi-query. None differed, and no page changed when the rows were indexed. Nobody else has tried the one effort.
+The cases that first showed the bugs of recall, and [waits_look_busy](waits_look_busy.md), pass with it on a development build. This bug's own case, which reads its rows from the bucket, repeated no row in 1,000 queries. It took 863 s on an
+overloaded machine, after a first run had been stopped at 460 s. Two [long cold queries](long_cold_query.md) were answered, after 32 and 34 s.

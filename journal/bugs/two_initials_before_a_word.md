@@ -38,3 +38,6 @@ Reading a query's `A.I.` as two words as well would make it find `§ 2(a)(i)`.
 
 Someone else had `2dae3d4` index eight such texts, and searched them with this fix. Ten phrases and a BM25 score came out the same on the old segments, on an unindexed copy, and after the segments had been rewritten.
 Comparing them with the old build's answers found [initials_by_case](initials_by_case.md), and the miss of `Schedule D`, which that build found.
+
+The author of that miss's fix had `2dae3d4` and `f357e41` each index fifteen such texts. Sixteen queries, as phrases, tokens, BM25 and `ContainsNear`, came out the same on the old segments, on an unindexed copy, and after the rebuild.
+Every phrase found all that `2dae3d4` had found. Of what `f357e41` had found, only the spelling named under Cost was lost. The case of [small_promises](small_promises.md) still holds. Nobody else has tried this fix.
