@@ -69,3 +69,4 @@ With the one effort, its author compared four pages of unequal sizes with one se
 by one key and by two, by BM25 under `limit.per`, by `kNN`, fused with and without `ANN`, and as a multi-query. None differed, and no page changed when the rows were indexed. Nobody else has tried the one effort.
 The cases that first showed the bugs of recall, and [waits_look_busy](waits_look_busy.md), pass with it on a development build. This bug's own case, which reads its rows from the bucket, repeated no row in 1,000 queries. It took 863 s on an
 overloaded machine, after a first run had been stopped at 460 s. Two [long cold queries](long_cold_query.md) were answered, after 32 and 34 s.
+On ten million rows of 33 dimensions in the bucket, a node of 512 MiB answered top 1, 10 and 100 in under 3 s each. Of 24 queries at once it answered 8 and gave the rest a 429, within 369 MiB.
