@@ -152,8 +152,9 @@ impl Sequencer {
         let receipt = issue(identity, answer.as_ref(), false, age);
         let description =
             answer.as_ref().ok().and_then(|it| descriptions::issue(identity, it, age));
-        if receipt.is_some() && self.schema.is_some() {
-            let bytes = description.as_ref().map_or(0, Receipt::backlog_bytes);
+        let bytes = description.as_ref().map_or(0, Receipt::backlog_bytes);
+        // Even if the namespace has been deleted, a later batch of this group may create it again.
+        if receipt.is_some() && (self.schema.is_some() || bytes > 0) {
             backlog.reserve(bytes, now)?;
             self.group.reserved_bytes += bytes;
         }
@@ -203,6 +204,8 @@ impl Sequencer {
         if !writes.is_empty() || schema_changed {
             self.updated_at = wall_time;
         } else if receipts.is_empty() {
+            // Room may have been taken for receipts that were saved outside the log.
+            backlog.unreserve(reserved_bytes);
             return None;
         }
         let schema = self.schema.clone().expect("a batch that is admitted brings its schema");
@@ -366,6 +369,31 @@ mod tests {
         assert_eq!(verdict, Ok(Verdict::Repeat(Ok(WriteOutcome::default()))));
         let entry = fixture.close().unwrap();
         assert_eq!((entry.position, entry.receipts.len()), (START.next(), 1));
+    }
+
+    #[test]
+    fn a_description_that_finds_its_namespace_deleted_takes_room_only_if_it_is_logged() {
+        let keyed =
+            Identity::Keyed { key: RequestHash(7), is_key_random: false, request: RequestHash(8) };
+        for is_created_again in [false, true] {
+            let mut fixture = Fixture::new();
+            let outcome =
+                WriteOutcome { description: Some(vec![0; 1000].into()), ..Default::default() };
+            let Fixture { sequencer, backlog, .. } = &mut fixture;
+            sequencer.record(keyed, Ok(outcome), backlog, Default::default()).unwrap();
+            if !is_created_again {
+                assert_eq!(fixture.sequencer.take_unlogged_receipts().len(), 2);
+                assert!(fixture.close().is_none());
+                fixture.delete(&[1, 2, 3]);
+                continue;
+            }
+            fixture.delete(&[]);
+            let draft =
+                fixture.sequencer.close(START.slot, &mut fixture.backlog, Default::default());
+            let draft = draft.unwrap();
+            let logged: u64 = draft.receipts.iter().map(Receipt::backlog_bytes).sum();
+            assert!(logged > 0 && draft.reserved_bytes == logged);
+        }
     }
 
     #[test]
