@@ -123,6 +123,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Availability | A query whose reads only trickle is held for up to 58 s, where it was 12. One that advances is held for up to five minutes more | [long_cold_query](bugs/long_cold_query.md) |
 | Availability | Without a lease, an overloaded node's queries wait up to 0.2 s longer. An SDK's repeat of a write waits up to 20 s for room before its 429. An overloaded link refuses some cold queries that would just have been answered | [bursts_stay_overloaded](bugs/bursts_stay_overloaded.md), [repeat_told_unknown](bugs/repeat_told_unknown.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Availability | A deadly namespace kills about three more nodes. A node that has just started waits up to five minutes before it tries one that is set aside | [crash_loop_sets_aside](bugs/crash_loop_sets_aside.md) |
+| Availability | While the bucket is slow for everybody, a node that has lost it is evicted only after three round trips | [shared_slowness](bugs/shared_slowness.md) |
 | Availability | A new connection to a port that idle ones or a new flood have filled waits up to 3 s, where it was one | [small_port_fails_handover](bugs/small_port_fails_handover.md) |
 | Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |
 | Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |

@@ -1,9 +1,8 @@
 # When the bucket turns slow for every process, healthy ones are evicted or withdraw
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
 - **Test:** `nobody_is_evicted_when_the_bucket_turns_slow_for_them_all` in `testing/simulation/tests/scenarios/health.rs`; `a_process_does_not_withdraw_on_the_old_word_of_a_peer_that_it_no_longer_pings` in `crates/cluster/src/self_check.rs`
-- **Left:** If the bucket suddenly takes around a second for everybody, a healthy process can be evicted and rejoin, or withdraw for 30 s or more. Its namespaces move, and writes that it held can get a 503. `nobody_is_evicted_when_the_bucket_turns_slow_for_them_all` and `a_process_does_not_withdraw_on_the_old_word_of_a_peer_that_it_no_longer_pings` are expected to fail.
 
 ## How it showed
 
@@ -19,4 +18,16 @@ The second test stages that. That withdrawal, and one in an earlier try, each ca
 
 ## Fix
 
-None was tried. A longer wait before evicting would delay the takeover from a node that really has lost the bucket. A withdrawal could count only figures that were heard after its symptoms began.
+A process evicts a peer that is cut off only once that peer has waited three times as long as the process's own latest answered read is old. A peer's delay to the bucket is believed for 2 s,
+which is less than symptoms must last.
+
+Both tests were expected failures, and now pass. In four more runs of the case, on a debug build and an overloaded machine, nobody was evicted and nobody withdrew.
+
+## Cost
+
+While the bucket takes a second for everybody, a node that has really lost it is evicted after about three seconds. At the usual 100-200 ms the rule should add no wait, which was not measured.
+A process can still turn unready for a moment: 23 of 3,555 probes in those runs found that.
+
+## Attempts to break it
+
+None yet.

@@ -36,6 +36,9 @@ const NEWCOMER_GRACE: Duration = Duration::from_secs(2);
 const RECOVERY_GRACE: Duration = Duration::from_secs(3);
 /// A read of ours sent this long after a peer's trouble began shows that we do not share it.
 const OUTAGE_SKEW: Duration = Duration::from_millis(200);
+/// A peer is cut off alone only if the bucket has left it waiting for this many of our own round trips.
+/// When it turns slow for everybody, the first reply reaches some processes before others.
+const SILENT_ROUND_TRIPS: u32 = 3;
 
 /// A request for the shell to send.
 #[derive(Debug, PartialEq, Eq)]
@@ -243,7 +246,11 @@ impl Peer {
 
     fn is_cut_off_alone(&self, Health { now, reach, .. }: Health) -> bool {
         let since = self.watch.as_ref().and_then(|watch| watch.cut_off_since);
-        since.is_some_and(|since| reach.answered >= since + OUTAGE_SKEW * 2)
+        let is_alone = |since| {
+            reach.answered >= since + OUTAGE_SKEW * 2
+                && now - since >= (now - reach.answered) * SILENT_ROUND_TRIPS
+        };
+        since.is_some_and(is_alone)
             && reach.recovered.is_none_or(|recovered| now - recovered >= RECOVERY_GRACE)
     }
 }

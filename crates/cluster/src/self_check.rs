@@ -25,6 +25,9 @@ const MAX_SAMPLE: Duration = Duration::from_millis(600);
 const AVERAGED_PINGS: u32 = 5;
 /// What a peer has said is believed for this long.
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
+/// The same for its delay to the bucket. This is less than symptoms must last, so that a figure from
+/// before they began is never enough.
+const DELAY_BELIEVED_FOR: Duration = Duration::from_secs(2);
 /// Symptoms must last for this long, which outlasts the average of one stall.
 const MIN_AILING: Duration = Duration::from_secs(3);
 /// A process returns after this long without symptoms. Some show only under load, so the time is
@@ -140,7 +143,11 @@ impl SelfCheck {
     ) -> Verdict {
         self.peers.retain(|_, peer| now - peer.heard_at < BELIEVED_FOR);
         let own = self.signs(bucket);
-        let peers = self.peers.values().map(|peer| peer.signs);
+        let peers = self.peers.values().map(|peer| {
+            let is_recent = now - peer.heard_at < DELAY_BELIEVED_FOR;
+            let bucket_delay = if is_recent { peer.signs.bucket_delay } else { own.bucket_delay };
+            Signs { bucket_delay, ..peer.signs }
+        });
         let may_withdraw = own.is_withdrawn || peers.clone().all(|peer| !peer.is_withdrawn);
         let worst = peers.map(|peer| compare(own, peer)).max();
         let mut verdict =
@@ -261,13 +268,12 @@ mod tests {
 
     /// The ring has just changed, so one peer's last word is from before the trouble.
     #[test]
-    #[should_panic(expected = "known bug shared_slowness")]
     fn a_process_does_not_withdraw_on_the_old_word_of_a_peer_that_it_no_longer_pings() {
         let as_slow = Signs { bucket_delay: SLOW.delay, ..WELL };
         assert_eq!(Story::default().live(4, SLOW, [1, 1], as_slow), Work);
         let story = &mut Story::default();
         story.check.on_ping(founder(2), ms(1), Some(WELL), at(0));
-        assert_eq!(story.live(4, SLOW, [1, 1], as_slow), Work, "known bug shared_slowness");
+        assert_eq!(story.live(4, SLOW, [1, 1], as_slow), Work);
     }
 
     #[test]

@@ -117,7 +117,6 @@ fn nobody_gives_way_when_the_bucket_refuses_them_all() {
 
 /// When calls turn slow, the first reply comes later to some processes than to others.
 #[test]
-#[should_panic(expected = "known bug shared_slowness")]
 fn nobody_is_evicted_when_the_bucket_turns_slow_for_them_all() {
     tell(
         |_| {},
@@ -130,7 +129,7 @@ fn nobody_is_evicted_when_the_bucket_turns_slow_for_them_all() {
                     sleep(ms(10_000)).await;
                 }
             }
-            assert_eq!(storage.roster().unwrap().version, version, "known bug shared_slowness");
+            assert_eq!(storage.roster().unwrap().version, version);
         },
     );
 }
