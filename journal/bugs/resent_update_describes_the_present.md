@@ -37,5 +37,6 @@ Two shorter ways were weighed, and not built. A 404 would tell a client whose fi
 None yet by anyone but its author, who sent seven updates twice each, and compared whole replies after more writes, a takeover, a deletion and another takeover.
 Each test was seen to fail with its part of the fix switched off. The race with a deletion was run again on real processes, and all 200 updates got a definite answer.
 
-A seed with a planted bug then showed a panic in the fix. An update that changed nothing reached the sequencer just after a deletion, and so took no room for its description. A write in the same group created the
-namespace again, and the entry held more than had been reserved. The room is now always taken: `a_description_that_finds_its_namespace_deleted_takes_room_only_if_it_is_logged`.
+A seed with a planted bug then showed a panic in the fix: an entry held more than had been reserved. It went away when descriptions were not counted. Reading found one way for that to happen. An update that changes nothing
+reaches the sequencer just after a deletion, and so takes no room for its description. A write in the same group then creates the namespace again. The room is now always taken, which
+`a_description_that_finds_its_namespace_deleted_takes_room_only_if_it_is_logged` checks. That test was not run without the change, nor the seed with it.
