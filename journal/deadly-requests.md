@@ -18,5 +18,31 @@ The builds were `1c6e50c` for the first three rows and `f0e6a48` for the others.
 Ordinary use was tried on a node and an indexer of 1 GiB: 140,000 passages with vectors in batches of 10,000, and 450,000 short rows full of identifiers. The only refusals were 429s for a full backlog,
 and 409s for the 50 s in which an attribute that had been made searchable was indexed.
 
-**This search found something, and no later one has found nothing.** Nodes of 4 GiB only loaded rows, and were not attacked. Neither was `freshet dev` tried.
-Every death among many rows came of a list that grows with the namespace, and the generated tests have at most 300,000 rows, so the next search should begin there.
+Every death among many rows came of a list that grows with the namespace, and the generated tests have at most 300,000 rows, so the next search began there.
+
+## The second search
+
+Someone else, who had written none of the fixes above, attacked release builds of `69a4e38` and `f357e41`, which have the same code, with the same watchdog and bystander. They then fixed what they found, and ran it all again.
+There were three namespaces: eight million rows with one word and a time in nanoseconds; eight million equal vectors; and four million rows with ids of 64 bytes, a word of their own, an array and a vector.
+Each query was sent alone, and then 16 at once for each GiB. The bystander got no wrong answer.
+
+| Attack | Before, on 1 GiB | After the fixes |
+|---|---|---|
+| Tied scores, `ANN` among equal vectors, and deleting every row by filter, from the table above | No death | The same |
+| `kNN` and recall among equal vectors, and a deep `ANN` from far away | [Killed the node](bugs/pinned_blocks_fill_memory.md) | At most 0.6 GiB |
+| Trees of 4,096 filters in a delete, a query and a score; 32 patterns in a score | [Killed the node, or nearly](bugs/filter_sets_fill_memory.md) | At most 0.5 GiB |
+| Deletes of scattered ids in five copies, and their replay | [Killed the node](bugs/scattered_ids_fill_memory.md) | 0.45 GiB |
+| 60 curves in a score, and a prefix of four million words | [Went on without a client](bugs/scoring_cannot_be_stopped.md) | They stop |
+| Scores of times in nanoseconds | [Got a 413](bugs/long_scores_refused.md) | Answered rightly |
+| Orders, sort keys, deep offsets, pages of an export, limits on groups, aggregates, groupings, phrases, proximity, 250 keyword queries in a score, computed scores, long lists, fusion, and patches by filter and by id | No death | The same. Four scattered patches at once reached 824 MiB |
+| Unfinished requests of five kinds, 14,000 forwarded ones, and a takeover beside uploads | At most 0.64 GiB | The same |
+| 60 namespaces opened cold at once and replayed, and 3,000 small ones | 730 MiB | No death |
+| A new tokenizer and a dropped attribute over four million rows, against an indexer of 1 GiB, and then `freshet export` | No death. The index was not finished in two minutes, nor the export in 20 s | The same |
+| A first text index over huge rows among small ones | Built in 15 s | Not built in 75 s in the one run, which was starved of CPU |
+| Up to 1.1 million deletes and their purge, beside a second node that was asked to follow | Not run | No death. In one run [the indexer reached 1.00 GiB](bugs/abandoned_reads_stay.md) |
+| `freshet dev` with one node, under loads and greedy queries | [Its default limits were too high](bugs/dev_overcommits_memory.md), by reading | With limits of 1 GiB, the node reached 0.70 GiB |
+| The queries and writes over those three namespaces, on a node of 4 GiB | Not run | No death. The highest peak was 2.3 GiB |
+
+**This search found something too, and its last run was made by the author of its fixes.** That run killed no process, but it proves less than it might. The machine had four times as many runnable threads as cores,
+so many queries ran out of time before they had done their worst, above all on 4 GiB. The follower was not ready within the 15 s that it was given, so following was mostly read and not attacked.
+Long vectors among millions of rows were not tried, and neither were several keys at once against them.

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 187: 5 open, 11 partly fixed, 169 fixed, 2 refuted.
+There are 188: 5 open, 11 partly fixed, 170 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -91,6 +91,7 @@ There are 187: 5 open, 11 partly fixed, 169 fixed, 2 refuted.
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
+| [abandoned_reads_stay](abandoned_reads_stay.md) | fixed | crash or hang | What an indexer's abandoned job had read stayed in memory beside the next job's |
 | [arriving_messages_fill_memory](arriving_messages_fill_memory.md) | fixed | crash or hang | Bodies that several routers forwarded at once killed their owner |
 | [azure_branches_fill_memory](azure_branches_fill_memory.md) | fixed | crash or hang | On Azure, one key's branches took the node past its memory |
 | [backlog_outgrows_memory](backlog_outgrows_memory.md) | fixed | crash or hang | A backlog of deletes took four times its charge, and stopped the queries of other namespaces |

@@ -370,11 +370,25 @@ impl Indexer {
             let start = BlockKey { object: contents, offset: range.start };
             let bytes = self.bucket.get_range(&key, range).await.map_err(unreachable)?;
             let bytes = bytes.ok_or_else(|| missing(&key))?;
-            let split = move || Block::split(start, &bytes);
-            self.host.compute(lane, split).await.map_err(|error| damaged(&key, error))
+            let split = compute_on(&self.host, lane, bytes, move |it| Block::split(start, it));
+            split.await.map_err(|error| damaged(&key, error))
         };
         stream::iter(ranges).map(read).buffer_unordered(CONCURRENT_READS).try_concat().await
     }
+}
+
+/// Runs `work` on `input`, which is freed as soon as the caller has gone. An abandoned job gives up its
+/// memory at once, so what it has read must not stay in the lane's queue while the next job reads more.
+async fn compute_on<I: Send + Sync + 'static, T: Send + 'static>(
+    host: &Host,
+    lane: Lane,
+    input: I,
+    work: impl FnOnce(&I) -> T + Send + 'static,
+) -> T {
+    let input = Arc::new(input);
+    let lent = Arc::downgrade(&input);
+    let output = host.compute(lane, move || lent.upgrade().map(|input| work(&input))).await;
+    output.expect("the caller has kept the input")
 }
 
 #[cfg(test)]
@@ -383,6 +397,19 @@ mod tests {
     use freshet_scripted::{Fate, Scripted, ms};
 
     use super::*;
+
+    #[tokio::test]
+    async fn what_an_abandoned_job_has_read_does_not_wait_for_a_busy_thread() {
+        let (host, (finish, finished)) = (Host::system(1), std::sync::mpsc::channel::<()>());
+        let mut busy = Box::pin(host.compute(Lane::Background, move || finished.recv()));
+        assert!(futures::poll!(&mut busy).is_pending());
+        let read = Arc::new(());
+        let mut abandoned = Box::pin(compute_on(&host, Lane::Background, read.clone(), |_| ()));
+        assert!(futures::poll!(&mut abandoned).is_pending());
+        drop(abandoned);
+        assert_eq!(Arc::strong_count(&read), 1);
+        drop(finish);
+    }
 
     /// It takes all of its class's memory, and fails once it has read that its input is missing.
     fn job(is_urgent: bool, timeout_factor: u32) -> Job {
