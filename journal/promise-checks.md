@@ -99,6 +99,18 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `f357e41` | fourth | tight | 891530 | 53 | 71,703 | 19,048 | 8,243 | 12,846 | 59 | W7, D2 | none |
 | `f357e41` | fourth | long | 581352 | 9 | 57,651 | 14,830 | 97,301 | 14,732 | 55 | B11, B14, W7, L7, L9, D2 | none |
 | `f357e41` | fourth | tight --lease 1s | 87821 | 52 | 77,934 | 20,912 | 7,898 | 12,660 | 57 | B14, W7, D2 | B6 (1) |
+| `f357e41` | fourth | default | 715145 | 58 | 73,630 | 19,583 | 9,374 | 13,831 | 58 | D1, D3, D4 | none |
+| `f357e41` | fourth | tight-lease0 | 166946 | 49 | 73,803 | 19,551 | 9,054 | 13,782 | 59 | W7, D2 | none |
+| `d73ec1e` | fourth | tight --pace 0.5 | 204239 | 48 | 42,023 | 16,438 | 8,191 | 8,363 | 59 | W7, D2 | none |
+| `d73ec1e` | fourth | storm --lease 1s --pace 0.5 | 523982 | 99 | 42,284 | 16,247 | 2,494 | 10,923 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `d73ec1e` | fourth | storm --pace 0.5 | 933877 | 103 | 39,716 | 14,650 | 4,060 | 12,490 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `d73ec1e` | fourth | long --pace 0.5 | 415886 | 10 | 33,929 | 12,955 | 46,638 | 11,245 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `d73ec1e` | fourth | tight --lease 1s --pace 0.5 | 250224 | 49 | 44,115 | 17,681 | 6,306 | 7,394 | 58 | B14, W7, D2 | none |
+| `3ac7efde` | fourth | default | 44653 | 49 | 73,285 | 20,574 | 7,501 | 12,216 | 58 | D1, D3, D4 | none |
+| `3ac7efde` | fourth | storm | 197066 | 92 | 68,473 | 17,615 | 3,487 | 15,725 | 53 | B11, B14, W7, L9, L10, L11, D2 | B6 (1) |
+| `3ac7efde` | fourth | starved | 900582 | 47 | 61,153 | 16,313 | 7,372 | 19,385 | 57 | W7, D2 | L7 (1), L10 (14) |
+| `3ac7efde` | fourth | keys | 770432 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `3ac7efde` | first | tight | 936584 | 55 | 71,817 | 17,361 | 6,475 | 12,654 | 55 | B14, W7, D2 | W4 (6), L2 (69), L3 (69) |
 
 <!-- end of runs -->
 
@@ -125,8 +137,13 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | L7, in the same run | Harmless resends were still refused as deadly when a rolling restart began. That is what is left of [innocent_resend_refused](bugs/innocent_resend_refused.md). |
 | L7, in `storm` 326505 | A resend was given up when its owner was killed 8 s after another node, and was still refused when a rolling restart began 10 s later. That is [innocent_resend_refused](bugs/innocent_resend_refused.md) again. |
 | B6, in `starved` 952486 and `storm --lease 1s` 5944 | Three writes with no header landed after their resends and later changes: one over a lossy link, and two while clients were cut off from a node. That is [plain_resend](bugs/plain_resend.md). |
-| L7, in `starved` 952486 | One search outlasted its snapshot, as in [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). And a pin with no key got "outcome unknown" while an indexer restarted. The restart was not the cause: the pin had raced the deletion of its namespace. With no fault at all, 22 of 50 such races ended so, and none of 50 with a key. |
+| L7, in `starved` 952486 | One search outlasted its snapshot, as in [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). And a pin with no key got "outcome unknown" while an indexer restarted. The restart was not the cause: the pin had raced the deletion of its namespace. With no fault at all, 22 of 50 such races ended so, and none of 50 with a key. At `d73ec1e` none of either did. |
 | B6, in `tight --lease 1s` 87821 | An attempt with no header was sent to a node behind a lossy link, and landed after its resend and a later delete. That is [plain_resend](bugs/plain_resend.md). |
+| L10, in `starved` 900582 | In an outage of 10 s, every node began to refuse at once only after about 6 s. No earlier run of `starved` here showed that. By reading, it came with the fix of [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md): silence now counts from the last byte that arrived, and replies under the link's cap may have gone on arriving after the cut. That was not confirmed. |
+| L7, in the same run | One search of the large namespace reached its 12 s during a rolling restart, on nodes with no grace period and a full link. It was not traced further. |
+| B6, in `storm` 197066 | An attempt with no header landed after its resend and a later delete, once clients had been cut off from a node. That is [plain_resend](bugs/plain_resend.md). |
+
+The runs of `d73ec1e` are of a debug build, at half the load.
 
 ## What the first version reports now
 
@@ -143,6 +160,7 @@ Anyone who has the first version may run it on a later build. At `2ccaaba` it re
 | B6 | [plain_resend](bugs/plain_resend.md), as at `2dae3d4`. | Sometimes |
 
 At `69a4e38` it was run again, in `tight` and `default`. Every violation of W4 was that 400, and every one of L2 and L3 that 422. All 22 of L7 were one copy, whose client went on resending after "outcome unknown".
+At `3ac7efde`, in `tight`, it reported only the 400 and the 422.
 
 ## Checked by hand
 
@@ -152,10 +170,13 @@ The commands of the README, the tutorial, and the pages on the API, the tools, m
 | Result | Promises |
 |---|---|
 | Held in the cases tried, which leave out those of the open bugs | B15, W9-W18, Q15-Q21, Q23, Q24, Q26, N7-N10, N12, F2-F8, F10, L14, L18, L19, L21, D5-D8, K1-K6, K8, S1, S2, S4, S5, S7, S8, S11, T4-T7, T9 and T10. Of Q22, that no query is written down, and of Q25, the Python SDK |
-| Broken | B10, S3 and T3: a process that joined on an old roster carried it past its intact floor, so that a node which had slept through its eviction served a deleted row, in four runs of four. `verify` passed that roster. See [old_roster](bugs/old_roster.md) |
+| Broken | B10, S3 and T3: a process that joined on an old roster carried it past its intact floor, so that a node which had slept through its eviction served a deleted row, in four runs of four. `verify` passed that roster. At `d73ec1e` the node refused in both runs, and `verify` failed. See [old_roster](bugs/old_roster.md) |
 | | L12: [shared_slowness](bugs/shared_slowness.md) |
 | | T8: [guide_loses_its_indexer](bugs/guide_loses_its_indexer.md) |
 | Not tried | B16, F9, L13, L15-L17, L20, K9, S6, S9 and S10 |
+
+The backups, repairs and purges were tried again at `d73ec1e`, and the API, keys, imports and recall at `3ac7efde`, with the same results.
+Under each lease, a cluster also went from `f357e41` to `d73ec1e`, back, and forward again, one process at a time. None of its 4,323 writes, 525 updates and copies, or their resends failed, and every read was fresh.
 
 These differ from the documents in small ways, and were left as they are:
 
@@ -164,6 +185,7 @@ These differ from the documents in small ways, and were left as they are:
 - `verify` says nothing of a lost floor, or of a lost or damaged object under `names/`. Neither fails a request.
 - A partial `delete_by_filter` of over 5,000,000 rows deleted 4,194,304, and said that rows remain. A whole one of 5,000,000 took 10 s, and on an overloaded machine got a 503.
 - `Accept-Encoding: *` gets no gzip. `freshet key` panics if it cannot print. A misspelt `FRESHET_*` variable is ignored, where a misspelt flag or line is refused.
+- If a lost roster is replaced by `adopt --force`, and one from before that is then put back under a stopped cluster, `verify` passes it and a node turns ready on it. What that node serves was not tried.
 - A key at its `max_namespaces` still leaves an empty head and some tiny objects for each keyed write that is refused to a new name.
 
 Every test that [the list](../docs/promises.md) names exists, and their assertions were read against the promises. Those of T10 and L19 did not check theirs, K7's checks a far larger header, and W9 named the wrong test as expected to fail. The list now says so.
@@ -182,6 +204,7 @@ The README and `docs/` at `f357e41` were compared with those of `2dae3d4`, and w
 | A node that is too small for a backlog sets its namespace aside, though a larger node could serve it | The corrections | No fix was tried. It is only in [the known issues](../docs/known-issues.md) |
 | Pins that move together can pass a key's limit (K8) | Before | Likewise |
 
+Since `f357e41`, a `recall_target` no longer changes any search, since all make the highest effort, and a copy of a deleted source must begin again within half an hour.
 The default lease, the 400, the 422, "outcome unknown", the new limits and the one full stop to upgrade were decided, and are in [the changelog](../CHANGELOG.md).
 
 ## What broke at `2dae3d4`
