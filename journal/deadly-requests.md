@@ -38,11 +38,12 @@ Each query was sent alone, and then 16 at once for each GiB. The bystander got n
 | Unfinished requests of five kinds, 14,000 forwarded ones, and a takeover beside uploads | At most 0.64 GiB | The same |
 | 60 namespaces opened cold at once and replayed, and 3,000 small ones | 730 MiB | No death |
 | A new tokenizer and a dropped attribute over four million rows, against an indexer of 1 GiB, and then `freshet export` | No death. The index was not finished in two minutes, nor the export in 20 s | The same |
-| A first text index over huge rows among small ones | Built in 15 s | Not built in 75 s in the one run, which was starved of CPU |
+| A first text index over huge rows among small ones | Built in 15 s | Not built in 75 s while starved of CPU, and in 21 s on quieter cores |
 | Up to 1.1 million deletes and their purge, beside a second node that was asked to follow | Not run | No death. In one run [the indexer reached 1.00 GiB](bugs/abandoned_reads_stay.md) |
 | `freshet dev` with one node, under loads and greedy queries | [Its default limits were too high](bugs/dev_overcommits_memory.md), by reading | With limits of 1 GiB, the node reached 0.70 GiB |
-| The queries and writes over those three namespaces, on a node of 4 GiB | Not run | No death. The highest peak was 2.3 GiB |
+| The queries and writes over those three namespaces, on a node of 4 GiB | Only one `kNN` query was run, which reached 3.9 GiB | No death. The highest peak was 2.3 GiB |
 
 **This search found something too, and its last run was made by the author of its fixes.** That run killed no process, but it proves less than it might. The machine had four times as many runnable threads as cores,
 so many queries ran out of time before they had done their worst, above all on 4 GiB. The follower was not ready within the 15 s that it was given, so following was mostly read and not attacked.
+Its build lacked two later fixes, to long shortlists and to abandoned reads. With those, only the scattered deletes and three of the vector searches were run again.
 Long vectors among millions of rows were not tried, and neither were several keys at once against them.

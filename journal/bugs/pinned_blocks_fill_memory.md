@@ -7,7 +7,7 @@
 ## How it showed
 
 Sixteen `kNN` queries, or sixteen calls of the recall endpoint, killed a node of 1 GiB that had eight million short vectors. So did sixteen `ANN` queries for 10,000 rows among four million, from far away.
-One `kNN` query among those took it to 992 MiB.
+One `kNN` query among those took it to 992 MiB, and a node of 4 GiB to 4,036 MiB.
 
 ## Cause
 
@@ -27,3 +27,4 @@ Large cold queries can get a 429, and one that needs over 224 MiB of blocks at o
 ## Attempts to break it
 
 Nobody but its author has tried. [The search that found it](../deadly-requests.md) was run again after the fix.
+That one query then peaked at 353 MiB, gave the same nearest row, and took 17 s where it had taken 18 s.
