@@ -21,9 +21,12 @@ Both tests fail without this. The search for ten rows now reads 521 MB in 1,379 
 
 ## Cost
 
-A cold search for thousands of rows takes more rounds. A further vector's codes are not in the order of its rows, so its reads stay scattered.
+A cold search for thousands of rows takes more rounds.
 
 ## Attempts to break it
 
-Only its author has tried. That node answered at top 10, 1,000 and 10,000 on those rows, on 500,000 of noise of 128 dimensions, and on 60,000 real passages of 768. Of 24 queries at once it answered 4 to 7,
+Its author's node answered at top 10, 1,000 and 10,000 on those rows, on 500,000 of noise of 128 dimensions, and on 60,000 real passages of 768. Of 24 queries at once it answered 4 to 7,
 where `f357e41` answered 5 to 14, and gave the others a 429. It stayed under 451 MiB. The bound on rows that wait to be located has no test of its own.
+
+Someone else found that it did nothing for [further vectors](further_vectors_read_many_times.md). On a like node with 64 MiB of cache, rows of 10 KB were returned at top 10 and 1,200, and their ids at top 10,000, within 375 MiB.
+At top 5,000 the rows got a 413, where `f357e41` gave a 429 and reached 514 MiB. Of 16 cold searches of a further vector at once, 11, 12 and 16 were answered in three runs, and the others got a 429. `f357e41` answered all 16 in one run.

@@ -38,9 +38,29 @@ pub struct Rerank {
     /// The first entry that has not been tried.
     next: usize,
     /// Entries before that, whose vectors were missing.
-    waiting: Vec<Entry>,
+    waiting: Vec<Pending>,
     /// Once a window has filled up, all that are left to try. They are taken in stored order.
-    rest: Vec<Entry>,
+    rest: Vec<Pending>,
+}
+
+/// An entry that has yet to be measured.
+#[derive(Clone, Copy)]
+struct Pending {
+    /// Its place in the shortlist.
+    at: u32,
+    /// Its row, once that is known. The entry has the position of its code, which is another number
+    /// if the index has a [mapping](crate::mapping).
+    row: Option<u32>,
+}
+
+impl Pending {
+    fn new(at: usize) -> Self {
+        Self { at: at as u32, row: None }
+    }
+
+    fn entry(self, entries: &[Entry]) -> &Entry {
+        &entries[self.at as usize]
+    }
 }
 
 impl Rerank {
@@ -63,37 +83,40 @@ impl Rerank {
         let Self { entries, next, waiting, rest } = self;
         let extra = if rest.is_empty() { MAX_BYTES_PER_ROW * best.count as u64 } else { 0 };
         let window = MAX_WINDOW_BYTES + extra.min(MAX_WINDOW_BYTES);
-        let has_room = |waiting: &[Entry]| {
+        let has_room = |waiting: &[Pending]| {
             waiting.is_empty() || reader.missing_cost() < window && waiting.len() < MAX_WINDOW_ROWS
         };
         // Rows that have only been located ask for their vectors now, and may overflow the window.
         let resumed = std::mem::take(waiting);
         for batch in resumed.chunks(BATCH_ROWS) {
             if has_room(waiting) {
-                offer(batch, index_of, best, reader, waiting)?;
+                offer(batch.iter().copied(), entries, index_of, best, reader, waiting)?;
             } else {
                 rest.extend(batch);
             }
         }
+        if waiting.is_empty() {
+            let cutoff = Cutoff::of_measured(best);
+            rest.retain(|it| cutoff.admits(it.entry(entries)));
+            sort_by_row(rest, entries, index_of, reader)?;
+        }
         // The attributes that came with the vectors will be needed, so they stay if there is room.
-        let is_finished = *next == entries.len() && rest.is_empty();
-        let is_between_windows = !resumed.is_empty() && waiting.is_empty() && !is_finished;
+        let has_more = !rest.is_empty() || !resumed.is_empty() && *next < entries.len();
+        let is_between_windows = waiting.is_empty() && has_more;
         if is_between_windows && reader.pinned_bytes() > window / 2 {
             reader.unpin_all();
         }
         // A window must end before the next begins, or its blocks would never be let go of.
         if waiting.is_empty() {
-            rest.sort_by_key(|entry| (entry.segment, entry.row));
             while !rest.is_empty() && has_room(waiting) {
                 let start = rest.len().saturating_sub(BATCH_ROWS);
-                offer(&rest[start..], index_of, best, reader, waiting)?;
-                rest.truncate(start);
+                offer(rest.drain(start..), entries, index_of, best, reader, waiting)?;
             }
         }
 
         let wave_end = wave_end(*next, best.count);
         let is_in_bucket =
-            |entry: &Entry| index_of(entry.segment).rows.tier(reader) == Tier::Bucket;
+            |it: &Pending| index_of(it.entry(entries).segment).rows.tier(reader) == Tier::Bucket;
         while *next < entries.len() && has_room(waiting) {
             if *next >= wave_end && !waiting.is_empty() && !waiting.iter().any(is_in_bucket) {
                 break;
@@ -101,10 +124,10 @@ impl Rerank {
             let end = if *next < wave_end { wave_end.min(entries.len()) } else { entries.len() };
             let batch = *next..end.min(*next + BATCH_ROWS);
             *next = batch.end;
-            offer(&entries[batch], index_of, best, reader, waiting)?;
+            offer(batch.map(Pending::new), entries, index_of, best, reader, waiting)?;
         }
         if !has_room(waiting) {
-            rest.extend(&entries[std::mem::replace(next, entries.len())..]);
+            rest.extend((std::mem::replace(next, entries.len())..entries.len()).map(Pending::new));
         }
         if waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
     }
@@ -118,45 +141,77 @@ fn wave_end(start: usize, count: usize) -> usize {
     }
 }
 
-/// Offers `best` those of `entries` that its bound allows. Those that are missing join `waiting`.
+/// Puts `rest` in the order in which its rows are stored. Mappings are read a window at a time too.
+fn sort_by_row<'a>(
+    rest: &mut [Pending],
+    entries: &[Entry],
+    index_of: impl Fn(u32) -> &'a Index,
+    reader: &Reader,
+) -> Result<(), ReadError> {
+    if rest.iter().any(|it| it.row.is_none()) {
+        rest.sort_by_key(|it| (it.entry(entries).segment, it.entry(entries).row));
+    }
+    let mut round = Round::default();
+    for pending in rest.iter_mut().filter(|it| it.row.is_none()) {
+        let (entry, was_complete) = (pending.entry(entries), round.is_complete());
+        pending.row = round.attempt(index_of(entry.segment).row_at(entry.row, reader))?;
+        // The pages that the last round fetched come before the first that is missing.
+        if was_complete && pending.row.is_none() && reader.pinned_bytes() > MAX_WINDOW_BYTES / 2 {
+            reader.unpin_all();
+        }
+        if !round.is_complete() && reader.missing_cost() >= MAX_WINDOW_BYTES {
+            reader.forget_repeated_blocks();
+            if reader.missing_cost() >= MAX_WINDOW_BYTES / 2 {
+                break;
+            }
+        }
+    }
+    round.finish()?;
+    rest.sort_by_key(|it| (it.entry(entries).segment, it.row));
+    Ok(())
+}
+
+/// Offers `best` those of a `batch` of at most [`BATCH_ROWS`] that its bound allows. Those that are
+/// missing join `waiting`.
 fn offer<'a>(
+    batch: impl Iterator<Item = Pending>,
     entries: &[Entry],
     index_of: impl Fn(u32) -> &'a Index,
     best: &mut TopK,
     reader: &Reader,
-    waiting: &mut Vec<Entry>,
+    waiting: &mut Vec<Pending>,
 ) -> Result<(), ReadError> {
-    let mut widened = Vec::new();
-    for batch in entries.chunks(BATCH_ROWS) {
-        let cutoff = Cutoff::of_measured(best);
-        // Three passes, each of which starts the loads from memory that the next one needs.
-        let (mut found, mut loaded) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
-        for (entry, slot) in batch.iter().filter(|entry| cutoff.admits(entry)).zip(&mut found) {
-            let index = index_of(entry.segment);
-            if let Some(row) = Round::default().attempt(index.row_at(entry.row, reader))? {
-                let row = index.rows.find(row, reader)?;
-                kernels::prefetch(row.extent_bytes());
-                *slot = Some((entry, index, row));
-            } else {
-                waiting.push(*entry);
-            }
+    let (cutoff, mut widened) = (Cutoff::of_measured(best), Vec::new());
+    // Three passes, each of which starts the loads from memory that the next one needs.
+    let (mut found, mut loaded) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
+    for (place, mut pending) in batch.filter(|it| cutoff.admits(it.entry(entries))).enumerate() {
+        let entry = pending.entry(entries);
+        let index = index_of(entry.segment);
+        if pending.row.is_none() {
+            pending.row = Round::default().attempt(index.row_at(entry.row, reader))?;
         }
-        for ((entry, index, found), slot) in found.into_iter().flatten().zip(&mut loaded) {
-            let (row, record) = (found.row, index.rows.read(found, RowRecord::Vector, reader));
-            if let Some(record) = Round::default().attempt(record)? {
-                kernels::prefetch(&record[index.directory.place_in_record()]);
-                *slot = Some((entry, row, index, record));
-            } else {
-                waiting.push(*entry);
-            }
+        if let Some(row) = pending.row {
+            let row = index.rows.find(row, reader)?;
+            kernels::prefetch(row.extent_bytes());
+            found[place] = Some((pending, index, row));
+        } else {
+            waiting.push(pending);
         }
-        for (entry, row, index, record) in loaded.iter().flatten() {
-            // The rows before it may have tightened the bound.
-            if Cutoff::of_measured(best).admits(entry) {
-                let (part, vector) =
-                    (Part::Segment(entry.segment), index.floats(record, &mut widened));
-                best.offer_with(entry.floors(), part, *row, vector)?;
-            }
+    }
+    for ((pending, index, found), slot) in found.into_iter().flatten().zip(&mut loaded) {
+        let (row, record) = (found.row, index.rows.read(found, RowRecord::Vector, reader));
+        if let Some(record) = Round::default().attempt(record)? {
+            kernels::prefetch(&record[index.directory.place_in_record()]);
+            *slot = Some((pending.entry(entries), row, index, record));
+        } else {
+            waiting.push(pending);
+        }
+    }
+    for (entry, row, index, record) in loaded.iter().flatten() {
+        // The rows before it may have tightened the bound.
+        if Cutoff::of_measured(best).admits(entry) {
+            let (part, vector) = (Part::Segment(entry.segment), index.floats(record, &mut widened));
+            best.offer_with(entry.floors(), part, *row, vector)?;
         }
     }
     Ok(())

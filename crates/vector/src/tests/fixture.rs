@@ -140,16 +140,34 @@ impl Fixture {
         segment_rows: &[usize],
         rotation: Rotation,
     ) -> Self {
+        Self::build(attribute, vectors, segment_rows, rotation, false)
+    }
+
+    /// One segment of a further vector, whose rows are not in the order of its codes.
+    pub fn with_mapping(attribute: VectorAttribute, vectors: Vec<Vec<f32>>) -> Self {
+        let rows = vectors.len();
+        Self::build(attribute, vectors, &[rows], Rotation::Mixing, true)
+    }
+
+    fn build(
+        attribute: VectorAttribute,
+        vectors: Vec<Vec<f32>>,
+        segment_rows: &[usize],
+        rotation: Rotation,
+        has_mapping: bool,
+    ) -> Self {
         let (mut blocks, mut fronts) = (Blocks::default(), Blocks::default());
         let mut start = 0;
         let mut segments = Vec::new();
         for (object, rows) in (0..).map(ObjectId).zip(segment_rows) {
             let inputs: Vec<&[f32]> = vectors[start..][..*rows].iter().map(|v| &v[..]).collect();
             let mut builder = IndexBuilder::with_rotation(&attribute, &inputs, 7, rotation);
-            let positions = builder.order().iter().map(|&input| start + input as usize).collect();
+            let order =
+                if has_mapping { (0..*rows as u32).collect() } else { builder.order().to_vec() };
+            let positions = order.iter().map(|&input| start + input as usize).collect();
             let mut writer = BlockWriter::new(object);
             let mut table = RowWriter::new(builder.place_in_record(0), &writer);
-            for &input in builder.order() {
+            for &input in &order {
                 let mut record = Vec::new();
                 builder.append_vector(input as usize, &mut record);
                 table.push(&record, &[], &mut writer);
@@ -159,6 +177,9 @@ impl Fixture {
             let table = RowTable::open(object, *rows as u32, table.finish(&mut writer)).unwrap();
             builder.write_front(&mut writer);
             let front = index_offset..writer.offset();
+            if has_mapping {
+                builder.write_mapping(&order, &mut writer);
+            }
             let index = Index::open(object, table.into(), builder.write_back(&mut writer)).unwrap();
             let written = Block::split(BlockKey { object, offset: 0 }, &writer.finish()).unwrap();
             fronts.extend(written.iter().filter(|(key, _)| front.contains(&key.offset)).cloned());

@@ -127,15 +127,25 @@ fn a_cold_search_reads_a_long_shortlist_a_window_at_a_time() {
 
 #[test]
 fn a_cold_search_that_must_measure_most_rows_reads_neighbours_together() {
-    let mut fixture =
-        Fixture::new(attribute(400, Metric::Cosine), noise(60_000, 400, 1), &[60_000]);
+    let fixture = Fixture::new(attribute(400, Metric::Cosine), noise(60_000, 400, 1), &[60_000]);
+    assert_neighbours_are_read_together(fixture, 5);
+}
+
+#[test]
+fn a_cold_search_of_a_further_vector_reads_neighbours_together_too() {
+    let fixture = Fixture::with_mapping(attribute(400, Metric::Cosine), noise(60_000, 400, 1));
+    // The mapping takes a round before the first window, and one before the others.
+    assert_neighbours_are_read_together(fixture, 7);
+}
+
+fn assert_neighbours_are_read_together(mut fixture: Fixture, max_rounds: usize) {
     let query = noise(1, 400, 2).remove(0);
     let warm = fixture.search(&query, 100, false, &|_| true).unwrap();
     fixture.cached = Arc::new(fixture.fronts.clone());
     let cold = fixture.search(&query, 100, false, &|_| true).unwrap();
     assert_eq!(cold.rows, warm.rows);
     assert!(
-        cold.rounds.iter().sum::<usize>() > 20_000 && cold.rounds.len() <= 5,
+        cold.rounds.iter().sum::<usize>() > 20_000 && cold.rounds.len() <= max_rounds,
         "{:?}",
         cold.rounds
     );
