@@ -1,5 +1,8 @@
 //! What each operator matches among the three documents of [`LIBRARY`].
 
+use std::time::Duration;
+
+use freshet_governor::within;
 use freshet_model::{Error, Filter};
 
 use crate::fixture::{LIBRARY, Namespace, assert_refusals};
@@ -246,6 +249,8 @@ fn a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_in
         "See|Schedule|D.|C|shall|pay|the|N. Y|courts|of|N.|J|today",
         "A|sold|to|B.|C|sued|in|U. S|courts|at|12|B. R|at|5",
         "Under|Exhibit|U.|S,|however,|paid",
+        "A|left|the|U. S.|B|sued|in|N. Y.|D,|however,|paid",
+        "See|Schedule|D.\u{a0}C|shall|pay",
     ] {
         let (words, whole) = (Vec::from_iter(text.split('|')), text.replace('|', " "));
         for query in (1..=words.len()).flat_map(|length| words.windows(length)) {
@@ -257,6 +262,26 @@ fn a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_in
     let phrase = |query, text| finds("ContainsTokenSequence", query, text);
     assert!(phrase("of N. Y courts", "of N.Y. courts") && phrase("J. P Morgan", "J.P. Morgan"));
     assert!(!phrase("Schedule D", "Schedule D.C. shall") && !phrase("A.I.", "§ 2(a)(i)"));
+}
+
+#[test]
+fn a_request_is_charged_for_every_reading_of_its_texts() {
+    let fits = |parse: &dyn Fn() -> bool| within(Duration::from_secs(60), 512 << 10, parse);
+    let padding = "1 ".repeat(4000);
+    for (text, expected) in
+        [(format!("NY {padding} DC"), Some(true)), (format!("N. Y {padding} D. C"), None)]
+    {
+        for filter in [
+            format!(r#"["text", "ContainsTokenSequence", "{text}"]"#),
+            format!(r#"["text", "ContainsAllTokens", "{text}"]"#),
+            format!(r#"["text", "ContainsNear", ["a", "{text}"], {{"within": 1}}]"#),
+        ] {
+            let query = format!(r#"{{"top_k": 1, "filters": {filter}}}"#);
+            assert_eq!(fits(&|| freshet_api::parse_query(query.as_bytes()).is_ok()), expected);
+            let write = format!(r#"{{"delete_by_filter": {filter}}}"#);
+            assert_eq!(fits(&|| freshet_api::parse_write(write.as_bytes()).is_ok()), expected);
+        }
+    }
 }
 
 #[test]

@@ -6,6 +6,8 @@
 //! Two spaced letters without a last period are joined or not by the words around them, which a query
 //! may lack. So a query for them has [several readings](other_readings), and finds its own words.
 
+use unicode_normalization::UnicodeNormalization;
+
 /// Bounds each look ahead and behind, so that no text takes more than linear time.
 const MAX_GAP: usize = 4;
 const MAX_CITED_LETTERS: usize = 8;
@@ -24,6 +26,17 @@ const BEFORE_NAMES: [&str; 5] = ["the", "a", "an", "in", "under"];
 const LONG_SERIES: [&str; 8] =
     ["annex", "appendix", "attachment", "exhibit", "part", "regulation", "schedule", "subchapter"];
 const MAX_WORD_BYTES: usize = 12;
+
+/// Places whose initials often end a sentence, each with the letters that would make a longer name of it.
+const PLACES: [(&str, &str); 7] = [
+    ("U. S", "CDS"),
+    ("U. K", ""),
+    ("U. N", "C"),
+    ("E. U", ""),
+    ("D. C", "R"),
+    ("N. Y", "CLSU"),
+    ("N. J", "LRS"),
+];
 
 /// The two or more initials that `text` starts with, from the first letter to the last.
 pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a str> {
@@ -86,15 +99,23 @@ fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
     let next_word = skip_gap(after, b" ");
     let is_word = letter.starts_with(['A', 'a', 'I', 'i']);
     let is_before_word = next_word.starts_with(char::is_alphabetic);
-    let may_begin_sentence = if end > 1 {
-        is_before_word && is_word
-    } else if may_end_sentence(before, text) {
+    let is_after_end =
+        if end > 1 { follows_place(&text[..end], letter) } else { may_end_sentence(before, text) };
+    let may_begin_sentence = if is_after_end {
         is_before_word || next_word.starts_with([',', '('])
+    } else if end > 1 {
+        is_before_word && is_word
     } else {
         // The next word's case is no evidence: a search in another case must get the same tokens.
         is_before_word && !is_cited_pair(text, letter) && (is_word || !follows_number(before))
     };
     (!may_begin_sentence && !after.starts_with(['\'', '-'])).then_some(text.len() - after.len())
+}
+
+/// Whether `initials` name a place and `letter` makes no longer name of it, as in `the U. S. B sued`.
+fn follows_place(initials: &str, letter: &str) -> bool {
+    let letter = char::from(letter.as_bytes()[0].to_ascii_uppercase());
+    PLACES.iter().any(|(it, longer)| it.eq_ignore_ascii_case(initials) && !longer.contains(letter))
 }
 
 /// Whether the letter that `text` starts with may be a label or a party, as in `Schedule D. C shall pay`.
@@ -113,14 +134,20 @@ fn may_end_sentence(before: &str, text: &str) -> bool {
 
 /// Spellings of a `query` that give the tokens which its words could have within a longer text. Only
 /// its first and its last pair of letters are spelled anew, since it has the words around the others.
-pub(crate) fn other_readings(query: &str) -> Vec<String> {
+pub fn other_readings(query: &str) -> Vec<String> {
+    if !query.contains('.') {
+        return Vec::new();
+    }
+    // Typeset initials often have no-break spaces between them, which the tokenizer takes for plain ones.
+    let query = &query.replace(|it: char| !it.is_ascii() && it.nfkc().eq([' ']), " ");
     let mut pairs = (0..query.len()).filter_map(|start| Some((start, open_pair(query, start)?)));
     let (first, last) = (pairs.next(), pairs.next_back());
     let mut readings = vec![query.to_owned()];
     // The last comes first, so that the place of the first stays what it was.
     for (start, second) in last.into_iter().chain(first) {
-        let may_be_joined = start == 0 || is_cited_pair(&query[start..], &query[second..]);
-        let gaps = if may_be_joined { &[", ", ""][..] } else { &[", "] };
+        let is_cited = is_cited_pair(&query[start..], &query[second..]);
+        let may_be_joined = start == 0 || is_cited && !follows_initial(&query[..start]);
+        let gaps = if may_be_joined { &[".,", ""][..] } else { &[".,"] };
         for reading in readings.clone() {
             readings.extend(
                 gaps.iter().map(|gap| [&reading[..=start], gap, &reading[second..]].concat()),
@@ -130,7 +157,8 @@ pub(crate) fn other_readings(query: &str) -> Vec<String> {
     readings.split_off(1)
 }
 
-/// Where the second letter is, if `text` has just two spaced initials at `start`, and no last period.
+/// Where the second letter is, if `text` has two spaced letters at `start`, with no last period, that
+/// are joined or not by the words around them.
 fn open_pair(text: &str, start: usize) -> Option<usize> {
     let (before, rest) = text.split_at_checked(start)?;
     if !is_lone_letter(rest) || before.ends_with(|it: char| it.is_alphanumeric() || it == '\'') {
@@ -138,11 +166,17 @@ fn open_pair(text: &str, start: usize) -> Option<usize> {
     }
     let letter = skip_gap(rest[1..].strip_prefix(". ")?, b" ");
     let is_open = is_lone_letter(letter) && !letter[1..].starts_with(['.', '\'', '-']);
+    let place = start.checked_sub("U. ".len()).and_then(|it| text.get(it..=start));
+    let is_in_doubt =
+        is_open && (!follows_initial(before) || place.is_some_and(|it| follows_place(it, letter)));
+    (is_in_doubt && !is_versus(before, rest)).then_some(text.len() - letter.len())
+}
+
+fn follows_initial(before: &str) -> bool {
     let mut backwards = before.trim_end_matches(' ').chars().rev();
-    let follows_initial = backwards.next() == Some('.')
+    backwards.next() == Some('.')
         && backwards.next().is_some_and(|it| it.is_ascii_alphabetic() && !"vV".contains(it))
-        && !backwards.next().is_some_and(char::is_alphanumeric);
-    (is_open && !follows_initial && !is_versus(before, rest)).then_some(text.len() - letter.len())
+        && !backwards.next().is_some_and(char::is_alphanumeric)
 }
 
 fn is_cited_pair(first: &str, second: &str) -> bool {

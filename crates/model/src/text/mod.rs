@@ -16,7 +16,7 @@ mod proximity;
 
 pub use self::analysis::{Analysis, Language, Position, Tokenizer};
 pub use self::fragments::Fragmenting;
-pub(crate) use self::initials::other_readings;
+pub use self::initials::other_readings;
 pub(crate) use self::legal::grows_by_more_than;
 pub use self::matching::{TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};

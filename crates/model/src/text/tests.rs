@@ -186,10 +186,23 @@ fn a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_t
 }
 
 #[test]
-#[should_panic(expected = "known bug two_initials_before_a_word")]
 fn a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials() {
-    // These have the shape of `the U. S. C provides`, where they must be joined.
-    let is_found = tokens(LEGAL, "the U. S. B sued").ends_with(":b 3:sued");
+    for (expected, text) in [
+        ("0:the 1:us 2:b 3:sued", "the U. S. B sued"),
+        ("0:in 1:ny 2:d 3:however", "in n. y. d, however"),
+        ("0:the 1:usc 2:provides", "the U. S. C provides"),
+        ("0:the 1:nyc 2:code", "the N. Y. C code"),
+        ("0:the 1:usps", "the U. S. P. S"),
+    ] {
+        assert_eq!(tokens(LEGAL, text), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug two_initials_before_a_word")]
+fn a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name() {
+    // These have the shape of `the N. L. R. B held`, where they must be joined.
+    let is_found = tokens(LEGAL, "the S. E. C. B sued").ends_with(":b 3:sued");
     assert!(is_found, "known bug two_initials_before_a_word");
 }
 
