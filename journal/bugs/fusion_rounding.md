@@ -24,4 +24,4 @@ A fused `$dist` has up to 17 digits.
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else compared 200 random fusions of 2 to 16 lists with exact fractions, with constants up to a billion and weights at both limits. No row came before one whose sum was greater by over 2e-14 of it, and a page of each agreed with the whole list.

@@ -23,3 +23,8 @@ that came from unindexed rows, which is exact. Hence it must be exact too, and t
 
 Allowing for six deviations makes a search exact in practice, and was built. On 60,000 real passages of 768 dimensions in the bucket, each query then read 201 MB in 1,001 GETs, which is the whole namespace, where it reads 45 MB.
 That is the cost of `kNN`, which a client can already choose. To force it on every query of a large or cold namespace would be the worse bug.
+
+## Attempts to break it
+
+Someone else checked the argument under Fix, by reading. It holds, given two premises that are themselves promised: unindexed rows are searched exactly, and a page may have any offset. Serving the old segments for longer would only move
+the moment of the change. A cursor that named the segments would avoid it for as long as they were kept, but that is a new feature, and no existing client would send it.

@@ -66,7 +66,10 @@ Someone else ran [seventeen kinds of data](../recall-on-new-data.md#after-signs-
 No pages differed from one search: with ties, under `limit.per`, or when they took turns between an owner and a follower. Fused queries were checked for recall, and not page by page.
 
 With the one effort, its author compared four pages of unequal sizes with one search, in four states of a namespace of up to 12,000 rows, from mostly unindexed to wholly indexed. There were 600 queries by `ANN`, and 30 each by BM25, by a sum of scores,
-by one key and by two, by BM25 under `limit.per`, by `kNN`, fused with and without `ANN`, and as a multi-query. None differed, and no page changed when the rows were indexed. Nobody else has tried the one effort.
+by one key and by two, by BM25 under `limit.per`, by `kNN`, fused with and without `ANN`, and as a multi-query. None differed, and no page changed when the rows were indexed.
 The cases that first showed the bugs of recall, and [waits_look_busy](waits_look_busy.md), pass with it on a development build. This bug's own case, which reads its rows from the bucket, repeated no row in 1,000 queries. It took 863 s on an
 overloaded machine, after a first run had been stopped at 460 s. Two [long cold queries](long_cold_query.md) were answered, after 32 and 34 s.
 On ten million rows of 33 dimensions in the bucket, a node of 512 MiB answered top 1, 10 and 100 in under 3 s each. Of 24 queries at once it answered 8 and gave the rest a 429, within 369 MiB.
+
+Someone else tried the one effort on five more kinds of data: sparse bits, Cauchy noise, a random walk, mixtures of topics, and three dimensions set in 512. Recall was 1.000 at top 1, 10 and 100, with and without a filter, and two unequal pages made up
+one search for all 200 queries. Its cost on [further vectors](further_vectors_read_many_times.md) was a bug, which is fixed. No cold search that `f357e41` answered timed out, but [more of a burst can get a 429](long_shortlists_read_many_times.md#attempts-to-break-it).

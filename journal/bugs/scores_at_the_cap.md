@@ -19,3 +19,7 @@ It is cut too, so all such rows tie, and come in order of id. Its test fails wit
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The runs against [scores_stop_short](scores_stop_short.md#attempts-to-break-it) had sums at the new limit, and found nothing.

@@ -22,5 +22,7 @@ One comparison for each sum and product.
 
 ## Attempts to break it
 
-Nobody but its author has tried. About 3,500 random expressions over floats and weights at their limits gave finite, ordered scores, which were the same at three depths and in a segment and a tail.
+For its author, about 3,500 random expressions over floats and weights at their limits gave finite, ordered scores, which were the same at three depths and in a segment and a tail.
 By reading, the weights around a part that reads several attributes, or none, still come to 1e200 at most.
+
+On a real node, someone else ran 443 random expressions over floats, weights and midpoints at their limits. Each gave finite, ordered scores, and the same rows at top 5 and 300, indexed and not. The scores were not compared with exact arithmetic.
