@@ -29,4 +29,4 @@ Its author's node answered at top 10, 1,000 and 10,000 on those rows, on 500,000
 where `f357e41` answered 5 to 14, and gave the others a 429. It stayed under 451 MiB. The bound on rows that wait to be located has no test of its own.
 
 Someone else found that it did nothing for [further vectors](further_vectors_read_many_times.md). On a like node with 64 MiB of cache, rows of 10 KB were returned at top 10 and 1,200, and their ids at top 10,000, within 375 MiB.
-At top 5,000 the rows got a 413, where `f357e41` gave a 429 and reached 514 MiB. Of 16 cold searches of a further vector at once, 11, 12 and 16 were answered in three runs, and the others got a 429. `f357e41` answered all 16 in one run.
+At top 5,000 the rows got a 413, where `f357e41` gave a 429 and reached 514 MiB. Of 16 cold searches of a further vector at once, 11 to 16 were answered in four runs, and the others got a 429, as the next query could. `f357e41` answered all 16 in two runs.
