@@ -30,4 +30,4 @@ One more round, if the mapping is not cached.
 
 ## Attempts to break it
 
-Nobody but its author has tried. No run had a mapping large enough to need a second window.
+Nobody but its author has tried. No mapping was large enough to need a second window, so the test was run once with windows of 100 KiB. The answer was still that of a warm search.
