@@ -215,7 +215,7 @@ fn deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_col
             rig.restart_node().await;
             rig.write(NAME, &[7], &[]).await;
             check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
-            assert_eq!(rig.world.storage.read(&key).is_some(), entries == 1, "only a stray stays");
+            assert!(rig.world.storage.read(&key).is_none(), "it is collected");
         });
     }
 }
