@@ -397,7 +397,7 @@ impl Registry {
         let listed = list_all(bucket, &paths::prefix(name)).await?;
         let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
         let checked = check_none_is_newer(host, bucket, name, (head, &listed), is_replayed).await;
-        checked.map(drop).inspect_err(|error| report_damage(name, error))
+        checked.inspect_err(|error| report_damage(name, error))
     }
 
     /// Completes a handover, if the last owner or the head that was `found` confirms its swap.

@@ -99,6 +99,9 @@ pub struct Head {
     /// Tells a slot that this history has filled from one that only another history can have.
     #[serde(default, skip_serializing_if = "LogEnds::is_empty")]
     pub log_ends: LogEnds,
+    /// The log before this has been deleted, and was known to hold another claim's entries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub foreign_log_before: Option<Position>,
     /// The unindexed entries of earlier builds, as the first owner to read them found them.
     #[serde(default, skip_serializing_if = "OldEntries::is_empty")]
     pub old_entries: OldEntries,
@@ -225,6 +228,7 @@ impl Head {
             floor_revision: None,
             claims: Claims::default(),
             log_ends: LogEnds::default(),
+            foreign_log_before: None,
             old_entries: OldEntries::default(),
             copies: Copies::default(),
             unknown: Unknown::NONE,

@@ -8,40 +8,39 @@
 //!
 //! A slot that the head's own history has filled is different. No forgotten owner's entry can have been
 //! there, so another claim's has taken the place of garbage, unless the head and its floor are both
-//! another cluster's. If nothing else of that epoch's log can decide, the entry is a *stray*: it rules
-//! nothing out, and is not collected either.
+//! another cluster's. So it is excused only if the epoch's first entry fits the head, or if the owner
+//! that deleted the namespace had [met such an entry](has_foreign_entry) in its own log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
+use futures::future::try_join_all;
 
-use crate::claims::Provenance;
+use crate::claims::{Claims, Provenance};
 use crate::errors::{damaged, report_damage};
 use crate::floor::{Floor, SavedFloor};
 use crate::head::{Head, SavedHead};
-use crate::log::{Record, SEAL_BYTES, read_record};
+use crate::log::{Record, Room, SEAL_BYTES, read_record, read_record_within};
 use crate::old_entries::OldEntries;
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position, Slot};
 
 /// Fails if any of the namespace's `listed` objects cannot have been made under `head`, under an earlier
 /// one, or under one that has been saved since. An entry that `is_replayed` is checked when it is read,
-/// and if it is wrong, it is the entry that is damaged. Gives the strays.
+/// and if it is wrong, it is the entry that is damaged.
 pub async fn check_none_is_newer(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
     (head, listed): (&Head, &[Listed]),
     is_replayed: impl Fn(Position) -> bool,
-) -> Result<BTreeSet<Part>, Error> {
+) -> Result<(), Error> {
     let mut parts = parse_listing(name, listed);
     parts.retain(|part, _| !matches!(*part, Part::Log(position) if is_replayed(position)));
-    match find_newer(host, bucket, name, head, &parts).await? {
-        Finding::RuledOut(part) => Err(rules_out(name, part)),
-        Finding::Strays(strays) => Ok(strays),
-    }
+    let newer = find_newer(host, bucket, name, head, &parts).await?;
+    newer.map_or(Ok(()), |part| Err(rules_out(name, part)))
 }
 
 /// Fails if the epoch that `head` is to begin has been begun before, so that the claim rests on an old
@@ -82,22 +81,14 @@ pub(crate) fn rules_out(name: &Name, part: Part) -> Error {
     damaged(&paths::head(name), reason)
 }
 
-/// What a listing shows of a head.
-pub(crate) enum Finding {
-    /// One of the objects that it rules out.
-    RuledOut(Part),
-    /// It rules out none. There are normally no strays either.
-    Strays(BTreeSet<Part>),
-}
-
-/// Holds `parts` against `head`.
+/// One of the `parts` that `head` rules out, if any.
 pub(crate) async fn find_newer(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
     head: &Head,
     parts: &BTreeMap<Part, u64>,
-) -> Result<Finding, Error> {
+) -> Result<Option<Part>, Error> {
     // The furthest of each epoch speaks for the others.
     let mut suspects = BTreeMap::<Epoch, (Position, Part)>::new();
     let mut entries = Vec::new();
@@ -105,16 +96,18 @@ pub(crate) async fn find_newer(
         let made_after = match part {
             Part::Log(position) if position.epoch > head.epoch => position.epoch.start(),
             Part::Log(position) => {
-                if bytes != SEAL_BYTES && head.claims.stamp_of(position.epoch).is_some() {
+                let is_judged = head.claims.stamp_of(position.epoch).is_some()
+                    && head.foreign_log_before.is_none_or(|end| end <= position);
+                if bytes != SEAL_BYTES && is_judged {
                     entries.push(position);
                 }
                 continue;
             }
             Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {
                 match head.claims.examine(id) {
-                    Some(Provenance::OtherClaim) => return Ok(Finding::RuledOut(part)),
+                    Some(Provenance::OtherClaim) => return Ok(Some(part)),
                     Some(Provenance::After(end)) if head.claims.rule_out(end) => {
-                        return Ok(Finding::RuledOut(part));
+                        return Ok(Some(part));
                     }
                     Some(Provenance::After(end)) if is_beyond(head, end) => end,
                     None if Epoch::of(id) > head.epoch => Epoch::of(id).start(),
@@ -137,7 +130,7 @@ pub(crate) async fn find_newer(
         // The entry may have been collected meanwhile, or the next epoch begun. A later head shows that.
         let Some(SavedHead { head, .. }) = SavedHead::read(bucket, name).await? else { continue };
         if end.epoch > head.epoch || is_beyond(&head, end) {
-            return Ok(Finding::RuledOut(part));
+            return Ok(Some(part));
         }
     }
     judge_entries(host, bucket, name, head, &entries).await
@@ -150,19 +143,9 @@ async fn judge_entries(
     name: &Name,
     head: &Head,
     entries: &[Position],
-) -> Result<Finding, Error> {
-    // A misplaced entry of an earlier build says nothing against the head.
-    let unrecorded = &OldEntries::default();
-    let is_foreign = |position| async move {
-        match read_record(host, bucket, name, position).await {
-            Ok(Some(Record::Entry(entry))) => {
-                Ok(entry.check_claim(name, &head.claims, unrecorded).is_err())
-            }
-            Ok(_) | Err(Error::Damaged(_)) => Ok(false),
-            Err(error) => Err(error),
-        }
-    };
-    let mut strays = BTreeSet::new();
+) -> Result<Option<Part>, Error> {
+    let room = Room::default();
+    let is_foreign = |position| is_foreign(host, bucket, name, (position, &head.claims), &room);
     for epoch in entries.chunk_by(|earlier, later| earlier.epoch == later.epoch) {
         let (first, last) = (epoch[0], epoch[epoch.len() - 1]);
         if !is_foreign(last).await? {
@@ -170,12 +153,44 @@ async fn judge_entries(
         }
         // Without a floor, the head is as likely to be foreign as the entry.
         let is_explained = head.stored.is_some() && head.has_filled(last);
-        if !is_explained || first != last && is_foreign(first).await? {
-            return Ok(Finding::RuledOut(Part::Log(last)));
+        if !is_explained || first == last || is_foreign(first).await? {
+            return Ok(Some(Part::Log(last)));
         }
-        strays.extend((first == last).then_some(Part::Log(last)));
     }
-    Ok(Finding::Strays(strays))
+    Ok(None)
+}
+
+/// Whether a listing would hold any of an owner's own `entries`, which are in order, against its `claims`.
+/// Once the namespace is deleted, nothing could tell that from a head that is another cluster's.
+pub async fn has_foreign_entry(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    (entries, claims): (&[Position], &Claims),
+    room: &Room,
+) -> Result<bool, Error> {
+    let epochs = entries.chunk_by(|earlier, later| earlier.epoch == later.epoch);
+    let judged = epochs.filter_map(<[_]>::last).filter(|it| claims.stamp_of(it.epoch).is_some());
+    let reads = judged.map(|last| is_foreign(host, bucket, name, (*last, claims), room));
+    Ok(try_join_all(reads).await?.contains(&true))
+}
+
+/// Whether the slot holds an entry that another claim wrote.
+async fn is_foreign(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    (position, claims): (Position, &Claims),
+    room: &Room,
+) -> Result<bool, Error> {
+    match read_record_within(host, bucket, name, position, room).await {
+        // A misplaced entry of an earlier build says nothing against the head.
+        Ok(Some(Record::Entry(entry))) => {
+            Ok(entry.check_claim(name, claims, &OldEntries::default()).is_err())
+        }
+        Ok(_) | Err(Error::Damaged(_)) => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 /// Whether a log that ends at `end` has an entry that `head` does not confirm.

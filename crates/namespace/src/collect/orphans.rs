@@ -40,7 +40,7 @@ impl Collector {
         let tail: BTreeSet<Position> =
             replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
         self.ensure_marker().await?;
-        let strays = self.check_head(&saved, &listed, &tail).await?;
+        self.check_head(&saved, &listed, &tail).await?;
         let orphan = |key: &str| {
             Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
         };
@@ -48,7 +48,7 @@ impl Collector {
             part if planted("collect-seals") => Some(part),
             Part::Segment(_) if planted("leak-merged-segments") => None,
             Part::Log(_) if *bytes == SEAL_BYTES => None,
-            part => Some(part).filter(|part| !strays.contains(part)),
+            part => Some(part),
         });
         let orphans = BTreeSet::from_iter(orphans);
         let beyond_seals = Vec::from_iter(orphans.iter().filter_map(|part| match *part {
@@ -87,7 +87,7 @@ impl Collector {
         let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
         let is_replayed = |position| head.has_filled(position);
         match check_none_is_newer(host, bucket, name, (&head, &listed), is_replayed).await {
-            Ok(_) => self.is_history_checked.store(true, Ordering::SeqCst),
+            Ok(()) => self.is_history_checked.store(true, Ordering::SeqCst),
             Err(error) => {
                 // Otherwise our marker leads a sweep to the successor.
                 if matches!(error, Error::Damaged(_)) && head.claims.stamp() == claims.stamp() {
@@ -109,13 +109,13 @@ impl Collector {
         Ok(())
     }
 
-    /// Fails if what was `listed` shows that we began from an old head. Gives the strays, which must stay.
+    /// Fails if what was `listed` shows that we began from an old head.
     async fn check_head(
         &self,
         saved: &SavedHead,
         listed: &[Listed],
         tail: &BTreeSet<Position>,
-    ) -> Result<BTreeSet<Part>, Error> {
+    ) -> Result<(), Error> {
         let Tenure { context, name, epoch, .. } = &*self.tenure;
         // Our claim has held the head against its floor, or else against a listing.
         let head = Head { stored: Some(saved.head.position), ..self.tenure.revise(saved) };
@@ -128,7 +128,7 @@ impl Collector {
             self.check_seals().await?;
             self.give_up_old_head(error).await?;
         }
-        checked.inspect(|_| self.is_history_checked.store(true, Ordering::SeqCst))
+        checked.inspect(|()| self.is_history_checked.store(true, Ordering::SeqCst))
     }
 
     /// Fails unless this owner's seals are the real ends of their epochs.

@@ -10,6 +10,8 @@
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_host::planted;
@@ -17,6 +19,8 @@ use freshet_model::{
     Error, Metadata, MetadataUpdate, Properties, PurgeChange, PurgeStatus, WriteOutcome,
 };
 use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::log::Room;
+use freshet_storage::newer_objects::has_foreign_entry;
 use freshet_storage::purging::PurgeRequest;
 use freshet_storage::receipts::Receipt;
 use tokio::sync::oneshot;
@@ -35,6 +39,9 @@ use crate::head_change::{HeadChange, change_head};
 use crate::replica::Update;
 use crate::state::{Documents, Live, State};
 use crate::tenure::Tenure;
+
+/// How long a deletion waits to see whether its log is still its own.
+const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
 
 /// What takes the place of a namespace's documents.
 pub(crate) struct Replacement {
@@ -215,6 +222,17 @@ impl Writer {
     }
 }
 
+/// Whether the bucket has put another cluster's entry in the place of one that we hold. A deletion is
+/// the repair for that, but must not depend on the log, so it goes on if this cannot be found out.
+async fn is_log_foreign(tenure: &Tenure) -> bool {
+    let Tenure { context, name, claims, replica, .. } = tenure;
+    let (host, room) = (&context.host, Room::new(&context.host, &context.memory));
+    let tail = |state: &State| Vec::from_iter(state.tail.iter().map(|entry| entry.position));
+    let tail = replica.read(tail).unwrap_or_default();
+    let found = has_foreign_entry(host, &context.bucket, name, (&tail, claims), &room);
+    matches!(host.timeout(LOG_CHECK_LIMIT, found).await, Ok(Ok(true)))
+}
+
 async fn swap(
     mut paused: PausedWrites,
     change: Change,
@@ -222,8 +240,14 @@ async fn swap(
     lost: &[ObjectId],
 ) -> Result<(), Error> {
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
+    let is_deletion =
+        matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
+    let is_log_foreign = is_deletion && Box::pin(is_log_foreign(tenure)).await;
     let mut saved = tenure.head.lock().await;
     let mut head = tenure.revise(&saved);
+    if is_log_foreign {
+        head.foreign_log_before = Some(paused.end);
+    }
     head.receipts.retain(|info| !lost.contains(&info.object));
     let mut receipts = Vec::new();
     let (update, mut outputs) = match change {

@@ -248,8 +248,18 @@ pub async fn read_record(
     name: &Name,
     position: Position,
 ) -> Result<Option<Record>, Error> {
-    let room = Room::default();
-    read_twice_if_damaged(|| read_record_once(host, bucket, name, position, &room)).await
+    read_record_within(host, bucket, name, position, &Room::default()).await
+}
+
+/// The same, once there is `room` for it.
+pub(crate) async fn read_record_within(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    room: &Room,
+) -> Result<Option<Record>, Error> {
+    read_twice_if_damaged(|| read_record_once(host, bucket, name, position, room)).await
 }
 
 pub(super) async fn read_record_once(

@@ -9,6 +9,7 @@ mod onward;
 mod replay;
 mod room;
 
+pub(crate) use entry::read_record_within;
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES, read_entries, read_record};
 pub use onward::{Onward, Peeked, is_filled, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;

@@ -21,7 +21,7 @@ use crate::floor::Floor;
 use crate::head::{Head, ReceiptsInfo};
 use crate::list::list_all;
 use crate::log::SEAL_BYTES;
-use crate::newer_objects::{Finding, find_newer, parse_listing, rules_out};
+use crate::newer_objects::{find_newer, parse_listing, rules_out};
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
 use crate::receipts::read_receipts;
 
@@ -76,8 +76,6 @@ struct Round<'a> {
     /// What the head needs, and was read without fault.
     sound: BTreeSet<Part>,
     faults: BTreeMap<Part, String>,
-    /// See [`crate::newer_objects`].
-    strays: BTreeSet<Part>,
 }
 
 impl Verifier<'_> {
@@ -112,10 +110,8 @@ impl Verifier<'_> {
         let (mut head, mut known_sound) = (self.read_head(name).await?, BTreeSet::new());
         for _ in 0..MAX_ROUNDS {
             let listed = list_all(self.bucket, &paths::prefix(name)).await?;
-            let (sizes, (sound, faults, strays)) =
-                (parse_listing(name, &listed), Default::default());
-            let mut round =
-                Round { verifier: self, name, head: &head, sizes, sound, faults, strays };
+            let (sizes, (sound, faults)) = (parse_listing(name, &listed), Default::default());
+            let mut round = Round { verifier: self, name, head: &head, sizes, sound, faults };
             // The log goes first, since it is collected soonest.
             let open_end = round.check_log().await?;
             let after_log = self.read_head(name).await?;
@@ -171,14 +167,9 @@ impl Round<'_> {
         let mut parts = self.sizes.clone();
         parts.retain(|part, _| !self.sound.contains(part));
         let mut latest = latest.clone();
-        while self.faults.len() < MAX_RULED_OUT {
-            let part = match find_newer(host, bucket, name, &latest, &parts).await? {
-                Finding::RuledOut(part) => part,
-                Finding::Strays(strays) => {
-                    self.strays = strays;
-                    break;
-                }
-            };
+        while self.faults.len() < MAX_RULED_OUT
+            && let Some(part) = find_newer(host, bucket, name, &latest, &parts).await?
+        {
             // Another history has been here, so no foreign entry is to be excused.
             latest.stored = None;
             parts.remove(&part);
@@ -210,7 +201,6 @@ impl Round<'_> {
                 None if parse_upload_note(&object.key).is_some() => found.unfinished.push(object),
                 None => found.foreign.push(object),
                 Some(part) if self.faults.contains_key(&part) => {}
-                Some(part) if self.strays.contains(&part) => found.foreign.push(object),
                 // Seals stay for ever.
                 Some(Part::Log(_)) if object.bytes == SEAL_BYTES => {}
                 Some(part) if self.sound.contains(&part) => {

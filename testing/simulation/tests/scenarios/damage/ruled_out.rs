@@ -2,6 +2,7 @@
 //! must not be taken for such.
 
 use freshet_storage::claims::MAX_CLAIMS;
+use freshet_storage::head::HeadSummary;
 
 use super::*;
 
@@ -79,7 +80,7 @@ fn a_later_owners_entries_rule_out_a_head_whose_floor_is_lost() {
 
 #[test]
 fn a_later_owners_entries_are_not_collected_under_a_head_that_went_back_with_its_floor() {
-    for is_released_first in [true, false] {
+    for (is_released_first, is_hidden) in [(true, false), (false, false), (false, true)] {
         tell_afresh(async |rig| {
             let (older, exact, expected) = go_back_one_owner(rig).await;
             rig.replace(FLOOR, Some(older[FLOOR].clone()));
@@ -89,8 +90,11 @@ fn a_later_owners_entries_are_not_collected_under_a_head_that_went_back_with_its
                 open_with_first_entry_hidden(rig).await;
                 rig.fleet.stop(NODE).await;
             }
+            // With that entry hidden from the claim, it is a listing that must stop the owner.
+            let hidden = is_hidden.then(|| rig.replace(&slot(NAME, 2, 0), None));
             rig.restart_node().await;
             rig.rows(NAME).await.ok();
+            hidden.into_iter().for_each(|entry| drop(rig.replace(&slot(NAME, 2, 0), entry)));
             sleep(SWEEPING_TIME).await;
             assert!((0..3).all(|place| rig.world.storage.read(&slot(NAME, 2, place)).is_some()));
             assert_eq!(rig.rows(NAME).await, Err(500));
@@ -220,6 +224,35 @@ fn deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_col
     }
 }
 
+/// No entry is left that fits the head. The owner that deletes may have inherited them.
+#[test]
+fn so_it_does_if_every_entry_is_another_clusters() {
+    let keys = [slot(NAME, 1, 0), slot(NAME, 1, 1)];
+    let others = keys.each_ref().map(|key| super::log::entry_of_another_cluster(key));
+    for (is_inherited, is_floor_lost) in [(false, false), (true, false), (false, true)] {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..2).await;
+            if is_inherited {
+                rig.restart_node().await;
+                rig.append(NAME, 2..3).await;
+                sleep(SWEEPING_TIME).await;
+            }
+            keys.iter().zip(&others).for_each(|(key, it)| drop(rig.replace(key, it.clone())));
+            assert_eq!(rig.delete(NAME).await, 200);
+            rig.kill_all();
+            if is_floor_lost {
+                rig.replace(FLOOR, None);
+            }
+            assert_eq!(rig.damage().await, [""; 0]);
+            rig.restart_node().await;
+            rig.write(NAME, &[7], &[]).await;
+            check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
+            assert!(keys.iter().all(|key| rig.world.storage.read(key).is_none()));
+        });
+    }
+}
+
 /// The entries are in slots that the other cluster has filled too.
 #[test]
 fn another_clusters_head_and_floor_get_no_entry_collected() {
@@ -242,7 +275,8 @@ fn another_clusters_head_and_floor_get_no_entry_collected() {
             rig.restart_node().await;
             sleep(SWEEPING_TIME).await;
             assert!(rig.keys("namespaces/").is_superset(&before));
-            assert!(entries == 1 || rig.rows(NAME).await == Err(500));
+            assert_eq!(rig.rows(NAME).await, Err(500));
+            assert!(rig.damage().await.iter().any(|it| it.contains("rules out")));
         });
     }
 }
@@ -365,4 +399,36 @@ fn the_first_slot_of_its_own_epoch_shows_a_claim_that_its_head_and_floor_went_ba
             check_repaired(rig, expected).await;
         });
     }
+}
+
+/// A successor has sealed the epoch by the time that the slow claimant reads its first slot.
+#[test]
+fn a_successors_seal_in_that_slot_is_no_sign_of_an_old_head() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let (owner, _) = create(client).await;
+            let held = [0, 1, 2].map(|node| world.hold_log_reads(node));
+            fleet.kill(owner);
+            let attempts = (0..3).filter(|node| *node != owner);
+            join_all(attempts.map(|node| client.try_once(node, NAME, READ, ms(4_000)))).await;
+            let head = HeadSummary::decode(&world.storage.read(HEAD).unwrap()).unwrap();
+            let is_slow =
+                |node: &usize| fleet.cluster(*node).is_some_and(|it| it.view().me == head.owner);
+            let slow = (0..3).find(is_slow).unwrap();
+            let cut = world.sever(Place::Process(slow), Place::Processes);
+            let unseen = world.refuse_roster_swaps(slow);
+            let held = held.into_iter().nth(slow);
+            fleet.start(owner);
+            let write = upsert(client, 0..3, 1);
+            sleep(ms(5_000)).await;
+            succeed(client, owner, write).await;
+            assert!(world.storage.read(&slot(NAME, head.epoch, 0)).is_some());
+            drop(held);
+            sleep(ms(3_000)).await;
+            drop((cut, unseen));
+            fleet.settle().await;
+        },
+    );
 }
