@@ -99,13 +99,14 @@ fn describe(found: &Verification, list_unused: bool) -> String {
     let Verification { segments, entries, receipt_objects, .. } = found;
     let mut lines = vec![match found.damage[..] {
         [_, ..] => "DAMAGED".into(),
+        [] if !found.lost_safeguards.is_empty() => "sound, but unguarded".into(),
         [] if !found.exists => "sound (deleted)".into(),
         [] => format!(
             "sound ({} in {segments} segments, {entries} log entries and {receipt_objects} objects of receipts)",
             HumanBytes(found.bytes)
         ),
     }];
-    lines.extend(found.damage.iter().cloned());
+    lines.extend(found.damage.iter().chain(&found.lost_safeguards).cloned());
     let unused = [
         ("orphans", &found.orphans),
         ("unfinished", &found.unfinished),

@@ -10,7 +10,7 @@ use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable};
+use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
 use crate::floor::Floor;
 use crate::head::{Aspect, Head, SavedHead};
 use crate::paths;
@@ -75,6 +75,13 @@ pub async fn note_used(bucket: &Bucket, name: &Name) -> Result<(), Error> {
 /// Whether that was done, and so whether a missing head is suspect.
 pub async fn was_used(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     Ok(bucket.get(&paths::used_name(name)).await.map_err(unreachable)?.is_some())
+}
+
+/// Fails if that note is missing or corrupt.
+pub(crate) async fn check_used(bucket: &Bucket, name: &Name) -> Result<(), Error> {
+    let key = paths::used_name(name);
+    let object = bucket.get(&key).await.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
+    envelope::decode::<UsedName>(&object.body).map(drop).map_err(|error| unreadable(&key, error))
 }
 
 /// For a name that was found to have neither a head nor a floor: `None` if a listing shows that it has

@@ -15,8 +15,8 @@ use freshet_host::Host;
 use freshet_model::{Error, Name};
 
 use crate::checkpoint::read_checkpoint;
-use crate::current_head::{look_for_head, read_current_head};
-use crate::errors::{not_found, read_twice_if_damaged, unavailable};
+use crate::current_head::{check_used, look_for_head, read_current_head};
+use crate::errors::{missing, not_found, read_twice_if_damaged, unavailable, unreachable};
 use crate::floor::Floor;
 use crate::head::{Head, ReceiptsInfo};
 use crate::list::list_all;
@@ -48,6 +48,9 @@ pub struct Verification {
     pub bytes: u64,
     /// Each needed object that is missing or corrupt, with the reason.
     pub damage: Vec<String>,
+    /// The same for those that hold no data and fail no request, but without which a further loss
+    /// could go unnoticed.
+    pub lost_safeguards: Vec<String>,
     /// What no head can need again, and so awaits collection.
     pub orphans: Vec<Listed>,
     /// What an owner may yet commit or publish.
@@ -124,12 +127,29 @@ impl Verifier<'_> {
                 if round.faults.is_empty() {
                     round.check_none_is_newer(&latest).await?;
                 }
-                return Ok(round.conclude(listed));
+                let lost_safeguards = self.find_lost_safeguards(name, &latest).await?;
+                return Ok(Verification { lost_safeguards, ..round.conclude(listed) });
             }
             known_sound.append(&mut round.sound);
             head = latest;
         }
         Err(unavailable("the namespace changes faster than it can be read"))
+    }
+
+    /// Earlier builds wrote neither object, so one is lost only if `head` shows that there was a floor.
+    async fn find_lost_safeguards(&self, name: &Name, head: &Head) -> Result<Vec<String>, Error> {
+        if head.floor_revision.is_none() {
+            return Ok(Vec::new());
+        }
+        let floor = paths::floor(name);
+        let is_floor_lost = self.bucket.get(&floor).await.map_err(unreachable)?.is_none();
+        let mut lost = Vec::from_iter(is_floor_lost.then(|| missing(&floor)));
+        match read_twice_if_damaged(|| check_used(self.bucket, name)).await {
+            Err(error @ Error::Damaged(_)) => lost.push(error),
+            other => other?,
+        }
+        let reason = |error| if let Error::Damaged(reason) = error { Some(reason) } else { None };
+        Ok(lost.into_iter().filter_map(reason).collect())
     }
 
     async fn read_head(&self, name: &Name) -> Result<Head, Error> {

@@ -368,3 +368,26 @@ fn a_damaged_floor_still_shows_that_a_head_is_missing() {
         assert_eq!(rig.rows(NAME).await, Err(500));
     });
 }
+
+#[test]
+fn verify_names_a_lost_floor_and_a_lost_or_corrupt_note_of_the_name() {
+    for is_indexed in [false, true] {
+        tell_afresh(async |rig| {
+            rig.append(NAME, 0..1).await;
+            if is_indexed {
+                rig.index(NAME).await;
+            }
+            rig.kill_all_and_let_requests_land().await;
+            let lost = async || rig.verify().await.remove(0).lost_safeguards;
+            assert_eq!(lost().await, [""; 0]);
+            let (floor, name) = ("floors/tenant", "names/tenant");
+            for (key, harm) in [(floor, None), (name, None), (name, Some(Bytes::from("spoilt")))] {
+                let exact = rig.replace(key, harm);
+                let lost = lost().await;
+                assert!(matches!(&lost[..], [reason] if reason.contains(key)), "{key}: {lost:?}");
+                assert_eq!(rig.damage().await, [""; 0], "the guide has operators delete a floor");
+                rig.replace(key, exact);
+            }
+        });
+    }
+}

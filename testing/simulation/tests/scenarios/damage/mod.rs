@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_model::Name;
 use freshet_simulation::world::{Computer, World};
-use freshet_storage::verify::Verifier;
+use freshet_storage::verify::{Verification, Verifier};
 use serde_json::{Value, json};
 
 use super::*;
@@ -126,15 +126,19 @@ impl Rig {
 
     /// What `freshet verify` says is damaged, when it is given no names.
     async fn damage(&self) -> Vec<String> {
+        self.verify().await.into_iter().flat_map(|found| found.damage).collect()
+    }
+
+    async fn verify(&self) -> Vec<Verification> {
         let computer = Computer::new(&self.world, "operator", Default::default());
         let host = computer.host();
         let bucket = self.world.bucket(OPERATOR, &host);
         let verifier = Verifier { host: &host, bucket: &bucket, progress: &|_, _| {} };
-        let mut damage = Vec::new();
+        let mut found = Vec::new();
         for name in verifier.names().await.unwrap() {
-            damage.extend(verifier.verify(&name).await.unwrap().damage);
+            found.push(verifier.verify(&name).await.unwrap());
         }
-        damage
+        found
     }
 
     fn kill_indexer(&self) {
