@@ -69,3 +69,7 @@ These are the changes since `2dae3d4`.
 | there is one effort, and audits do not raise it | Recall must be 0.99 at every target. The tests of the rule that raised the effort went with it. Two expected failures became one test of pages | Stricter about recall and pages, by reading, and the cluster's tests of recall pass. The vector crate's tests keep their limits but now make the greatest effort, which is the only one that a search can make. Nothing asks any more that the count of audits survives a restart. That count no longer decides any answer, and `docs/api.md` said at `2dae3d4` too that a new owner reports nothing until it has made an audit |
 | legal indexes have version 4, where they had 3 | One number, and four more texts | As strict about the version, and stricter about the texts, by reading |
 | show pages across a fold with pages of 1,000 rows | The expected failure has 1,000 queries with pages of 1,000, where it had 6,000 with pages of 10 | Needed, by reading: the first form did not show its bug. The assertion is the same, and the passing tests keep their short pages |
+| see a copy's saved head in the bucket, and not by a query | The head is read from the bucket, where a query had to succeed | As strict, by reading: the query showed only the staging, and its success was a bug. The waits and the last 200 are the same, and the rows are now checked too |
+| hide a later owner's first entry while an old head is claimed | One entry is taken out for one query | As strict where it hides the entry. But in the variant that it left alone, the claim now failed at once, so no owner under an old head was left for a sweep's listing to stop. A third variant brings that back |
+| Show nothing that only a head records until the floor has reached it (not marked as a change of a test) | Two expected failures moved to `shown.rs`. Who holds the namespace is asserted before the query, where it was after | As strict, by reading: that assertion only checks the staging, and the fix has the query claim the namespace. The final assertion is the same. It would also pass if every query failed, but the tests beside it require the change to be shown once the floor is back |
+| a foreign entry that was a deleted namespace's only one is collected | The entry must be gone, where it had to stay | Not yet checked by anyone but its author |

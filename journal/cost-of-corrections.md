@@ -161,6 +161,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | An owner that deletes anything which it inherited first makes one listing and a few GETs, in the background | [old_head_gets_objects_collected](bugs/old_head_gets_objects_collected.md) |
 | Availability | After a creation, a deletion or a copy, queries wait for the floor, and fail while it cannot be raised. So does metadata after a change of settings | [shown_ahead_of_the_floor](bugs/shown_ahead_of_the_floor.md) |
 | Limit | A copy whose source was deleted can begin again for at most half an hour | [abandoned_copies_keep_a_spare](bugs/abandoned_copies_keep_a_spare.md) |
+| Requests | The deletion of a namespace with unindexed writes takes one more round trip, to read the last entry of each epoch | [foreign_head_over_one_entry](bugs/foreign_head_over_one_entry.md) |
 | Requests | A claim makes one more GET, beside its swap | [wrong_head](bugs/wrong_head.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |
 

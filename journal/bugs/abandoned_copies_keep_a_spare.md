@@ -27,4 +27,5 @@ A copy whose source was deleted is lost if it must begin again after that time. 
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else held an honest copy back in the simulation for a minute longer than its deleted source's spare lasted, and also killed the source's owner after the spare had ended. The copy had every row both times.
+That is now `a_copy_that_is_still_running_outlasts_its_deleted_sources_spare`. Two runs of 100 s on real processes, with copies and deletions amid kills and late requests, found no wrong copy.

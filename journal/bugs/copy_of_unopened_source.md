@@ -22,4 +22,4 @@ Peers have a new reply. An earlier build cannot read it, and answers 503 as befo
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else only read the fix, and found no way for a sound source to give that reply. Two runs of 100 s on real processes made 124 copies amid kills and late requests, and found no problem.

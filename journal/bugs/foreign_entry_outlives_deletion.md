@@ -18,8 +18,8 @@ An epoch's last entry rules a head out if another claim wrote it, unless the own
 A head now records how far the logs of its latest epochs were applied. A slot is written only once, so no forgotten owner's entry can have been in one that the head's own history filled.
 Another claim's entry there rules nothing out, provided that the head has a floor. The first test is the case that first showed it, with three variants. It failed without the fix.
 
-The head and its floor might both be another cluster's, and the entries ours. So the epoch's first listed entry decides. If that fits the head, the foreign one is collected. If it is foreign too, the head is ruled out,
-and [the guide's repair](../../docs/operations.md#repairing-a-namespace) applies. If there is no other, the entry stays in the bucket, and `verify` lists it among the objects that are not ours.
+The head and its floor might both be another cluster's, and the entries ours. So the epoch's first listed entry decides. If that fits the head, the foreign one is collected. If it is foreign too, or there is no other, the head is ruled out,
+unless [the deletion itself met the foreign entry](foreign_head_over_one_entry.md).
 
 ## Cost
 
@@ -27,4 +27,4 @@ A head has one more optional field, of a few bytes for each of up to 32 epochs. 
 
 ## Attempts to break it
 
-Nobody but its author has tried. The second test puts another cluster's head and floor over a log of one entry and of three. Nothing is collected, but with one entry nothing is noticed either.
+Someone else staged two gaps in the simulation, and [both were real](foreign_head_over_one_entry.md). Another cluster's head and floor over a log of one entry gave a 404 for good, and a deletion did not repair a log whose entries were all foreign.

@@ -28,3 +28,5 @@ An owner that deletes anything which it inherited makes one listing, reads the h
 
 Someone else wrote a case for real processes, in which 42 heads go back by one to three claims and are then used in seven ways. The old build deleted entries in 12 of them.
 With this fix, and with a claim's [look at its epoch's first slot](wrong_head.md), none was deleted. That look alone stops those cases, so only the simulation has tested the listing.
+
+In the simulation, a third person deleted an inherited namespace while every listing failed, and then stopped its owner. Once listings worked, the rows were purged within the deadline. While they fail, the rows stay, as the cost says.

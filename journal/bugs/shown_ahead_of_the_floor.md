@@ -36,4 +36,5 @@ Other queries make no further request and never wait. Heads and floors each have
 
 ## Attempts to break it
 
-Nobody but its author has tried. The tests look at each change through the owner that made it and through the next one.
+The tests look at each change through the owner that made it and through the next one. Someone else then staged two stories in the simulation, which held and are now tests in the same file.
+A follower whose floor is lost or spoilt fails no query, even when its owner is then killed. An owner that is stopped while no node can raise the floor leaves no node that shows its deletion. The list call's raising of a floor was only read.

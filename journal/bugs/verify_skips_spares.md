@@ -24,4 +24,4 @@ Both tests failed without the fix. The first is the case that first showed it.
 
 ## Attempts to break it
 
-Nobody but its author has tried. The second test loses, flips and cuts a segment and an entry.
+The second test loses, flips and cuts a segment and an entry. Someone else only read the fix, and found nothing.

@@ -60,3 +60,6 @@ In the simulation, every object of 36 owners landed again after each later claim
 
 The first form of the rule about a later epoch's log also ran on three real nodes, of which one was killed or stopped 18 times in a minute. Twelve namespaces were written and deleted meanwhile, and six lost their floor each time.
 None of 5,877 requests got a 500, and none of 44 runs of `verify` beside them found damage.
+
+Someone else ran the test of a claim's look at its first slot without that look, and it failed with the old rows. They then held a claimant's read of that slot back until a successor had sealed it. No alarm was raised,
+and `a_successors_seal_in_that_slot_is_no_sign_of_an_old_head` keeps it so. Lost replies to a claim and prepared handovers were only read: nothing writes to an epoch before its head is saved, and nobody seals it before replacing that head.

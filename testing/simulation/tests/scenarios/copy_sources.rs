@@ -391,3 +391,24 @@ fn a_burst_of_branches_of_one_source_all_succeed_and_share_the_looks_at_their_he
     });
     told.unwrap();
 }
+
+/// The spare ends after two minutes, and only the copy's holds then keep the objects.
+#[test]
+fn a_copy_that_is_still_running_outlasts_its_deleted_sources_spare() {
+    for is_source_moved in [false, true] {
+        tell(adjust, async |client| {
+            let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+            let source_node = client.fleet.holders(NAME)[0];
+            client.perform(NAME, Operation::Delete).await;
+            for round in 0..6 {
+                stalled.attempt(Some(KEY), ms(10_000)).await;
+                sleep(ms(20_000)).await;
+                if is_source_moved && round == 4 {
+                    client.fleet.kill(source_node);
+                }
+            }
+            drop(stall);
+            assert_eq!(stalled.finish(Some(KEY)).await, stalled.rows);
+        });
+    }
+}

@@ -149,3 +149,50 @@ fn a_follower_shows_no_deletion_ahead_of_the_floor() {
         );
     }
 }
+
+/// The follower cannot tell what a floor that is gone had reached, so it must leave the query to the owner.
+#[test]
+fn a_floor_that_is_lost_or_spoilt_fails_no_query_that_reaches_a_follower() {
+    for harm in [None, Some(Bytes::from("spoilt"))] {
+        tell(
+            |plan| plan.indexers = 0,
+            async |client| {
+                let (fleet, world) = (&client.fleet, &client.fleet.world);
+                let (owner, follower) = create(client).await;
+                fleet.follow(follower, NAME, owner);
+                sleep(ms(2_000)).await;
+                world.storage.overwrite(FLOOR, harm.clone());
+                let unasked = world.refuse_questions(follower);
+                succeed(client, follower, READ).await;
+                drop(unasked);
+                fleet.kill(owner);
+                succeed(client, follower, READ).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn an_owner_that_stops_while_its_floor_is_stuck_passes_on_no_deletion_that_could_be_undone() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let (owner, follower) = create(client).await;
+            for _ in 0..200 {
+                client.perform(NAME, READ).await;
+                sleep(ms(50)).await;
+            }
+            fleet.follow(follower, NAME, owner);
+            sleep(ms(2_000)).await;
+            let refused = [0, 1, 2].map(|node| world.refuse_floor_swaps(node, FLOOR));
+            client.try_once(owner, NAME, Operation::Delete, ms(1_000)).await;
+            fleet.stop(owner).await;
+            let attempt = client.try_once(follower, NAME, READ, ms(8_000)).await;
+            assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+            drop(refused);
+            fleet.start(owner);
+            assert_eq!(client.perform(NAME, READ).await, Answer::Absent);
+        },
+    );
+}
