@@ -20,7 +20,7 @@ A deleted namespace's head with a foreign entry beneath it is, byte for byte, a 
 The owner that deletes can tell, since it holds the entries that it logged. It first reads the last entry of each epoch in its backlog. If one is another claim's, the head that deletes says so, and nothing before that position is held against it.
 Without that note, an epoch whose first and last entries are foreign rules the head out, even if they are the same entry.
 
-Both tests failed without the fix. They are the two cases above.
+Both tests failed without the fix. They are the two cases above. On real processes, `verify` said of the first case that it was sound and deleted. It now names the entry, and a query gets a 500 after a sweep.
 
 ## Cost
 

@@ -38,3 +38,5 @@ Other queries make no further request and never wait. Heads and floors each have
 
 The tests look at each change through the owner that made it and through the next one. Someone else then staged two stories in the simulation, which held and are now tests in the same file.
 A follower whose floor is lost or spoilt fails no query, even when its owner is then killed. An owner that is stopped while no node can raise the floor leaves no node that shows its deletion. The list call's raising of a floor was only read.
+
+On real processes, three nodes went back and forth between `f357e41` and this build 14 times, amid 252 writes, deletions and changes of `read_only`. Every node gave the right rows after each change of build, and both builds' `verify` passed.

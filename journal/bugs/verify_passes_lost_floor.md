@@ -18,6 +18,8 @@ If the head shows that there has been a floor, `verify` names either object, and
 
 It does not count them as damage, and still succeeds. They hold no data and fail no request, and the guide's repair has the operator delete the floor and then wait for `verify` to pass.
 
+The test reads a new field, so it cannot run without the fix. On real processes, a lost floor and a corrupt note each passed in silence before, and are named now.
+
 ## Cost
 
 `verify` makes two more GETs for each namespace.

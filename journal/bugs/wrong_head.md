@@ -63,3 +63,6 @@ None of 5,877 requests got a 500, and none of 44 runs of `verify` beside them fo
 
 Someone else ran the test of a claim's look at its first slot without that look, and it failed with the old rows. They then held a claimant's read of that slot back until a successor had sealed it. No alarm was raised,
 and `a_successors_seal_in_that_slot_is_no_sign_of_an_old_head` keeps it so. Lost replies to a claim and prepared handovers were only read: nothing writes to an epoch before its head is saved, and nobody seals it before replacing that head.
+
+The case that damages each object in turn was run on `3ac7efde`. Deleting and reloading repaired all 415 namespaces. After a kill, 42 of 494 gave a 503 where a 500 was due, on a machine with several times more work than cores.
+Those were listed under lost entries of a long log. All 72 cases of that state passed when they were run again on quiet cores.
