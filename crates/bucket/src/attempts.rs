@@ -135,6 +135,8 @@ pub(crate) struct Attempts<'a, T, Make> {
     /// What had been received when we last looked, and when that was last seen to grow.
     received_bytes: u64,
     last_progress: Instant,
+    /// When the body began to arrive.
+    first_arrival: Option<Instant>,
     hedges_denied: u32,
     /// Set while a resend of an attempt that hangs has been refused.
     denied_until: Instant,
@@ -170,6 +172,7 @@ where
             last_sent: started,
             received_bytes: 0,
             last_progress: started,
+            first_arrival: None,
             hedges_denied: 0,
             denied_until: started,
             retry_at: None,
@@ -325,7 +328,8 @@ where
                     Poll::Pending => None,
                 });
             if self.kind.is_bulk_read() && self.progress.received_bytes() > received_bytes {
-                self.link.transfers.note_arrival(self.host.now());
+                let now = self.host.now();
+                self.link.transfers.note_arrival(*self.first_arrival.get_or_insert(now), now);
             }
             ended.map_or(Poll::Pending, Poll::Ready)
         })

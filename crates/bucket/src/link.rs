@@ -109,7 +109,7 @@ impl Link {
     /// Adjusts the window to how long a read has just taken.
     pub(crate) fn note_read(&self, bytes: u64, took: Duration, now: Instant) {
         *self.last_read.lock() = now;
-        self.transfers.note_arrival(now);
+        self.transfers.note_arrival(now, now);
         self.resize(|window, travelling| {
             window.note_read(read_cost(bytes).bytes, took, travelling)
         });

@@ -2,11 +2,11 @@
 //!
 //! Connections take turns on a full link, so a read of the roster waits for each of the others. The
 //! [window](crate::window) learns of that only from reads that end, and cannot call back what it has let
-//! through: on a link that has narrowed, that is a minute's worth. So when the roster's reads are late while
-//! bytes keep arriving, all but the oldest few reads are cut off, and start again in turn.
+//! through: on a link that has narrowed, that is a minute's worth. So when all the roster's reads are late while
+//! bodies trickle in, all but the oldest few reads are cut off, and start again in turn.
 //!
-//! Usually there is no limit. A delay that remains with those few is the bucket's own, and is not held
-//! against the link.
+//! Usually there is no limit. A slow bucket delays a body's first byte and not the rest, so it brings none.
+//! A delay that remains with those few is the bucket's own too, and is not held against the link.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,7 +20,12 @@ const MIN_LIMIT: usize = 2;
 const MIN_LATE_AFTER: Duration = Duration::from_millis(500);
 /// So many in a row, since any one may have met a slow server.
 const MAX_LATE_READS: u32 = 3;
-/// The limit is raised by half after a small read that took under this share of its time.
+/// And sent over at least this long, since all that are under way are late if the process stalls.
+const MIN_LATE_SPAN: Duration = Duration::from_millis(350);
+/// A body trickles if bytes still come this long after its first.
+const TRICKLES_AFTER: Duration = Duration::from_millis(250);
+/// The limit is raised by half after a small read that took under this share of its time, or after any
+/// once nothing has trickled for [`DRAINING_FOR`].
 const AMPLE_SHARE: f64 = 0.6;
 /// A limit that has held nothing back for this long is forgotten.
 const LIMIT_LASTS: Duration = Duration::from_secs(30);
@@ -45,8 +50,11 @@ struct State {
     changed_at: Instant,
     needed_at: Instant,
     last_arrival: Option<Instant>,
+    last_trickle: Option<Instant>,
     last_cut: Option<Instant>,
+    /// Since one was last in time, and when the first of them was sent.
     late_reads: u32,
+    late_since: Instant,
     own_delay: Duration,
 }
 
@@ -70,8 +78,13 @@ impl Transfers {
         Transfer { transfers: self, number }
     }
 
-    pub(crate) fn note_arrival(&self, now: Instant) {
-        self.state.lock().last_arrival = Some(now);
+    /// Bytes have come of a body that `began` to arrive then.
+    pub(crate) fn note_arrival(&self, began: Instant, now: Instant) {
+        let mut state = self.state.lock();
+        state.last_arrival = Some(now);
+        if now - began >= TRICKLES_AFTER {
+            state.last_trickle = Some(now);
+        }
     }
 
     /// Whether several reads are under way and their bytes keep coming, or were until they were cut off.
@@ -96,10 +109,14 @@ impl Transfers {
             if sent <= state.changed_at || state.running() <= MIN_LIMIT {
                 return false;
             }
+            if state.late_reads == 0 {
+                state.late_since = sent;
+            }
             state.late_reads += 1;
+            let is_lasting =
+                state.late_reads >= MAX_LATE_READS && sent - state.late_since >= MIN_LATE_SPAN;
             // A link that has just been cut also brought some bytes after the read was sent.
-            let is_arriving = state.last_arrival > Some(sent + (now - sent) / 2);
-            let is_full = state.late_reads >= MAX_LATE_READS && is_arriving;
+            let is_full = is_lasting && state.last_trickle > Some(sent + (now - sent) / 2);
             if is_full {
                 state.last_cut = Some(now);
                 state.set_limit(MIN_LIMIT, now);
@@ -128,7 +145,9 @@ impl Transfers {
             let Some(limit) = state.limit else { return };
             if state.numbers.len() > limit {
                 state.needed_at = now;
-                if sent > state.changed_at && took < state.late_after().mul_f64(AMPLE_SHARE) {
+                let is_ample = took < state.late_after().mul_f64(AMPLE_SHARE)
+                    || state.last_trickle.is_none_or(|it| now - it >= DRAINING_FOR);
+                if sent > state.changed_at && is_ample {
                     state.set_limit(limit + limit / 2, now);
                 }
             } else if now - state.needed_at >= LIMIT_LASTS {
@@ -176,5 +195,46 @@ impl Transfer<'_> {
 impl Drop for Transfer<'_> {
     fn drop(&mut self) {
         self.transfers.change(|state| state.numbers.remove(&self.number));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Instant {
+        Instant::after_boot(Duration::from_millis(millis))
+    }
+
+    /// Whether small reads that were `sent` then, and are all late, cut anything off.
+    fn cuts(transfers: &Transfers, sent: &[u64], trickle_millis: u64) -> bool {
+        sent.iter().any(|sent| {
+            transfers.note_arrival(at(sent + 500 - trickle_millis), at(sent + 500));
+            transfers.note_late(at(*sent), at(sent + 500))
+        })
+    }
+
+    #[test]
+    fn neither_a_stall_nor_a_slow_bucket_cuts_reads_off() {
+        let cuts = |sent: &[u64], trickle_millis| {
+            let transfers = Transfers::new();
+            let _reads = [(); 30].map(|()| transfers.join());
+            cuts(&transfers, sent, trickle_millis)
+        };
+        assert!(cuts(&[200, 400, 600], 400));
+        assert!(!cuts(&[200, 210, 220, 230, 350], 400), "all were under way at once");
+        assert!(!cuts(&[200, 400, 600, 800], 10), "each body came at once");
+    }
+
+    #[test]
+    fn a_limit_does_not_outlast_the_narrow_link_because_the_bucket_has_become_slow() {
+        let transfers = Transfers::new();
+        let _reads = [(); 30].map(|()| transfers.join());
+        assert!(cuts(&transfers, &[200, 400, 600], 400));
+        transfers.note_end(at(2_000), true, at(2_100));
+        for sent in (3_000..20_000).step_by(500) {
+            transfers.note_end(at(sent), true, at(sent + 400));
+        }
+        assert_eq!(transfers.state.lock().running(), 30);
     }
 }

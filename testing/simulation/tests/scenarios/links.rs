@@ -246,6 +246,17 @@ fn a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link() {
 }
 
 #[test]
+fn a_bucket_whose_delay_varies_widely_costs_no_cold_query() {
+    let erratic = Weather { slow: 0.3, ..Weather::fair(100..=200) };
+    for (lease, weather) in
+        [(0, erratic), (0, Weather::fair(100..=900)), (1_000, Weather::fair(100..=900))]
+    {
+        let flooded = flood(ms(lease), 8, weather);
+        assert!(flooded.are_members_kept && flooded.answers == 8 * 30, "{flooded:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug narrow_link_ends_lease")]
 fn a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member() {
     let flooded = flood(ms(0), 24, narrow(500_000));
