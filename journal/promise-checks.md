@@ -139,7 +139,7 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | B6, in `starved` 952486 and `storm --lease 1s` 5944 | Three writes with no header landed after their resends and later changes: one over a lossy link, and two while clients were cut off from a node. That is [plain_resend](bugs/plain_resend.md). |
 | L7, in `starved` 952486 | One search outlasted its snapshot, as in [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). And a pin with no key got "outcome unknown" while an indexer restarted. The restart was not the cause: the pin had raced the deletion of its namespace. With no fault at all, 22 of 50 such races ended so, and none of 50 with a key. At `d73ec1e` none of either did. |
 | B6, in `tight --lease 1s` 87821 | An attempt with no header was sent to a node behind a lossy link, and landed after its resend and a later delete. That is [plain_resend](bugs/plain_resend.md). |
-| L10, in `starved` 900582 | In an outage of 10 s, every node began to refuse at once only after about 6 s. No earlier run of `starved` here showed that. By reading, it came with the fix of [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md): silence now counts from the last byte that arrived, and replies under the link's cap may have gone on arriving after the cut. That was not confirmed. |
+| L10, in `starved` 900582 | In an outage of 10 s, every node began to refuse at once only after about 6 s. No earlier run of `starved` here showed that. By reading, it came with the fix of [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md): silence now counts from the last byte that arrived, and replies under the link's cap may have gone on arriving after the cut. It was [reproduced in the simulation and fixed](bugs/outage_noticed_late.md). |
 | L7, in the same run | One search of the large namespace reached its 12 s during a rolling restart, on nodes with no grace period and a full link. It was not traced further. |
 | B6, in `storm` 197066 | An attempt with no header landed after its resend and a later delete, once clients had been cut off from a node. That is [plain_resend](bugs/plain_resend.md). |
 

@@ -150,6 +150,12 @@ impl Lease {
         now < proof.expires || !is_renewed_ahead && now - self.silent_since <= self.cut_off_after()
     }
 
+    /// Whether replies are overdue, and none has come for `time`. Other bytes are no excuse, since they
+    /// prove nothing to a request that waits.
+    pub(crate) fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
+        now - self.silent_since > time.max(self.cut_off_after())
+    }
+
     pub(crate) fn reach(&self, extra_timeout: Duration, now: Instant) -> Reach {
         let latest = self.silent_since + FULL_LINK_ALLOWANCE;
         let silence = now - self.receiving_at.clamp(self.silent_since, latest);

@@ -223,8 +223,7 @@ impl Cluster {
     /// Whether the bucket has been silent for so long that requests should be refused, not held.
     pub fn is_in_outage(&self) -> bool {
         let (state, now) = self.shared.lock();
-        let cut_off_for = state.lease.reach(Duration::ZERO, now).cut_off_for;
-        state.trust == Trust::Lost || cut_off_for.is_some_and(|it| it > OUTAGE_AFTER)
+        state.trust == Trust::Lost || state.lease.is_silent_for(OUTAGE_AFTER, now)
     }
 
     /// Waits for something that rests on the bucket. `None` at the deadline, or in an outage.

@@ -257,6 +257,24 @@ fn a_bucket_whose_delay_varies_widely_costs_no_cold_query() {
 }
 
 #[test]
+fn an_outage_that_follows_a_narrow_link_is_noticed_as_soon_as_any_other() {
+    let told = world::run(0, async |world| {
+        let (client, names) = cold_tenants(&world, 1, ms(0), 8).await;
+        world.storage.set_weather(narrow(2_000_000));
+        let outage = async {
+            sleep(ms(3_000)).await;
+            let _cut = world.sever(Place::Processes, Place::Bucket);
+            // Replies that are on the link still arrive.
+            sleep(ms(4_000)).await;
+            client.try_once(0, &names[0], READ, ms(100)).await
+        };
+        let queries = names.iter().map(|name| client.try_once(0, name, READ, ms(10_000)));
+        tokio::join!(join_all(queries), outage).1
+    });
+    assert_eq!(told.unwrap(), Attempt::Refused(503));
+}
+
+#[test]
 #[should_panic(expected = "known bug narrow_link_ends_lease")]
 fn a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member() {
     let flooded = flood(ms(0), 24, narrow(500_000));
