@@ -73,3 +73,7 @@ These are the changes since `2dae3d4`.
 | hide a later owner's first entry while an old head is claimed | One entry is taken out for one query | As strict where it hides the entry. But in the variant that it left alone, the claim now failed at once, so no owner under an old head was left for a sweep's listing to stop. A third variant brings that back |
 | Show nothing that only a head records until the floor has reached it (not marked as a change of a test) | Two expected failures moved to `shown.rs`. Who holds the namespace is asserted before the query, where it was after | As strict, by reading: that assertion only checks the staging, and the fix has the query claim the namespace. The final assertion is the same. It would also pass if every query failed, but the tests beside it require the change to be shown once the floor is back |
 | a foreign entry that was a deleted namespace's only one is collected | The entry must be gone, where it had to stay | Not yet checked by anyone but its author |
+| unrelated deaths of indexers end before the last pause is measured | The same four figures, but other deaths stop at the nineteenth try | As strict about the time after a fault, by reading. It no longer requires a try every 20 s while every indexer dies within 3 s. That behaviour was given up on purpose, and is [recorded as a cost](bugs/two_deadly_jobs.md) |
+| the fault run fills its largest corpus until a merge has been split | The fill is repeated up to six times, and counters are read before the first fault | As strict, by reading: a run with no split merge still fails. As before, one from the fill is enough, so a run does not show that a merge is split amid faults |
+| the clients of a throttled bucket finish their last requests | Clients stop after 20 minutes, where they were dropped | As strict, by reading, and it was run: the fault and the 30 s after it are timed as before, and the history now has the last requests too |
+| Share the setups of tests of large backlogs and of unfed followers (not marked as a change of a test) | Two pairs of tests share their setups | The same steps in `greedy/lasting.rs`, by reading, and its seven tests pass |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 192: 5 open, 11 partly fixed, 174 fixed, 2 refuted.
+There are 194: 5 open, 11 partly fixed, 176 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -137,6 +137,7 @@ There are 192: 5 open, 11 partly fixed, 174 fixed, 2 refuted.
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |
+| [jitter_cuts_reads_off](jitter_cuts_reads_off.md) | fixed | lost service | A bucket whose delay varied was taken for a narrow link |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
@@ -187,6 +188,7 @@ There are 192: 5 open, 11 partly fixed, 174 fixed, 2 refuted.
 | [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |
 | [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
+| [outage_noticed_late](outage_noticed_late.md) | fixed | broken promise | After reads had been cut off, an outage was noticed up to 8 s late |
 | [outage_waits](outage_waits.md) | fixed | broken promise | In an outage of the bucket, queries were held for 5 to 10 s and not refused at once |
 | [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |

@@ -18,7 +18,7 @@ evict a node. And a read that gets no turn for a second seems to hang, so after 
 
 ## Fix
 
-When three reads of the roster in a row are late while other bytes keep arriving, all but the two oldest reads of segments are [cut off](../../crates/bucket/src/transfers.rs), and the window falls to its least size.
+When three reads of the roster in a row are late while other bodies trickle in, all but the two oldest reads of segments are [cut off](../../crates/bucket/src/transfers.rs), and the window falls to its least size.
 They start again in turn, and more are let through while the roster's reads are prompt. A delay that remains with only two is taken for the bucket's own, so a distant bucket starves nothing.
 
 While those bytes arrive, and for 8 s after a cut, a process allows the roster 8 s more before it calls itself cut off. After a cut, calls that seem to hang do not count against the bucket for that long.
@@ -39,4 +39,8 @@ What a read had received before it was cut off is read again. A process that rec
 
 ## Attempts to break it
 
-Only by its author, in the simulation: 8 or 24 queries a second at 0.5 to 20 MB/s, a bucket whose delay rose to 600-900 ms, and one that delayed three requests in ten.
+By its author, in the simulation: 8 or 24 queries a second at 0.5 to 20 MB/s, a bucket whose delay rose to 600-900 ms, and one that delayed three requests in ten.
+
+By someone else, on real processes, against `f357e41`. Two regressions were found and fixed: [a bucket whose delay varied was taken for a narrow link](jitter_cuts_reads_off.md), and [an outage was noticed late](outage_noticed_late.md).
+A bucket that refused three requests in ten, and a burst of 200 cold queries a second, did no harm. An indexer whose delay varied from 100 to 900 ms, on a link of 50 MB/s, folded six backlogs in 7 and 13 s, against 10 s (one run of each of three builds).
+An owner under 60 cold queries a second was replaced in 2-3 s when it was stopped, cut off, or refused the roster. When it was cut off just after its link had narrowed, that took 8-9 s, against 2.3 s: the cost given above.

@@ -3,16 +3,35 @@
 - **Status:** open
 - **Harm:** lost service
 - **Test:** `a_long_job_is_tried_within_a_minute_once_indexers_stop_dying_every_few_minutes` in `crates/namespace/src/index/losses/tests.rs`
-- **Left:** If indexers keep dying of something else after living for about a minute or more, and none lives to finish some job, that job can stay paused for about as long as they lived once the deaths have ended. Nothing is lost.
+- **Left:** If indexers keep dying of something else after living for 45 s or more, and none lives to finish some job, that job can stay paused for up to about twice the longest of those lives once the deaths have ended. Nothing is lost.
 
 ## How it showed
 
 In a test of the rule alone. After 20 to 40 deaths at random intervals of up to ten minutes, a job that no indexer had finished waited for up to 423 s. Before the fix of [two_deadly_jobs](two_deadly_jobs.md) it waited for up to 640 s.
 With intervals of up to a minute, 9 of 300 stories waited for over 55 s, and the longest for 108 s. Before that fix 38 did, and the longest for 80 s. The promise is 60 s.
 
+A later measurement had 1,000 stories of the rule alone for each row, with one indexer. Each cell gives how many waited for over 60 s, and the longest wait. None was run on processes.
+
+| Lives | `f357e41` | Now | With the trial below |
+|---|---|---|---|
+| 4-45 s | 31, 80 s | 8, 82 s | 0, 48 s |
+| 4-60 s | 101, 80 s | 23, 94 s | 1, 74 s |
+| 20-60 s | 173, 80 s | 81, 126 s | 13, 93 s |
+| 40-60 s | 250, 80 s | 223, 106 s | 166, 106 s |
+| 4-120 s | 223, 160 s | 195, 185 s | 62, 142 s |
+| 60-120 s | 354, 160 s | 501, 222 s | 501, 222 s |
+| 4-600 s | 469, 640 s | 810, 1,432 s | 769, 1,432 s |
+
+So this is partly a regression: the longest waits are longer, and where indexers live for minutes, long waits are more common too. The new rule is kept because the old one let two deadly jobs kill over 300 indexers in every hour.
+
 ## Cause
 
 A job that was on the indexer at each of many deaths looks deadly. Any rule that ever pauses a job for over a minute must first do so on the evidence of shorter pauses, and unrelated deaths can give the same evidence by chance.
+
+## What failed
+
+In a trial, once a lone indexer had died within 40 s of its start without the job, the job's next four losses brought no pause of over 40 s. But another deadly job brings such deaths too.
+In the simulation, three deadly jobs then killed seven indexers in their second five minutes, where they kill four or five and their test allows six. Doubting only two losses, or three, still let them kill seven. It was dropped.
 
 ## What was considered
 

@@ -34,5 +34,8 @@ Some such loops [still raise it too far](slow_crash_loop_pauses_jobs.md).
 
 ## Attempts to break it
 
-Only by its author, on the rule alone: up to 25 jobs on one or three indexers, which killed after 1, 7, 30 or 120 s. A sound job that was due at the same moment as a deadly one, and took 3 s, was done after 4 minutes at the median
+By its author, on the rule alone: up to 25 jobs on one or three indexers, which killed after 1, 7, 30 or 120 s. A sound job that was due at the same moment as a deadly one, and took 3 s, was done after 4 minutes at the median
 and 13 at worst. One of a minute, beside a job that killed after 30 s, took 25 minutes and at worst two hours. With the old rule neither was done in five hours.
+
+By someone else, also on the rule alone: one to five jobs on one or three indexers, whose time to kill was drawn anew for each try from ranges between 1-5 s and 10-300 s, with 20 seeds each. In the fifth hour each job killed about one indexer,
+or up to four on average where the range was 10-300 s. A lone job of 5-60 s killed 27 in its first hour, where the old rule let it kill 14. Crash loops with random lives showed [longer waits](slow_crash_loop_pauses_jobs.md) than had been recorded.
