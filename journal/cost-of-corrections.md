@@ -154,7 +154,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | One PUT a second for each process's pulse | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Requests | Up to one PUT in each round trip for the floor of each namespace that is being written, and up to one GET of the pulse for each entry. With a lease too, a node reads the roster up to 100 times a second while writes wait. A claim makes two more GETs and a PUT, and a takeover 26 more GETs in each round trip | [wrong_head](bugs/wrong_head.md), [lost_middle_entry](bugs/lost_middle_entry.md) |
 | Requests | Each fold of SDK writes stores an object of receipts, whose expiry swaps the head. A keyed or resent refusal takes a PUT | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [late_attempt_without_receipt](bugs/late_attempt_without_receipt.md) |
-| Requests | A resent write takes up to four more calls between peers. A node calls every other when it joins again or exits | [innocent_resend_refused](bugs/innocent_resend_refused.md) |
+| Requests | A node calls every other when it joins again or exits | [innocent_resend_refused](bugs/innocent_resend_refused.md) |
 | Requests | Two listings every half hour, with two reads for each namespace that has changed, and twice a day for all | [late_put_stays](bugs/late_put_stays.md) |
 | Requests | Opening a namespace makes one more GET, a first claim one more PUT, and the list call a third listing. A copy swaps its source's head twice, which adds a round trip | [missing_head](bugs/missing_head.md), [source_deleted_during_copy](bugs/source_deleted_during_copy.md) |
 | Requests | A listing for orphans reads one more entry for each epoch that has entries which its owner did not replay | [later_entries_collected](bugs/later_entries_collected.md) |

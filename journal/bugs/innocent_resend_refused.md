@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change`, `an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied`, `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it`, `a_node_that_exits_in_good_order_is_not_held_against_a_request`, `a_node_that_outlived_its_eviction_is_not_held_against_a_request_when_it_is_killed_later`, `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` and `a_client_that_insists_after_five_refusals_is_held_until_its_request_may_be_sent_again` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** If two nodes are killed or crash before they are done with a request, or one does just after another that could have had its first attempt, the request is taken for deadly, and the SDK raises an error. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_before_they_are_done_with_it` is expected to fail.
+- **Test:** `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change`, `an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied`, `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it`, `a_node_that_exits_in_good_order_is_not_held_against_a_request`, `a_node_that_outlived_its_eviction_is_not_held_against_a_request_when_it_is_killed_later` and `a_client_that_insists_after_five_refusals_is_held_until_its_request_may_be_sent_again` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** If two nodes are killed or crash while they have a request, or one does just after another that could have had its first attempt, the request is taken for deadly, and the SDK raises an error. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` is expected to fail.
 
 ## How it showed
 
@@ -21,14 +21,13 @@ It came with the fix of [deadly_request](deadly_request.md). Nothing tells a rou
 - **A loss stands in for the first victim only if it could have been one.** It must have come within 30 s before the resend went to its node, or 5 s after. For a change, that node must not outrank it, since only an owner runs a change.
 - **A 200 clears the request's notes,** so they are not held against a later call of the same bytes. So does the answer that the same request was applied recently.
 - **A process says which incarnations it has outlived,** to every node, when it joins again and when it exits in good order. Those never count, whatever becomes of the process later.
-- **A write that only waits is harmless.** Once a resent write's entry of up to 1 MiB is built and indexed, or it has been found applied, and its owner has lived for another 100 ms, the owner clears its notes.
 - **A client that insists is held, and not refused.** The first refusal and the next four resends get the final 503, which covers all that an SDK sends if replies are lost. Later ones wait until the notes expire, 10 s after the first, and are then sent, as they were before.
 
-The last four tests fail without these three rules, and pass with them.
+The last three tests fail without these two rules, and pass with them.
 
 ## Cost
 
-A resent write takes up to four more calls between peers. A process calls every node when it joins again or exits, and its exit waits up to 250 ms for that. There is one more message between nodes.
+A process calls every node when it joins again or exits, and its exit waits up to 250 ms for that. There is one more message between nodes.
 
 A request that is under suspicion takes up to two more calls for each lost node. Witnesses' replies and one message between nodes have changed.
 A deadly change can kill a third node if its first attempt ran on an owner that placement did not prefer, as can any request that its client resends over 30 s after the first death.
@@ -42,10 +41,11 @@ so the survivors receive the same messages, and read the same bucket, in both. T
 The tests of [deadly_request](deadly_request.md) are in fact the second run, since their request is an ordinary copy.
 
 That proof does not cover two cases, which could be narrowed at a price. A node that stands in for the first victim may not have had the request, which a note for every first attempt would show.
-And a request may have been only waiting, for a namespace to open or a query's turn, which a note before each step of its work would show.
+And a request may have been only waiting, for a namespace to open, a query's turn or the bucket, which a note before each step of its work would show.
 
 ## What failed
 
+Clearing a small write once it only waited for the bucket [let one kill five nodes](small_write_cleared_early.md), and was undone.
 A note for each first attempt would end the guess, at several calls between peers for every request, and was not built. Not counting silent nodes at all would let a request kill any number of machines,
 which `an_sdks_resends_kill_no_third_machine_though_dead_ones_refuse_no_connection` now checks.
 
@@ -59,8 +59,11 @@ On five real nodes, a slow query and a slow delete by filter each killed whichev
 Forty harmless clients then saw two unrelated kills. With 0.5 s between those, 5 of 1,710 calls ended in a 503: four given up as deadly, and one of unknown outcome. With 1.5 s none of 1,869 did, and with 10 s none of 3,183.
 
 At `69a4e38` the check broke L7 in this way again. A node stopped while a link was cut, its successor in that place was killed four seconds later, and a rolling restart began eight seconds after that.
-Resends of a write were refused during it. The record shows the resend on its way to the node that was killed. The only other node to end in the 30 s before was the one that had stopped, just after a partition. That led to the last three rules.
-The same profile and seed were then run on a debug build. Two calls were given up, where ten had been, and each was refused for 0.4 s, where it had been up to 13 s. L7 held in 10,317 requests, and so did every other promise that was tried.
+Resends of a write were refused during it. The record shows the resend on its way to the node that was killed. The only other node to end in the 30 s before was the one that had stopped, just after a partition. That led to the last two rules, and to the one that was undone.
+The same profile and seed were then run on a debug build, with all three. Two calls were given up, where ten had been, and each was refused for 0.4 s, where it had been up to 13 s. L7 held in 10,317 requests, and so did every other promise that was tried.
 
 Someone else tried to make the clearing of notes by a final refusal shelter a deadly request, on real processes of `f357e41`. A write was applied, its resend was told that the outcome was unknown, and then it became deadly.
 One call of it was given up after two deaths, in both runs. Two calls at once cost two nodes in one run, and three in the other. By reading, a node sends no other final refusal than that one.
+
+Someone else staged a client that ignores `x-should-retry: false` and never stops resending a deadly copy. After the first two nodes, it killed one more every 11 s. By reading, it did so before it was held too. The official SDKs stop.
+Four real nodes, two of them of `f357e41`, were each restarted in the other's version under 3,242 resends. None failed, nobody was evicted, and each stop took about 2 s.

@@ -32,4 +32,4 @@ Two other ways were weighed. A router that repeats its message may die first. A 
 
 ## Attempts to break it
 
-None yet.
+Someone else read it, and found no way to shelter a deadly request beyond those under "Cost". Resends went through [a cluster of mixed versions](innocent_resend_refused.md#attempts-to-break-it), in which no node was killed.

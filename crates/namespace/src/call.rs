@@ -1,10 +1,7 @@
 //! One attempt at a request.
 
-use std::sync::Arc;
-
 use freshet_host::Instant;
 use freshet_model::Name;
-use tokio::sync::Notify;
 
 /// One attempt at a request.
 #[derive(Clone, Debug)]
@@ -19,6 +16,4 @@ pub struct Call {
     pub may_claim: bool,
     /// The memory that a write holds already, for its body and what that was parsed into.
     pub held_bytes: u64,
-    /// Notified when all the work on a small write is done, and it only waits for the bucket.
-    pub only_waits: Option<Arc<Notify>>,
 }

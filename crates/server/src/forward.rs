@@ -108,7 +108,7 @@ pub(crate) enum Stage {
     NotSent,
     /// It has come back, or was withdrawn.
     Back,
-    /// It has been served, or has proved harmless, so whatever becomes of the nodes that had it is not its doing.
+    /// It has been served, so whatever became of the nodes that had it before was not its doing.
     Served,
     /// The node has died, and the client has been told not to send it again.
     GivenUp,

@@ -17,7 +17,6 @@ use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
 use http::request::Parts as Head;
 use http::{HeaderName, Response};
-use tokio::sync::Notify;
 
 use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
@@ -28,7 +27,7 @@ use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
 use crate::meters::{self, Meter};
 use crate::owner::{Owner, compress};
 use crate::reply::Reply;
-use crate::routing::{Arrival, Router, Suspects, Way};
+use crate::routing::{Arrival, Router, Way};
 use crate::running::Running;
 use crate::status::{self, Report, Traffic};
 use crate::{gzip, identity, listing};
@@ -366,29 +365,12 @@ impl Node {
                 let attempt = Attempt { holders, ..attempt };
                 Box::pin(self.0.router.relay.send(&request, attempt, Way::to(to), now)).await
             }
-            None if Suspects::is_watched(&request) => {
-                let run = |only_waits| self.attempt(&request, attempt, now, only_waits);
-                Box::pin(self.0.router.suspects.watch_work(&request, run)).await
+            None if !attempt.trusts_clocks && self.cluster().has_lease() => {
+                Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
             }
-            None => self.attempt(&request, attempt, now, None).await,
+            None => self.owner().attempt(&request, attempt, now).await,
         };
         Some(outcome.encode())
-    }
-
-    /// Runs an attempt that a peer has sent.
-    async fn attempt(
-        &self,
-        request: &Request,
-        attempt: Attempt,
-        arrived: Instant,
-        only_waits: Option<Arc<Notify>>,
-    ) -> Outcome {
-        let owner = self.owner();
-        if !attempt.trusts_clocks && self.cluster().has_lease() {
-            Box::pin(owner.attempt_without_lease(request, attempt, arrived, only_waits)).await
-        } else {
-            owner.attempt(request, attempt, arrived, only_waits).await
-        }
     }
 
     fn report(&self, now: Instant) -> Report {
@@ -499,7 +481,7 @@ mod tests {
         let sizes = [
             size_of_result(|| Node::serve(any(), any(), any(), any(), any())),
             size_of_result(|| Node::answer_router(any(), any(), any())),
-            size_of_result(|| Owner::attempt(any(), any(), any(), any(), any())),
+            size_of_result(|| Owner::attempt(any(), any(), any(), any())),
         ];
         assert!(sizes.iter().all(|size| *size <= MAX_FUTURE_BYTES), "{sizes:?}");
     }

@@ -16,7 +16,6 @@ use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::admission::{Admission, too_many_queries};
 use crate::endpoint::Operation;
@@ -59,13 +58,12 @@ struct Work<'a> {
 }
 
 impl Owner {
-    /// `arrived` is the earliest that this process can have held the request. For `only_waits`, see [`Call`].
+    /// `arrived` is the earliest that this process can have held the request.
     pub(crate) async fn attempt(
         &self,
         request: &Request,
         attempt: Attempt,
         arrived: Instant,
-        only_waits: Option<Arc<Notify>>,
     ) -> Outcome {
         let may_follow = attempt.known_replicas.is_some();
         let as_follower = may_follow && self.namespaces.is_ready_follower(&request.name);
@@ -87,7 +85,6 @@ impl Owner {
             deadline: began + attempt.time_left,
             may_claim: attempt.may_claim,
             held_bytes: 0,
-            only_waits,
         };
         let share = Share::new(request.tenant, request.name.as_str());
         let work = Work { request, call, attempt, began, as_follower, share };
@@ -117,7 +114,6 @@ impl Owner {
         request: &Request,
         attempt: Attempt,
         arrived: Instant,
-        only_waits: Option<Arc<Notify>>,
     ) -> Outcome {
         // Our follower would rely on its owner's lease, or on our clock when it probes.
         if attempt.known_replicas.is_some() && self.namespaces.is_ready_follower(&request.name) {
@@ -129,8 +125,12 @@ impl Owner {
         }
         let now = self.host.now();
         let (waited, time_left) = (attempt.waited + (now - arrived), deadline - now);
-        let attempt = Attempt { known_replicas: None, waited, time_left, ..attempt };
-        self.attempt(request, attempt, arrived, only_waits).await
+        self.attempt(
+            request,
+            Attempt { known_replicas: None, waited, time_left, ..attempt },
+            arrived,
+        )
+        .await
     }
 
     /// `None` if the namespace has no followers, and the router does not think so either.

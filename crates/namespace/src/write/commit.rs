@@ -25,7 +25,7 @@ use freshet_storage::head::Contents;
 use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
-use tokio::sync::{Notify, OwnedRwLockReadGuard, mpsc};
+use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 
 use super::queue::Reply;
 use super::sequencer::Draft;
@@ -42,9 +42,6 @@ use crate::tenure::{PROOF_LIMIT, Tenure};
 pub(super) const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
 
-/// To send an entry of up to this size takes no memory or time to speak of.
-const SMALL_ENTRY_BYTES: u64 = 1 << 20;
-
 pub(super) type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
 
 /// Replies, and the entry that they wait for.
@@ -55,23 +52,17 @@ pub(super) struct Commit {
 }
 
 impl Commit {
-    /// Sends the entry at once, without waiting for earlier ones. The `watchers` are told when a small
-    /// one [only waits](crate::Call::only_waits).
+    /// Sends the entry at once, without waiting for earlier ones.
     pub fn send(
         tenure: &Arc<Tenure>,
         collector: &Arc<Collector>,
         draft: Option<Draft>,
         mut replies: Replies,
-        watchers: Vec<Arc<Notify>>,
         unsettled: OwnedRwLockReadGuard<()>,
     ) -> Self {
-        if draft.is_none() {
-            watchers.iter().for_each(|it| it.notify_one());
-        }
         let append = draft.map(|draft| {
             let position = draft.position;
-            let append = append(tenure.clone(), collector.clone(), draft, watchers);
-            let append = tenure.share().scope(append);
+            let append = tenure.share().scope(append(tenure.clone(), collector.clone(), draft));
             if planted("ack-out-of-order") {
                 return acknowledge_unordered(tenure, position, append, &mut replies);
             }
@@ -137,7 +128,6 @@ async fn append(
     tenure: Arc<Tenure>,
     collector: Arc<Collector>,
     draft: Draft,
-    watchers: Vec<Arc<Notify>>,
 ) -> Result<Committed, Error> {
     let host = &tenure.context.host;
     let (position, schema, reserved_bytes) =
@@ -163,12 +153,9 @@ async fn append(
     tenure.feed.send_entry(position, &schema, &body);
 
     let key = Part::Log(position).key(&tenure.name);
-    let (chunk_schema, is_small) = (schema.clone(), entry.backlog_bytes <= SMALL_ENTRY_BYTES);
+    let chunk_schema = schema.clone();
     let chunk = async {
         let chunk = host.compute(Lane::Write, move || Chunk::new(&chunk_schema, changes)).await;
-        if is_small {
-            watchers.iter().for_each(|it| it.notify_one());
-        }
         chunk.map_err(|error| damaged(&key, error))
     };
     // The marker goes first: if we died with only the entry stored, no sweep would ever find it.

@@ -15,7 +15,7 @@ use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::position::Position;
 use freshet_storage::receipts::{RequestHash, listed_id_bytes};
-use tokio::sync::{Mutex as AsyncMutex, Notify, OwnedMutexGuard, RwLock, mpsc};
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
 use super::bind::bind;
 use super::commit::{Commit, Replies};
@@ -93,7 +93,7 @@ pub(super) async fn run(
         // Taken first, so that nothing is sequenced and then has to wait to be sent.
         let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
         let mut turn = group_commit.lock().await;
-        let (started, mut replies, mut watchers) = (host.now(), Replies::new(), Vec::new());
+        let (started, mut replies) = (host.now(), Replies::new());
         turn.sequencer.receipts.expire(tenure.age());
         let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_WAITING_BATCHES);
         for (submission, mut reply) in std::iter::once(first).chain(waiting) {
@@ -120,7 +120,6 @@ pub(super) async fn run(
                     {
                         reading.place.leave();
                     }
-                    watchers.extend(submission.only_waits.filter(|_| answer.is_ok()));
                     replies.push((reply, answer));
                 }
             }
@@ -131,7 +130,7 @@ pub(super) async fn run(
         }
         turn.charge_receipts();
         let is_full = turn.sequencer.is_full();
-        let commit = turn.close(replies, watchers).await?;
+        let commit = turn.close(replies).await?;
         if commit.has_entry() && !is_full {
             next_turn = started + interval;
         }
@@ -331,11 +330,7 @@ impl GroupCommit {
     }
 
     /// Closes the group, and sends its entry if it has one.
-    async fn close(
-        &mut self,
-        replies: Replies,
-        watchers: Vec<Arc<Notify>>,
-    ) -> Result<Commit, Error> {
+    async fn close(&mut self, replies: Replies) -> Result<Commit, Error> {
         let unsettled = self.unsettled.clone().read_owned().await;
         let Self { tenure, collector, sequencer, .. } = self;
         let unlogged = sequencer.take_unlogged_receipts();
@@ -345,7 +340,7 @@ impl GroupCommit {
         let committed = tenure.replica.read(|state| state.end.slot)?;
         let time = (tenure.context.host.now(), tenure.context.host.wall_time());
         let draft = sequencer.close(committed, &mut tenure.backlog.lock(), time);
-        Ok(Commit::send(tenure, collector, draft, replies, watchers, unsettled))
+        Ok(Commit::send(tenure, collector, draft, replies, unsettled))
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use freshet_host::{Instant, Share};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Schema};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use super::duplicates::Answer;
 use super::identity::Identity;
@@ -29,8 +29,6 @@ pub(super) struct Submission {
     pub arrived: Instant,
     pub share: Share,
     pub ticket: Ticket,
-    /// See [`Call::only_waits`](crate::Call::only_waits).
-    pub only_waits: Option<Arc<Notify>>,
 }
 
 pub(super) enum Content {

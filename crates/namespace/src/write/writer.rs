@@ -273,9 +273,8 @@ impl Writer {
         content: Content,
     ) -> Result<Option<WriteOutcome>, Error> {
         let (ticket, share) = (Ticket::default(), Share::current());
-        let (arrived, only_waits) = (call.arrived, call.only_waits.clone());
         let submission =
-            Submission { content, identity, arrived, share, ticket: ticket.clone(), only_waits };
+            Submission { content, identity, arrived: call.arrived, share, ticket: ticket.clone() };
         let (reply, replied) = oneshot::channel();
         self.enqueue(submission, reply)?;
         match self.tenure.context.host.until(call.deadline, replied).await {

@@ -37,8 +37,7 @@ use self::progress::{Next, Progress};
 use self::relay::Relay;
 pub(crate) use self::relay::Way;
 use self::routes::{Route, Routes};
-pub(crate) use self::suspects::Suspects;
-use self::suspects::Verdict;
+use self::suspects::{Suspects, Verdict};
 use crate::admission::{Refusals, too_many_queries};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
@@ -381,12 +380,8 @@ impl Router {
         }
         let way = (!is_local).then(|| self.relay.way_to(target.node));
         let held_since = if planted("route-after-pause") { now } else { progress.connected };
-        let run = |only_waits| self.owner.attempt(request, attempt, progress.received, only_waits);
         let mut sending = pin!(match way {
-            None if Suspects::is_watched(request) => {
-                Either::Left(self.suspects.watch_work(request, run).boxed())
-            }
-            None => Either::Left(run(None).boxed()),
+            None => Either::Left(self.owner.attempt(request, attempt, progress.received).boxed()),
             Some(way) => Either::Right(self.relay.send(request, attempt, way, held_since)),
         });
         let first_asking =

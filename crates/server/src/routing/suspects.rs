@@ -10,8 +10,8 @@
 //! that died just before, stands in. A first attempt is never refused for what another request did, and
 //! costs nothing here unless it is hedged.
 //!
-//! A death does not count if there is evidence against it: the request has been served, or a node has done
-//! all the work on it, or the process [outlived](super::survivors) the incarnation that had it.
+//! A death does not count if there is evidence against it: the request has been served, or the process
+//! [outlived](super::survivors) the incarnation that had it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,12 +22,10 @@ use freshet_host::Host;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
-use tokio::sync::Notify;
 
 use super::losses::{CALL_LIMIT, Fate, earlier_victims, fate_of_lost, loss_of};
 use super::survivors::Survivors;
 use super::witness::Witness;
-use crate::endpoint::Operation;
 use crate::forward::{Message, Note, Recalled, Request, Stage, Wire};
 
 /// The namespace's best-ranked nodes. Enough that some outlive the request's two victims.
@@ -35,8 +33,6 @@ const WITNESSES: usize = 4;
 /// After its first refusal, so many more resends of a request are refused, in case replies were lost.
 /// That is all that an SDK sends. A client that still insists is held until the notes expire.
 const REFUSED_RESENDS: u8 = 4;
-/// A process that has passed its memory may be killed this much later.
-const DEATH_FOLLOWS_WITHIN: Duration = Duration::from_millis(100);
 /// Most hedges are answered sooner, and so need no note.
 const NOTE_HEDGE_AFTER: Duration = Duration::from_millis(50);
 /// How much of each end of a body tells it from others.
@@ -177,36 +173,6 @@ impl Suspects {
         };
         let nodes = nodes.into_iter().filter(|node| !recalled.survivors.contains(node));
         join_all(nodes.map(fate)).await.into_iter().flatten().collect()
-    }
-
-    /// Whether the node that runs `request` should [watch its work](Self::watch_work).
-    pub(crate) fn is_watched(request: &Request) -> bool {
-        request.operation == Operation::Write && request.retry_count > Some(0)
-    }
-
-    /// Has `run` make an attempt on this node. A write spends most of its time waiting for the bucket. If
-    /// the node lives to see it do so, the write is harmless, and the witnesses are told without delay.
-    pub(crate) async fn watch_work<F: Future>(
-        &self,
-        request: &Request,
-        run: impl FnOnce(Option<Arc<Notify>>) -> F,
-    ) -> F::Output {
-        let (shared, only_waits) = (&self.shared, Arc::new(Notify::new()));
-        let me = shared.cluster.view().me;
-        let acquit = async {
-            only_waits.notified().await;
-            shared.host.sleep(DEATH_FOLLOWS_WITHIN).await;
-            if let Some(me) = me {
-                let note = note_of(request, me, Stage::Served);
-                shared.tell(&shared.witnesses(request, &[]), note).await;
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            outcome = run(Some(only_waits.clone())) => outcome,
-            never = acquit => never,
-        }
     }
 
     /// Awaits the `race` of a first attempt on two nodes. If this is one of them, the request may kill

@@ -104,7 +104,6 @@ impl Strike {
                 deadline: arrived + MAX_WAIT,
                 may_claim: true,
                 held_bytes: 0,
-                only_waits: None,
             };
             let _ = node.namespaces().metadata(&call).await;
         });

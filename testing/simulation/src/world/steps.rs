@@ -245,6 +245,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Likewise holds back its log entries, but not its seals.
+    pub fn hold_appends(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Append];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its reads of segments.
     pub fn hold_downloads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Download];

@@ -315,6 +315,50 @@ fn a_small_write_whose_nodes_die_as_they_finish_their_work_on_it_kills_no_third(
 }
 
 #[test]
+fn a_small_write_whose_nodes_die_while_it_is_on_its_way_to_the_bucket_kills_no_third() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let _stalls = Vec::from_iter((0..NODES).map(|node| fleet.world.hold_appends(node)));
+            fleet.world.storage.take_requests();
+            // A seal has a key like an entry's, but in the epoch of an earlier victim.
+            let mut epochs = Vec::new();
+            let kill = async {
+                loop {
+                    sleep(ms(5)).await;
+                    for request in fleet.world.storage.take_requests() {
+                        if let Some((epoch, _)) = request.key.rsplit_once('/')
+                            && request.verb == Verb::Put
+                            && epoch.contains("deadly/log/")
+                            && !epochs.iter().any(|it| it == epoch)
+                        {
+                            epochs.push(epoch.to_owned());
+                            sleep(ms(150)).await;
+                            fleet.kill(request.from);
+                        }
+                    }
+                }
+            };
+            let resends = async {
+                for count in 0..5 {
+                    let door = ranked(client).pop().unwrap();
+                    client.send_numbered(door, DEADLY, &write, count, ms(60_000)).await;
+                    sleep(ms(500)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = kill => {}
+                () = resends => {}
+            }
+            assert_eq!(epochs.len(), 2);
+        },
+    );
+}
+
+#[test]
 fn a_large_write_whose_nodes_die_as_they_send_it_to_the_bucket_kills_no_third() {
     tell(
         |plan| plan.nodes = NODES,
