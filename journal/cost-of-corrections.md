@@ -137,6 +137,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | Without a lease, about 55 busy nodes on S3 (an estimate, from 5,500 reads a second of one key) | [frozen_clock](bugs/frozen_clock.md) |
 | Limit | 11,000 SDK writes a second in a namespace, and about 4,000 for a key on a node of 1 GiB | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [receipts_fill_memory](bugs/receipts_fill_memory.md) |
 | Limit | For five minutes after a takeover, receipts can take a whole pool beside those that were inherited, until memory is tight | [inherited_receipts_crowd](bugs/inherited_receipts_crowd.md) |
+| Limit | On a node that has inherited over two pools of receipts, the resends of a key that is over its share get a 429 | [inherited_receipts_fill_memory](bugs/inherited_receipts_fill_memory.md) |
 | Limit | One write adds at most 1 GiB to the backlog, and its body must come within four minutes | [entry_over_4_gib](bugs/entry_over_4_gib.md), [slow_upload_outlasts_key](bugs/slow_upload_outlasts_key.md) |
 | Limit | A number has at most 10,000 characters, and a query's token 1 KiB. Patterns that ignore case, and growth under NFKC, are bounded | [long_number](bugs/long_number.md), [long_strings_fill_memory](bugs/long_strings_fill_memory.md), [costly_pattern](bugs/costly_pattern.md), [one_write_poisons](bugs/one_write_poisons.md) |
 | Limit | A row's strings have at most 64 MiB and 2,097,152 different words, and a write is at most an eighth of the smallest indexer's memory. A first text index takes about five times as many jobs, and fewer folds of text run at once | [distinct_words_outgrow_a_fold](bugs/distinct_words_outgrow_a_fold.md) |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 195: 5 open, 11 partly fixed, 177 fixed, 2 refuted.
+There are 196: 5 open, 11 partly fixed, 178 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -107,6 +107,7 @@ There are 195: 5 open, 11 partly fixed, 177 fixed, 2 refuted.
 | [forwarded_crowd_fills_memory](forwarded_crowd_fills_memory.md) | fixed | crash or hang | Thousands of small writes that other nodes passed on killed their owner |
 | [greedy_body](greedy_body.md) | fixed | crash or hang | One write of 140 KB killed a node while it was parsed |
 | [greedy_query](greedy_query.md) | fixed | crash or hang | One query of about 100 bytes from a read-only key killed a node |
+| [inherited_receipts_fill_memory](inherited_receipts_fill_memory.md) | fixed | crash or hang | Inherited receipts took a node past its memory |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
 | [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |

@@ -17,9 +17,9 @@ A new owner must keep every receipt that it inherits, so those are charged but n
 The pool knows which receipts were inherited. They count against the share of the key that they are charged to, but not against what is free, so other keys have the room that they had before the takeover.
 They are the oldest, so they are the first to be given back.
 
-That could take a node past `--memory`, so it holds only while the process, as the kernel measures it, is not tight. Otherwise they count in full, as before.
+That could take a node past `--memory`, so it holds only while the process, as the kernel measures it, is not tight. Otherwise they count in full, as before. So do those [beyond two pools](inherited_receipts_fill_memory.md).
 
-The first test failed as long as inherited receipts were charged like any others. The bug was never shown on real processes, and the fix has not been either.
+The first test failed as long as inherited receipts were charged like any others. The bug was never shown on real processes.
 
 ## Cost
 
@@ -27,4 +27,4 @@ After a takeover, receipts can take a whole pool beside those that were inherite
 
 ## Attempts to break it
 
-None yet.
+Someone else filled the receipts of real nodes, and had them handed over again and again. That [killed a node](inherited_receipts_fill_memory.md), which is fixed.

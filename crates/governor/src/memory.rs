@@ -27,6 +27,9 @@ const TIGHT_BACKLOG_ONE_IN: u64 = 8;
 /// A key may always have receipts up to one part in this many of their pool. It is small, since every
 /// key may go this far beyond a full pool.
 const MODEST_RECEIPTS_ONE_IN: u64 = 64;
+/// Inherited receipts may take this many pools beside the real one. Without a limit, each handover
+/// would make room for more.
+const INHERITED_POOLS: u64 = 2;
 
 /// So much of each request is not charged, so that a small one takes no lock. The limit on
 /// connections bounds the sum.
@@ -130,6 +133,13 @@ struct Ledger {
 impl Ledger {
     fn largest_bytes(&self) -> u64 {
         self.limit_bytes / (SHARE_OF_FREE + 1) * SHARE_OF_FREE
+    }
+
+    /// The inherited bytes that count as free for a key that would hold `own_bytes`. They never take it
+    /// beyond what it could have had alone.
+    fn ignored_bytes(&self, own_bytes: u64) -> u64 {
+        let most_bytes = self.limit_bytes.saturating_mul(INHERITED_POOLS);
+        if own_bytes > self.largest_bytes() { 0 } else { self.inherited_bytes.min(most_bytes) }
     }
 
     /// Whether `tenant` may have `more`, for a reservation that then comes to `total_bytes`, and whose
@@ -330,6 +340,14 @@ impl Reservation {
         ledger.inherited_bytes += more;
     }
 
+    /// Whether more receipts may be loaded. They may not once the pool is far over its limit, if the key
+    /// has its share already, and so could not use them for anything but answering resends.
+    pub fn may_inherit(&self) -> bool {
+        let ledger = self.governor.ledger(self.pool).lock();
+        ledger.held_bytes <= ledger.limit_bytes.saturating_mul(INHERITED_POOLS)
+            || self.check_in(&ledger, self.bytes(), 0).is_ok()
+    }
+
     /// Returns up to `bytes`, beginning with those that were inherited, which are the oldest.
     pub fn shrink(&self, bytes: u64) {
         let if_free = |held: u64| (self.charged(held) == 0).then(|| held.saturating_sub(bytes));
@@ -398,7 +416,8 @@ impl Reservation {
             return Ok(());
         }
         let after = self.charged(before.saturating_add(more));
-        let ignored_bytes = if self.governor.is_tight() { 0 } else { ledger.inherited_bytes };
+        let may_ignore = ledger.inherited_bytes > 0 && !self.governor.is_tight();
+        let ignored_bytes = if may_ignore { ledger.ignored_bytes(own_bytes() + more) } else { 0 };
         let charged = after - self.charged(before);
         ledger.check(self.tenant, charged, after, self.other_bytes, ignored_bytes)?;
         let has_large_backlogs = || {

@@ -147,6 +147,24 @@ fn receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool
 }
 
 #[test]
+fn keys_gain_no_endless_room_by_having_their_receipts_inherited_again_and_again() {
+    for (keys, most_pools) in [(1, 1), (8, 3)] {
+        let governor = Governor::new(1 << 30, 128 << 20);
+        let heirs =
+            Vec::from_iter((1..=keys).map(|it| governor.reserve(Pool::Receipts, Tenant(it))));
+        for heir in heirs.iter().cycle().take(40) {
+            while heir.grow(1 << 20).is_ok() {}
+            let bytes = heir.bytes();
+            heir.shrink(bytes);
+            heir.inherit(bytes);
+        }
+        let held_bytes: u64 = heirs.iter().map(Reservation::bytes).sum();
+        // Each key may also have a 64th of the pool, whatever the others hold.
+        assert!(held_bytes <= (most_pools * 64 + keys) << 20, "{keys} keys hold {held_bytes}");
+    }
+}
+
+#[test]
 fn inherited_receipts_count_for_everybody_while_memory_is_tight_and_leave_no_room_behind() {
     let governor = Governor::new(1 << 30, 128 << 20);
     let [heir, other] = [1, 2].map(|key| governor.reserve(Pool::Receipts, Tenant(key)));

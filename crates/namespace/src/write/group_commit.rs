@@ -209,6 +209,7 @@ impl GroupCommit {
             self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
             self.has_inherited_receipts = lost.is_empty();
             self.receipt_memory.shrink(u64::MAX);
+            self.receipt_memory.transfer(Share::current().tenant);
             self.receipt_memory.inherit(self.sequencer.receipts.bytes());
         }
         let verdict = judge(&self.sequencer.receipts, identity, self.tenure.age())?;

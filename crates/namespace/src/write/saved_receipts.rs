@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use freshet_format::ObjectId;
-use freshet_host::{Lane, planted};
+use freshet_governor::Pool;
+use freshet_host::{Lane, Share, planted};
 use freshet_model::Error;
 use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::receipts::{Receipt, read_receipts};
 use futures::future::try_join_all;
 
-use super::receipt_table::ReceiptTable;
+use super::receipt_table::{self, ReceiptTable};
 use crate::collect::Collector;
 use crate::head_change::{HeadChange, change_head};
 use crate::replica::Update;
@@ -17,6 +18,9 @@ use crate::tenure::Tenure;
 
 /// The receipts in the tail, and in all the head's objects but the `lost`. The caller holds the
 /// sequencer's lock, and no receipt is on its way to the bucket.
+///
+/// A node may inherit more receipts than it has memory. It then loads none of this namespace's, and so
+/// refuses every change that they could be about, until some have expired.
 pub(super) async fn load_receipts(
     tenure: &Tenure,
     lost: &[ObjectId],
@@ -26,9 +30,17 @@ pub(super) async fn load_receipts(
     // Held while reading, so that none expires and is collected, or leaves the tail, meanwhile.
     let saved = tenure.head.lock().await;
     let (objects, now) = (saved.head.receipts.iter(), tenure.age());
+    let memory = context.memory.reserve(Pool::Receipts, Share::current().tenant);
+    let check_memory = || memory.may_inherit().then_some(()).ok_or_else(receipt_table::full);
+    let read = async |info: &ReceiptsInfo| {
+        check_memory()?;
+        let receipts = read_receipts(&context.bucket, &tenure.name, info).await?;
+        memory.inherit(receipts.iter().map(|it| it.memory_bytes() as u64).sum());
+        check_memory().map(|()| receipts)
+    };
     let reads = objects
         .filter(|info| !table.is_expired(info.last_issued, now) && !lost.contains(&info.object))
-        .map(|info| read_receipts(&context.bucket, &tenure.name, info));
+        .map(read);
     let mut lists = try_join_all(reads).await?;
     lists.push(tenure.replica.read(|state| state.tail_receipts().cloned().collect())?);
     drop(saved);

@@ -345,6 +345,42 @@ fn receipts_take_only_their_share_of_a_nodes_memory_and_give_it_back_unasked() {
 }
 
 #[test]
+fn a_node_that_takes_over_from_many_loads_only_some_of_a_greedy_keys_receipts() {
+    const NODES: usize = 5;
+    const NAMESPACES: u64 = 40;
+    tell(
+        |plan| (plan.nodes, plan.settings.backlog_memory_bytes) = (NODES, 2 << 20),
+        async |client| {
+            let deletes = json!({"deletes": Vec::from_iter(0..2_000), "return_affected_ids": true});
+            let post = |key: u64, name: u64, body: &Value| {
+                let request = http::Request::post(format!("/v2/namespaces/greedy-{name}"));
+                send(client, 0, request.header("idempotency-key", key), body.clone())
+            };
+            let mut accepted = Vec::new();
+            for name in 0..NAMESPACES {
+                if post(0, name, &write(1).2).await == 200 && post(1, name, &deletes).await == 200 {
+                    client.await_index(&format!("greedy-{name}")).await;
+                    accepted.push(name);
+                }
+            }
+            for node in 1..NODES {
+                client.fleet.stop(node).await;
+            }
+            let mut statuses = Vec::new();
+            for &name in &accepted {
+                statuses.push(post(1, name, &deletes).await);
+            }
+            // Each receipt holds over 64 KB of ids. The pool has 1 MiB, and may inherit twice that.
+            let loaded = statuses.iter().filter(|status| **status == 200).count();
+            assert!(accepted.len() > 32 && (16..=32).contains(&loaded), "{statuses:?}");
+            assert!(statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
+            sleep(ms(370_000)).await;
+            assert_eq!(post(2, accepted[accepted.len() - 1], &deletes).await, 200);
+        },
+    );
+}
+
+#[test]
 fn no_single_receipt_overfills_the_pool() {
     tell(
         |plan| (plan.nodes, plan.settings.backlog_memory_bytes) = (1, 4 << 20),
