@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `other_programs_files_in_the_data_folder_are_left_as_they_are` in `crates/freshet/tests/cluster/dev_command.rs`
+- **Test:** `other_programs_files_in_the_data_folder_are_left_as_they_are` and `files_that_a_loss_of_power_has_left_empty_do_not_keep_it_from_starting` in `crates/freshet/tests/cluster/dev_command.rs`
 
 ## How it showed
 
@@ -20,8 +20,12 @@ The test fails without the fix, and the case now passes.
 
 ## Cost
 
-An `identity.json` that is damaged must be deleted by hand. It used to be replaced in silence, with a new API key.
+An `identity.json` that is damaged, but not empty, must be deleted by hand. It used to be replaced in silence, with a new API key.
 
 ## Attempts to break it
 
-Nobody but its author has tried. By reading, these are still taken for ours: `identity.draft`, `cluster.draft`, `objects.draft`, and a numbered file that is put into `files` after the emulator's first start.
+Someone else started `freshet dev` in folders with other files. It deleted `identity.draft`, `cluster.draft` and `bucket/objects.draft`, so its drafts now end in `.freshet-draft`.
+It also refused to start beside an empty `identity.json` or `cluster.json`, which a loss of power could leave, since neither is synced. Those are now replaced. Both tests fail without these changes.
+A foreign `objects.redb` and files in the processes' folders were left alone, and logs were only added to. A folder that `f357e41` had been killed in started.
+
+By reading, this is still taken for ours: a numbered file that is put into `files` after the emulator's first start.

@@ -107,6 +107,8 @@ pub(crate) fn read_own_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T
     let foreign =
         || format!("{} is not a cluster's: move it, or use another folder", path.display());
     match std::fs::read(path) {
+        // A loss of power can leave one of ours empty, and nobody loses anything with it.
+        Ok(text) if text.is_empty() => Ok(None),
         Ok(text) => serde_json::from_slice(&text).map(Some).ok().with_context(foreign),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error).with_context(|| format!("reading {}", path.display())),
@@ -115,7 +117,7 @@ pub(crate) fn read_own_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T
 
 /// Replaces a file in one step. Only its owner may read it, since it holds secrets.
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let draft = path.with_extension("draft");
+    let draft = path.with_extension("freshet-draft");
     // A draft that was left behind would keep its own owner and mode.
     let _ = std::fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;

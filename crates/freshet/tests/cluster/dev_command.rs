@@ -99,6 +99,8 @@ async fn other_programs_files_in_the_data_folder_are_left_as_they_are() {
     const FOREIGN: &str = r#"{"somebody": "else"}"#;
     for (name, may_start) in [
         ("lock", true),
+        ("identity.draft", true),
+        ("bucket/objects.draft", true),
         ("identity.json", false),
         ("cluster.json", false),
         ("bucket/files/7", false),
@@ -112,4 +114,14 @@ async fn other_programs_files_in_the_data_folder_are_left_as_they_are() {
         assert_eq!(std::fs::read_to_string(path).ok().as_deref(), Some(FOREIGN), "{name}");
         assert_eq!(started.is_ok(), may_start, "{name}");
     }
+}
+
+#[tokio::test]
+async fn files_that_a_loss_of_power_has_left_empty_do_not_keep_it_from_starting() {
+    let folder = Folder::new();
+    for name in ["identity.json", "cluster.json"] {
+        std::fs::write(folder.0.path().join(name), "").unwrap();
+    }
+    let options = Options { nodes: 0, indexers: 0, ..Options::new(BINARY, folder.0.path()) };
+    LocalCluster::start(options).await.unwrap();
 }

@@ -174,7 +174,7 @@ fn open_database(directory: &Path) -> Result<Database> {
             bail!("{} is not empty, but {} is missing", files.display(), path.display());
         }
         // Made under another name, so that a crash cannot leave half a database in place.
-        let draft = directory.join("objects.draft");
+        let draft = directory.join("objects.freshet-draft");
         std::fs::File::create(&draft)?;
         let database = builder.create(&draft)?;
         let transaction = database.begin_write()?;
