@@ -77,3 +77,7 @@ These are the changes since `2dae3d4`.
 | the fault run fills its largest corpus until a merge has been split | The fill is repeated up to six times, and counters are read before the first fault | As strict, by reading: a run with no split merge still fails. As before, one from the fill is enough, so a run does not show that a merge is split amid faults |
 | the clients of a throttled bucket finish their last requests | Clients stop after 20 minutes, where they were dropped | As strict, by reading, and it was run: the fault and the 30 s after it are timed as before, and the history now has the last requests too |
 | Share the setups of tests of large backlogs and of unfed followers (not marked as a change of a test) | Two pairs of tests share their setups | The same steps in `greedy/lasting.rs`, by reading, and its seven tests pass |
+| a slow reader is crowded by keyed connections, not by strangers | The crowd has keys, and the test waits for a later idle connection to be closed | As strict, by reading. Strangers no longer sweep a connection that has a key, so the old crowd would have tested nothing. The reader must still outlast a sweep that closes a younger connection, and get its whole reply |
+| stories of suspected resends use a change of metadata | Five stories resend a change of metadata, for a small write | As strict, by reading: faults, times and assertions are the same, and witnesses treat both alike. The rule that made it necessary [has been undone](bugs/small_write_cleared_early.md) |
+| Let inherited receipts take no room from other keys (not marked as a change of a test) | The expected failure calls `inherit` for `force`, with the same figures | As strict about the pool, by reading. It does not show that a new owner calls `inherit`, and nothing bounded what was inherited, which [killed a node](bugs/inherited_receipts_fill_memory.md) |
+| Make room in a full port by its replies (not marked as a change of a test) | An expected failure about the number of connections gives way to a test of a full port | A fair exchange, by reading: the old test assumed one fix, and the new one checks the harm itself. The figure for 8 GiB is still asserted. The new test excuses a closed connection if its own steps took over 3 s, so a very slow machine can pass it without proof. No test holds 4,000 writes a second on real connections |

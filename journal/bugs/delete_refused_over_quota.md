@@ -23,4 +23,5 @@ None.
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else sent sixteen shapes of write, with and without a key, from a key at both limits, to a full namespace and to a missing one, on two real nodes. None added a byte or a namespace, and every delete was taken.
+Writes that create nothing were raced with 15 deletions of their namespace, and never brought it back. Writes that are under way together can still overshoot, as documented.

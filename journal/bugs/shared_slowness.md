@@ -25,9 +25,17 @@ Both tests were expected failures, and now pass. In four more runs of the case, 
 
 ## Cost
 
-While the bucket takes a second for everybody, a node that has really lost it is evicted after about three seconds. At the usual 100-200 ms the rule should add no wait, which was not measured.
+While the bucket takes a second for everybody, a node that has really lost it is evicted after about five seconds, where it was three. At the usual 100-200 ms the rule adds no wait.
 A process can still turn unready for a moment: 23 of 3,555 probes in those runs found that.
 
 ## Attempts to break it
 
-None yet.
+Someone else timed the loss of an owner among three real nodes, once each, on an overloaded machine. These are the seconds until a write was answered, before the fix and with it.
+
+| The bucket takes | Killed | Paused | Cut off from the bucket | Only its replies cut | Cut off, with a lease |
+|---|---|---|---|---|---|
+| 100-200 ms | 1.4, 1.4 | 2.4, 2.1 | 2.7, 2.5 | 2.7, 2.6 | 3.0, 3.1 |
+| 400-600 ms | 5.0, 4.7 | 5.6, 5.8 | 6.0, 6.9 | 5.4, 6.7 | 5.7, 6.7 |
+| 700-1,200 ms | 8.4, 8.3 | 9.6, 9.1 | 9.8, 12.4 | 10.5, 12.5 | 9.3, 10.8 |
+
+The owner was always evicted. The rule for withdrawing was only read.

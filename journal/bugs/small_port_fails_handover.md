@@ -38,3 +38,7 @@ A first draft took strangers for a flood once they had crowded the port for 3 s.
 ## Attempts to break it
 
 Only its author's. The three cases of [strangers](strangers.md) were run on a debug build and an overloaded machine. The two that fill a port passed. The third, which does not, ended in an eviction in one of eight runs.
+
+Someone else ran those cases on a release build, and the third eight more times on a debug build. All passed. Six keys with unfinished requests took a node of 1 GiB to 570 MiB at most.
+Strangers then opened 1,700 or 4,000 connections in pulses, timed so that each was a new flood. A kept connection was always answered and never closed, three nodes joined meanwhile, and nobody was evicted.
+Every new connection was answered, after up to 3.0 s and 4.3 s, where `f357e41` took 1.0 s and 2.2 s.
