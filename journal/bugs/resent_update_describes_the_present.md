@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted` in `testing/simulation/tests/scenarios/read_only.rs`; `every_kind_of_update_repeats_its_first_reply_under_a_new_owner_and_after_a_deletion`, `the_kept_replies_to_updates_count_against_the_backlog`, `an_update_without_a_key_that_races_a_deletion_gets_a_definite_answer` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
+- **Test:** `a_resent_update_gets_its_first_answer_after_its_namespace_is_deleted` in `testing/simulation/tests/scenarios/read_only.rs`; `every_kind_of_update_repeats_its_first_reply_under_a_new_owner_and_after_a_deletion`, `the_kept_replies_to_updates_count_against_the_backlog`, `an_update_without_a_key_that_races_a_deletion_gets_a_definite_answer`, `of_two_changes_of_purging_that_race_the_later_ones_reply_shows_both` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
 
 ## How it showed
 
@@ -18,7 +18,7 @@ The reply to such an update is the whole schema, metadata or state of purging. A
 
 ## Fix
 
-The [description](../../crates/namespace/src/write/descriptions.rs) is now made before the update is saved: by the sequencer for a schema, and while writes are paused for settings.
+The [description](../../crates/namespace/src/write/descriptions.rs) is now made before the update is saved: by the sequencer for a schema, and while writes are paused for settings and purging.
 If the update has a key, it is saved in a second receipt, in the same entry or object as the first, and expires with it. The first reply and every repeat are made from it. An empty `PATCH` of the metadata with a key counts as an update too.
 
 The second receipt is of the existing kind `Encrypted`, under another hash of the key, so `f357e41` reads it and never looks it up. An update that such a build answered has no description, and its resend is answered as before.
@@ -27,6 +27,7 @@ The second receipt is of the existing kind `Encrypted`, under another hash of th
 
 A keyed update stores its namespace's whole schema for five minutes, which for 1,000 long names is over 100 KB. That counts against the memory for receipts. If it goes into the log, what is over 1 KiB
 counts against the backlog too, so such an update can get a 429. A description has the names of attributes. It is encrypted under the key, and outlives a deletion as other receipts do.
+A change of the purging that changes nothing pauses writes until any swap of the head that is under way has ended.
 
 ## What failed
 
@@ -34,9 +35,14 @@ Two shorter ways were weighed, and not built. A 404 would tell a client whose fi
 
 ## Attempts to break it
 
-None yet by anyone but its author, who sent seven updates twice each, and compared whole replies after more writes, a takeover, a deletion and another takeover.
+Its author sent seven updates twice each, and compared whole replies after more writes, a takeover, a deletion and another takeover.
 Each test was seen to fail with its part of the fix switched off. The race with a deletion was run again on real processes, and all 200 updates got a definite answer.
 
 A seed with a planted bug then showed a panic in the fix: an entry held more than had been reserved. It went away when descriptions were not counted. Reading found one way for that to happen. An update that changes nothing
 reaches the sequencer just after a deletion, and so takes no room for its description. A write in the same group then creates the namespace again. The room is now always taken, which
 `a_description_that_finds_its_namespace_deleted_takes_room_only_if_it_is_logged` checks. That test was not run without the change, nor the seed with it.
+
+Someone else broke it in the simulation. The state of purging was read before writes were paused, so of two changes that raced, neither reply showed the other, which fits no order of the two.
+It is now read within the pause. The test failed before that, and passes now. On real processes, 15 such races had not shown it.
+There, 64 updates of a wide schema and its branch were compared with the next GET. They differed only where the update's own receipt had since made the index's status `updating`, and where a repeat with a retry count was told
+"may or may not". By reading, a description holds names of attributes and counts, and no id or value that a purge would have to remove.

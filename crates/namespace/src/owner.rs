@@ -174,12 +174,9 @@ impl Owner {
         change: PurgeChange,
     ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
-        let tenure = &self.tenure;
-        // Made first, since the head's lock can be slow to come, and writes would be paused meanwhile.
-        let status = purge::foresee(tenure, purge::read(tenure, call.deadline).await?, change);
-        match described(&self.writer.change_purging(call, identity, change, status).await?) {
+        match described(&self.writer.change_purging(call, identity, change).await?) {
             Some(status) => Ok(status),
-            None => Ok(purge::status_after_change(tenure, call.deadline).await?),
+            None => Ok(purge::status_after_change(&self.tenure, call.deadline).await?),
         }
     }
 

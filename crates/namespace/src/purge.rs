@@ -22,26 +22,24 @@ pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(
 }
 
 /// What the head says of purging, and the documents that go with it. No proof vouches for them yet.
-pub(crate) async fn read(
-    tenure: &Tenure,
-    deadline: Instant,
-) -> Result<(Purging, Documents), Error> {
+async fn read(tenure: &Tenure, deadline: Instant) -> Result<(Purging, Documents), Error> {
     let saved = tenure.context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
     let saved = saved.ok_or_else(|| unavailable("the namespace's head is being changed"))?;
     Ok((saved.head.purging.clone(), tenure.replica.documents()?))
 }
 
-/// How purging will stand after `change`, given what was [`read`].
-pub(crate) fn foresee(
+/// How purging will stand after `change`. Call it while writes are paused, so that no other change comes between.
+pub(crate) async fn foresee(
     tenure: &Tenure,
-    (mut purging, documents): (Purging, Documents),
     change: PurgeChange,
-) -> PurgeStatus {
+    deadline: Instant,
+) -> Result<PurgeStatus, Error> {
+    let (mut purging, documents) = read(tenure, deadline).await?;
     if let PurgeChange::Within(time) = change {
         purging.within = time;
     }
     let status = describe(tenure, &purging, &documents.with_hidden_rows());
-    PurgeStatus { is_purging: status.is_purging || change == PurgeChange::Now, ..status }
+    Ok(PurgeStatus { is_purging: status.is_purging || change == PurgeChange::Now, ..status })
 }
 
 /// How purging stands, with every change that has been acknowledged.

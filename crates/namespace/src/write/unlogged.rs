@@ -15,9 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_host::planted;
-use freshet_model::{
-    Error, Metadata, MetadataUpdate, Properties, PurgeChange, PurgeStatus, WriteOutcome,
-};
+use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::log::Room;
 use freshet_storage::newer_objects::has_foreign_entry;
@@ -36,6 +34,7 @@ use crate::collect::Output;
 use crate::description::Description;
 use crate::failure::{Failure, unsettled};
 use crate::head_change::{HeadChange, change_head};
+use crate::purge;
 use crate::replica::Update;
 use crate::state::{Documents, Live, State};
 use crate::tenure::Tenure;
@@ -79,9 +78,8 @@ impl Writer {
             outputs: vec![],
             outcome: WriteOutcome::default(),
         };
-        self.change(call, identity, &lost, allowed, || None, || Change::Replace(Box::new(nothing)))
-            .await
-            .map(drop)
+        let change = || Change::Replace(Box::new(nothing));
+        self.change(call, identity, &lost, allowed, async { Ok(None) }, change).await.map(drop)
     }
 
     /// Replaces everything, if `allowed` accepts what is there. `replacement` is called only once
@@ -104,7 +102,7 @@ impl Writer {
             saved.map_err(|_| unavailable("the namespace's floor is being saved"))??;
         }
         let change = || Change::Replace(Box::new(replacement()));
-        self.change(call, identity, &[], allowed, || None, change).await
+        self.change(call, identity, &[], allowed, async { Ok(None) }, change).await
     }
 
     /// Changes the namespace's settings, all in one step. `describe` says how it will be afterwards.
@@ -125,17 +123,16 @@ impl Writer {
             Ok(update.read_only.is_some_and(|it| it != state.properties.read_only)
                 || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
-        let describe = || Some(descriptions::encode(&describe()?));
+        let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
         self.change(call, identity, &[], allowed, describe, || Change::Metadata(update)).await
     }
 
-    /// Changes when deleted rows are purged. `status` is how that will stand afterwards.
+    /// Changes when deleted rows are purged.
     pub async fn change_purging(
         &self,
         call: &Call,
         identity: Identity,
         change: PurgeChange,
-        status: PurgeStatus,
     ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| {
             state.documents.clone().into_live(&call.name)?;
@@ -146,32 +143,37 @@ impl Writer {
             (PurgeChange::Now, Identity::Numbered { .. }) => Identity::Anonymous,
             _ => identity,
         };
-        let describe = || Some(descriptions::encode(&status));
+        let status = purge::foresee(&self.tenure, change, call.deadline);
+        let describe = async { Ok(Some(descriptions::encode(&status.await?))) };
         self.change(call, identity, &[], allowed, describe, || Change::Purging(change)).await
     }
 
     /// `allowed` refuses the change, or says whether it would change anything. The change does without
-    /// the `lost` objects of receipts, and drops them. `describe` is called while writes are paused.
+    /// the `lost` objects of receipts, and drops them. `describe` is run while writes are paused.
     async fn change(
         &self,
         call: &Call,
         identity: Identity,
         lost: &[ObjectId],
         allowed: impl Fn(&State) -> Result<bool, Error>,
-        describe: impl FnOnce() -> Option<Bytes>,
+        describe: impl Future<Output = Result<Option<Bytes>, Error>>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
         let mut paused = self.pause(call.deadline).await?;
         let verdict = paused.group_commit.judge_without(lost, identity).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
-                return self.apply(call, identity, lost.to_vec(), paused, describe(), change).await;
+                let description = describe.await?;
+                return self
+                    .apply(call, identity, lost.to_vec(), paused, description, change)
+                    .await;
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
             (Ok(Verdict::Ambiguous(_)), Ok(true)) => Err(ambiguous()),
-            (Ok(_), permission) => permission
-                .map(|_| WriteOutcome { description: describe(), ..WriteOutcome::default() }),
-            (Err(error), _) => Err(error),
+            (Ok(_), Ok(_)) => {
+                Ok(WriteOutcome { description: describe.await?, ..WriteOutcome::default() })
+            }
+            (Err(error), _) | (_, Err(error)) => Err(error),
         };
         drop(paused);
         if planted("delete-unproved") && !identity.may_be_resend() {

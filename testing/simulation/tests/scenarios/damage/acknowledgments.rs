@@ -380,3 +380,21 @@ fn an_update_without_a_key_that_races_a_deletion_gets_a_definite_answer() {
         }
     });
 }
+
+#[test]
+fn of_two_changes_of_purging_that_race_the_later_ones_reply_shows_both() {
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..2).await;
+        rig.index(NAME).await;
+        // With no indexer, the purge cannot end between the two.
+        rig.fleet.stop(NODE + 1).await;
+        rig.write(NAME, &[], &[0]).await;
+        let path = format!("/v1/namespaces/{NAME}/purge");
+        let ((_, purged), (_, hastened)) = tokio::join!(
+            rig.call("POST", &path, Value::Null, None),
+            rig.call("PATCH", &path, json!({"within_seconds": 7200}), None),
+        );
+        let shows_both = |it: &Value| it["is_purging"] == true && it["within_seconds"] == 7200;
+        assert!(shows_both(&purged) || shows_both(&hastened), "{purged} and {hastened}");
+    });
+}
