@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `so_it_does_if_the_rosters_floor_is_gone_too`, `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it`, `a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too`, `a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still`, `a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head`, `nobody_builds_on_a_roster_that_is_older_than_its_floor`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `no_process_joins_a_roster_that_is_older_than_its_floor`, `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
-- **Left:** If a node is frozen together with its clock and is evicted, and then both the roster and its floor are put back exactly as it last read them, it can answer from old state until it hears from a peer. So can a node that is evicted, replaced and put back in that way between two of its reads of the roster, under 0.8 s apart. `so_it_does_if_the_floor_is_put_back_exactly_as_it_knew_it` is expected to fail.
+- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `so_it_does_if_the_rosters_floor_is_gone_too`, `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it`, `a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too`, `a_node_whose_reads_were_held_up_refuses_even_if_the_floor_goes_back_too`, `a_floor_that_keeps_vanishing_raises_no_false_alarm_while_nodes_restart_in_turn`, `a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still`, `a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head`, `nobody_builds_on_a_roster_that_is_older_than_its_floor`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/other_stores.rs`; `no_process_joins_a_roster_that_is_older_than_its_floor`, `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
+- **Left:** If a node is frozen together with its clock and is evicted, and then both the roster and its floor are put back exactly as it last read them, it can answer from old state until it hears from a peer. So can a node that is evicted, replaced and put back in that way between two of its reads of the roster that were sent, and answered, under 0.8 s apart. `so_it_does_if_the_floor_is_put_back_exactly_as_it_knew_it` is expected to fail.
 
 ## How it showed
 
@@ -25,7 +25,7 @@ Every swap of the roster follows a read of the floor too, and a process that sta
 
 The floor may be lost too, or go back, or be that of a cluster that was adopted since. But a successor claims a namespace's head before it acknowledges anything. So a process counts its *blind spots*:
 
-- a gap between two answered reads of the roster that is longer than 0.8 s and than its lease, as after a pause or an outage;
+- a gap between the sending of two answered reads of the roster, or between their replies, that is longer than 0.8 s and than its lease, as after a pause or an outage;
 - a floor that is missing, damaged, another cluster's, or lower than it was;
 - a floor with a new *origin*, a random number that is drawn by whoever replaces such a floor. That tells a node which slept through the repair too.
 
@@ -57,4 +57,14 @@ served a deleted row for good. Hence the read before every swap.
 A floor that was lost, or written *after* an adoption, said nothing to a sleeping node, which returned a deleted row. Both were staged in the simulation, and led to the look at the head.
 To refuse on such a floor was weighed and dropped: one stray floor of another cluster would then stop every node of a sound one.
 
-Each new test was seen to fail with its part of the fix switched off. The original script and that of the check from outside pass on a development build. Nobody but its author has attacked the look at the head.
+Each new test was seen to fail with its part of the fix switched off. The original script and that of the check from outside pass on a development build.
+
+Someone else broke the look at the head, in the simulation. A network that holds a node's reads and then delivers them all leaves no gap between the times at which they were sent. So for the five seconds that a read may take, a node
+with a running clock could miss its eviction and a rollback of both objects, and it returned a deleted row. A gap between replies now counts too. Its test failed before that, and passes now. This was not staged on real processes.
+
+These showed nothing in the simulation: a floor that vanished every 50 ms while nodes restarted in turn, and an outage of 1.5 s under 4,000 queries a second to 4,000 namespaces on two nodes. That outage cost about 4,080 reads of heads,
+failed no query and evicted nobody. The slowest query took 1.0 s with a lease and 1.8 s without. But with a lease, the read of the head [breaks promise F6](small_promises_given_up.md).
+
+These gave the right rows on a release build from before that last change: the guide's backup, restores in place and under a new prefix with an earlier roster, an earlier floor or none, and `adopt`. An earlier roster in place needed `adopt --force`, as its error said.
+Rolling restarts from `f357e41`, back and forward again failed none of 4,211 writes, with and without a lease. After a kill, the median of five failovers was 1.90 s, against 1.67 s on `f357e41`. After a pause it was 2.56 s against 2.49 s.
+A roster from before an adoption is not noticed if every process was stopped: `verify` passes it and a node starts on it, since the floor is another cluster's. By reading, that gives no wrong answer.

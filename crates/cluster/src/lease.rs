@@ -124,10 +124,12 @@ impl Lease {
         self.answered = self.answered.max(sent);
     }
 
-    /// Whether a read that was `sent` is so long after the last one to be answered that a successor
-    /// could have come, and acknowledged a write, in between.
-    pub(crate) fn follows_gap(&self, sent: Instant) -> bool {
-        sent > self.answered + self.cut_off_after().max(self.trusted)
+    /// Whether a read that was `sent`, and is answered `now`, is so long after the last one to be answered
+    /// that a successor could have come, and acknowledged a write, in between. The replies count too,
+    /// since a network may hold reads that were sent on time, and then deliver them all.
+    pub(crate) fn follows_gap(&self, sent: Instant, now: Instant) -> bool {
+        let longest = self.cut_off_after().max(self.trusted);
+        sent > self.answered + longest || now > self.silent_since + longest
     }
 
     pub(crate) fn on_receiving(&mut self, now: Instant) {

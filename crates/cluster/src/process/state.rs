@@ -208,7 +208,7 @@ impl Shared {
         // Without our pulse we prove nothing, but still need to know which members to ask.
         let proves = state.pulse.missing_since.is_none();
         if state.pulse.missing_since.is_none_or(|since| now < since + CUT_OFF_WITHOUT_PULSE) {
-            if state.lease.follows_gap(sent) {
+            if state.lease.follows_gap(sent, now) {
                 self.note_blind_spot();
             }
             state.lease.on_reply(sent, now);

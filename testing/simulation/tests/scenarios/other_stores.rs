@@ -10,6 +10,11 @@ fn is_answered(attempt: &Attempt<Answer>) -> bool {
     matches!(attempt, Attempt::Answered(_))
 }
 
+/// Whether it shows all that [`create`] wrote.
+fn is_every_row(attempt: &Attempt<Answer>) -> bool {
+    matches!(attempt, Attempt::Answered(Answer::Rows(rows)) if rows.len() == 20)
+}
+
 #[test]
 fn a_node_on_a_copy_never_joins_the_original_whose_roster_is_replicated_to_it() {
     tell(
@@ -122,13 +127,22 @@ fn nor_is_one_on_a_copy_that_is_exactly_current() {
 }
 
 /// A tool that copies a live bucket is likeliest to miss the objects that keep changing.
-async fn write_to_a_copy_without_pulses(client: &Client, is_every_process_led_there: bool) -> bool {
+/// Each pulse there is gone, or has become `remains`.
+async fn write_to_a_copy_without_pulses(
+    client: &Client,
+    is_every_process_led_there: bool,
+    remains: Option<Bytes>,
+) -> bool {
     let (fleet, (owner, _)) = (&client.fleet, create(client).await);
     let storage = &fleet.world.storage;
     sleep(ms(10_000)).await;
     let copy = storage.copy();
-    let pulses = storage.objects.contents().into_keys().filter(|it| it.starts_with(PULSES_PREFIX));
-    copy.delete(&Vec::from_iter(pulses)).await.unwrap();
+    for key in pulses(client) {
+        match remains.clone() {
+            Some(body) => drop(copy.put(&key, body, Precondition::None).await.unwrap()),
+            None => copy.delete(&[key]).await.unwrap(),
+        }
+    }
     let led = fleet.addresses().filter(|it| *it == owner || is_every_process_led_there);
     led.clone().for_each(|address| storage.lead_to(address, copy.clone()));
     sleep(ms(3_000)).await;
@@ -139,17 +153,20 @@ async fn write_to_a_copy_without_pulses(client: &Client, is_every_process_led_th
 
 #[test]
 fn a_node_that_is_led_to_a_copy_without_pulses_stops() {
-    tell(|_| {}, async |client| assert!(!write_to_a_copy_without_pulses(client, false).await));
+    tell(
+        |_| {},
+        async |client| assert!(!write_to_a_copy_without_pulses(client, false, None).await),
+    );
 }
 
 /// It comes back by itself once the endpoints are mended, which the story's last read shows.
 #[test]
 fn a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops() {
-    for lease in [ms(0), ms(1_000)] {
+    for (lease, remains) in [(ms(0), None), (ms(1_000), None), (ms(0), Some(Bytes::new()))] {
         tell(
             |plan| plan.lease = lease,
             async |client| {
-                assert!(!write_to_a_copy_without_pulses(client, true).await);
+                assert!(!write_to_a_copy_without_pulses(client, true, remains.clone()).await);
                 sleep(ms(5_000)).await;
                 succeed(client, client.any_node(), remove(2)).await;
             },
@@ -323,7 +340,7 @@ async fn is_stale_after_a_rollback(
     sleep(ms(1_000)).await;
     storage.overwrite(ROSTER_KEY, latest);
     storage.overwrite(ROSTER_FLOOR_KEY, None);
-    matches!(attempt, Attempt::Answered(Answer::Rows(rows)) if rows.len() == 20)
+    is_every_row(&attempt)
 }
 
 #[test]
@@ -440,9 +457,7 @@ fn a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it() {
             drop(paused);
             sleep(ms(1_000)).await;
             let attempt = client.attempt(owner, NAME, &READ, None, ms(5_000)).await;
-            let is_stale =
-                matches!(attempt, Attempt::Answered(Answer::Rows(rows)) if rows.len() == 20);
-            assert!(!is_stale, "the deleted row is returned");
+            assert!(!is_every_row(&attempt), "the deleted row is returned");
             storage.overwrite(ROSTER_KEY, latest);
         },
     );
@@ -461,4 +476,66 @@ fn a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced() {
             assert_ne!(storage.read(ROSTER_FLOOR_KEY).unwrap(), "damaged");
         },
     );
+}
+
+/// The network holds its reads of the roster and then delivers them, so none fails, and none was sent late.
+#[test]
+fn a_node_whose_reads_were_held_up_refuses_even_if_the_floor_goes_back_too() {
+    tell(
+        |plan| (plan.lease, plan.weather) = (ms(0), Weather::fair(5..=10)),
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let (world, storage) = (&fleet.world, &fleet.world.storage);
+            client.await_index(NAME).await;
+            sleep(ms(60_000)).await;
+            succeed(client, owner, READ).await;
+            let keys = [ROSTER_KEY, ROSTER_FLOOR_KEY];
+            let older = keys.map(|key| (key, storage.read(key)));
+            let cuts =
+                [Place::Bucket, Place::Processes].map(|it| world.sever(Place::Process(owner), it));
+            succeed(client, other, remove(1)).await;
+            fleet.addresses().filter(|it| *it != owner).for_each(|it| fleet.kill(it));
+            sleep(ms(100)).await;
+            let latest = storage.read(ROSTER_KEY);
+            older.into_iter().for_each(|(key, body)| storage.overwrite(key, body));
+            drop(cuts);
+            sleep(ms(200)).await;
+            let attempt = client.attempt(owner, NAME, &READ, None, ms(5_000)).await;
+            assert!(!is_every_row(&attempt), "the deleted row is returned");
+            fleet.kill(owner);
+            sleep(ms(1_000)).await;
+            storage.overwrite(ROSTER_KEY, latest);
+        },
+    );
+}
+
+/// Each owner then reads its head for every query, and finds its successor there during a handover.
+#[test]
+fn a_floor_that_keeps_vanishing_raises_no_false_alarm_while_nodes_restart_in_turn() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| {
+                let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+                create(client).await;
+                for address in 0..3 {
+                    let router = (address + 1) % 3;
+                    let request = async |step: u64| {
+                        sleep(ms(step * 50)).await;
+                        storage.overwrite(ROSTER_FLOOR_KEY, None);
+                        let is_write = step.is_multiple_of(10);
+                        let operation = if is_write { upsert(client, [1], step) } else { READ };
+                        succeed(client, router, operation).await;
+                    };
+                    let members = || storage.roster().unwrap().members.into_iter();
+                    let mut staying = Vec::from_iter(members().map(|it| it.incarnation));
+                    staying.retain(|it| Some(*it) != fleet.cluster(address).unwrap().view().me);
+                    tokio::join!(fleet.stop(address), join_all((0..100).map(request)));
+                    assert_eq!(Vec::from_iter(members().map(|it| it.incarnation)), staying);
+                    fleet.start(address);
+                    fleet.settle().await;
+                }
+            },
+        );
+    }
 }
