@@ -81,3 +81,4 @@ These are the changes since `2dae3d4`.
 | stories of suspected resends use a change of metadata | Five stories resend a change of metadata, for a small write | As strict, by reading: faults, times and assertions are the same, and witnesses treat both alike. The rule that made it necessary [has been undone](bugs/small_write_cleared_early.md) |
 | Let inherited receipts take no room from other keys (not marked as a change of a test) | The expected failure calls `inherit` for `force`, with the same figures | As strict about the pool, by reading. It does not show that a new owner calls `inherit`, and nothing bounded what was inherited, which [killed a node](bugs/inherited_receipts_fill_memory.md) |
 | Make room in a full port by its replies (not marked as a change of a test) | An expected failure about the number of connections gives way to a test of a full port | A fair exchange, by reading: the old test assumed one fix, and the new one checks the harm itself. The figure for 8 GiB is still asserted. The new test excuses a closed connection if its own steps took over 3 s, so a very slow machine can pass it without proof. No test holds 4,000 writes a second on real connections |
+| once every pulse is gone, one process is restarted | After all pulses are deleted or damaged, the cluster must refuse, and must serve 5 s after an indexer's restart. It had to serve with no restart | Looser about service and stricter about safety, and needed: by reading, the old story shows the processes the same store as a copy without pulses, on which a write would be lost. Its other assertions are the same. No test showed that for *damaged* pulses, so the story of the copy now has that case too. Recovery with no restart is still required where one pulse is left |

@@ -49,4 +49,8 @@ The original script passes on a release build.
 In the simulation, pulses were unwritable for 200 s under writes, which failed none but one that met a killed node. Before the second fix, all pulses were also deleted under writes to 2,000 namespaces. About two seconds' worth of writes failed,
 their namespaces were claimed again, and all later writes succeeded. The original script passes with the reads of the pulse, with and without a lease.
 
-With the vouching, the original script passes on a development build, with and without a lease. The test of the hourly deletion was seen to fail without its guard. Nobody but its author has attacked the vouching.
+With the vouching, the original script passes on a development build, with and without a lease. The test of the hourly deletion was seen to fail without its guard.
+
+Someone else attacked the vouching, and found no lost write. On a release build, a cluster of one process whose pulse was deleted, or damaged, still refused 12 s later, and its log said what to do. It served again within 3 s of an indexer's start,
+and after its own restart. To go on over a pulse that is only damaged was weighed and dropped: a tool may leave an empty object where it could not copy one, and such a copy is now part of
+`a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`. The original script passes on a release build. A peer that declines, vouches late or has just been vouched for was only read.

@@ -34,4 +34,8 @@ An entry that was misplaced *before* that first reading is the one that is recor
 
 ## Attempts to break it
 
-None yet by anyone but its author. Its tests run real processes on a bucket of `2dae3d4`, and cover a takeover, `verify` and the repair. The checks in folds, copies and followers were only read.
+Its tests run real processes on a bucket of `2dae3d4`, and cover a takeover, `verify` and the repair.
+
+Someone else attacked it on a release build, and found nothing. Once a namespace of `2dae3d4` had been opened, another's entry was put among its own. No fold was published, a copy got a 500, no follower became ready, and
+200 queries were right. Each next owner answered 500, and all was served and indexed once the entry was put back. With no damage, five namespaces with unindexed entries of two epochs raised no false alarm
+through followers, a copy, indexing, and rolling restarts to `f357e41` and back. Their old receipts were still read.

@@ -2,8 +2,8 @@
 
 - **Status:** open
 - **Harm:** broken promise
-- **Test:** `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor` in `testing/simulation/tests/scenarios/given_up.rs`; `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` in `testing/simulation/tests/scenarios/damage/leftovers.rs`
-- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor` and `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` are expected to fail.
+- **Test:** `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor`, `with_a_lease_a_warm_query_reads_nothing_long_after_an_outage` in `testing/simulation/tests/scenarios/given_up.rs`; `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` in `testing/simulation/tests/scenarios/damage/leftovers.rs`
+- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. With a lease, the first query to each open namespace after a pause or an outage reads its head. `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `with_a_lease_a_warm_query_reads_nothing_long_after_an_outage`, `a_deleted_namespace_leaves_no_floor` and `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` are expected to fail.
 
 ## How it showed
 
@@ -16,6 +16,7 @@ By comparing the README and the guarantees with those of `2dae3d4`, against [the
 | N10 | An idle namespace takes no requests. | The search for strays lists its objects every half hour, and reads its head and floor about twice a day. | [late_put_stays](late_put_stays.md) |
 | D3 | A deleted namespace leaves only an empty head and seals. | Its floor stays too, and a tiny object under `names/`. Those hold no rows. | [missing_head](missing_head.md), [wrong_head](wrong_head.md) |
 | F6 | No write, query or takeover lists the bucket. | In a cluster that an earlier build created, a request to a name that was never used lists one key. In any cluster, so does a claim that finds the floor lost or not yet written. | [missing_head](missing_head.md) |
+| F6 | With a lease, a warm query makes no request to the bucket. | After a pause or an outage that outlasts the lease, or the loss of the roster's floor, the next query to each open namespace reads its head and floor, however much later it comes. | [old_roster](old_roster.md) |
 
 ## Fix
 

@@ -59,3 +59,25 @@ fn a_deleted_namespace_leaves_no_floor() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug small_promises_given_up")]
+fn with_a_lease_a_warm_query_reads_nothing_long_after_an_outage() {
+    tell(
+        |plan| plan.lease = ms(1_000),
+        async |client| {
+            let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+            client.await_index(NAME).await;
+            succeed(client, owner, READ).await;
+            let outage = world.sever(Place::Processes, Place::Bucket);
+            sleep(ms(2_000)).await;
+            drop(outage);
+            sleep(ms(30_000)).await;
+            assert_eq!(client.fleet.holders(NAME), [owner]);
+            world.storage.take_requests();
+            succeed(client, owner, READ).await;
+            let has_read = world.storage.take_requests().iter().any(|it| it.key.contains(NAME));
+            assert!(!has_read, "known bug small_promises_given_up");
+        },
+    );
+}
