@@ -40,7 +40,7 @@ Each test was seen to fail with its part of the fix switched off. The race with 
 
 A seed with a planted bug then showed a panic in the fix: an entry held more than had been reserved. It went away when descriptions were not counted. Reading found one way for that to happen. An update that changes nothing
 reaches the sequencer just after a deletion, and so takes no room for its description. A write in the same group then creates the namespace again. The room is now always taken, which
-`a_description_that_finds_its_namespace_deleted_takes_room_only_if_it_is_logged` checks. That test was not run without the change, nor the seed with it.
+`a_description_that_finds_its_namespace_deleted_takes_room_only_if_it_is_logged` checks. Someone else saw that test fail without the change. The seed passes on a later build, on which it may draw another run.
 
 Someone else broke it in the simulation. The state of purging was read before writes were paused, so of two changes that raced, neither reply showed the other, which fits no order of the two.
 It is now read within the pause. The test failed before that, and passes now. On real processes, 15 such races had not shown it.
