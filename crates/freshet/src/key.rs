@@ -75,6 +75,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     (options.append(true).create(true).mode(0o600).open(&keys_file))
         .and_then(|mut file| file.write_all(entry.as_bytes()))
         .with_context(|| format!("cannot write to {}", keys_file.display()))?;
-    println!("{key}");
-    Ok(())
+    writeln!(std::io::stdout(), "{key}").with_context(|| {
+        format!("cannot print the key, so remove the last entry of {}", keys_file.display())
+    })
 }

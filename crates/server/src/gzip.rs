@@ -32,12 +32,16 @@ pub(crate) fn is_used(headers: &HeaderMap) -> Result<bool, Error> {
 
 /// Whether the client takes a gzipped reply.
 pub(crate) fn is_accepted(headers: &HeaderMap) -> bool {
-    let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|value| value.to_str().ok());
-    lists.flat_map(|list| list.split(',')).any(|entry| {
-        let (coding, weight) = entry.split_once(';').unwrap_or((entry, ""));
-        let weight = weight.trim().strip_prefix("q=").and_then(|q| q.parse::<f32>().ok());
-        coding.trim().eq_ignore_ascii_case("gzip") && weight != Some(0.0)
-    })
+    let verdict_on = |name| {
+        let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|it| it.to_str().ok());
+        lists.flat_map(|list| list.split(',')).find_map(|entry| {
+            let (coding, weight) = entry.split_once(';').unwrap_or((entry, ""));
+            let weight = weight.trim().strip_prefix("q=").and_then(|q| q.parse::<f32>().ok());
+            coding.trim().eq_ignore_ascii_case(name).then_some(weight != Some(0.0))
+        })
+    };
+    // The star stands only for the codings that are not named.
+    verdict_on("gzip").or_else(|| verdict_on("*")).unwrap_or(false)
 }
 
 pub(crate) fn inflate(body: &[u8], memory: &mut BodyMemory) -> Result<Vec<u8>, Error> {
@@ -97,5 +101,7 @@ mod tests {
         };
         assert!(accepts("gzip") && accepts("br, GZIP;q=0.5"));
         assert!(!accepts("identity") && !accepts("gzip; q=0.0, br"));
+        assert!(accepts("*") && accepts("*;q=0, gzip"));
+        assert!(!accepts("*;q=0") && !accepts("*, gzip;q=0"));
     }
 }

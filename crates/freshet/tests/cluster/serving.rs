@@ -104,6 +104,19 @@ async fn bad_paths_and_slow_or_huge_requests_are_turned_away() {
 }
 
 #[tokio::test]
+async fn headers_just_over_the_limit_are_refused_though_they_arrive_at_once() {
+    let cluster = Cluster::start(1, &[]).await;
+    for (bytes, is_allowed) in [(60_000, true), (66_000, false), (100_000, false)] {
+        let mut socket = connect(&cluster.node(0)).await;
+        let request = format!("GET /livez HTTP/1.1\r\nLarge: {}\r\n\r\n", "a".repeat(bytes));
+        let _ = socket.write_all(request.as_bytes()).await;
+        let status = status(&mut socket).await;
+        let expected: &[_] = if is_allowed { &[Some(200)] } else { &[Some(431), None] };
+        assert!(expected.contains(&status), "{bytes} bytes got {status:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_write_that_waited_out_a_pause_in_a_socket_is_never_applied() {
     let cluster = Cluster::start(2, &[]).await;
     let mut table = Table::new("late", 4);

@@ -80,6 +80,8 @@ async fn serve_http(
     let service = service_fn(|request| answer(site, connection, request));
     let http = http1::Builder::new()
         .max_buf_size(MAX_BUFFERED_BYTES)
+        // One read can take the buffer past its size.
+        .max_header_size(MAX_BUFFERED_BYTES)
         .header_read_timeout(None)
         .serve_connection(TokioIo::new(io), service)
         .with_upgrades();
