@@ -178,31 +178,34 @@ The commands of the README, the tutorial, and the pages on the API, the tools, m
 The backups, repairs and purges were tried again at `d73ec1e`, and the API, keys, imports and recall at `3ac7efde`, with the same results.
 Under each lease, a cluster also went from `f357e41` to `d73ec1e`, back, and forward again, one process at a time. None of its 4,323 writes, 525 updates and copies, or their resends failed, and every read was fresh.
 
-These differ from the documents in small ways, and were left as they are:
+These differed from the documents in small ways:
 
-- Headers of 100,000 bytes that arrived at once were accepted, where the limit is 64 KiB (K7). Those of 130,000 got their 431.
-- A copy reports a later `deadline` for purging than its source, if that has a shorter time of its own: 12.5 hours for one. By reading, it is still rewritten when the source is.
-- `verify` says nothing of a lost floor, or of a lost or damaged object under `names/`. Neither fails a request.
-- A partial `delete_by_filter` of over 5,000,000 rows deleted 4,194,304, and said that rows remain. A whole one of 5,000,000 took 10 s, and on an overloaded machine got a 503.
-- `Accept-Encoding: *` gets no gzip. `freshet key` panics if it cannot print. A misspelt `FRESHET_*` variable is ignored, where a misspelt flag or line is refused.
-- If a lost roster is replaced by `adopt --force`, and one from before that is then put back under a stopped cluster, `verify` passes it and a node turns ready on it. What that node serves was not tried.
-- A key at its `max_namespaces` still leaves an empty head and some tiny objects for each keyed write that is refused to a new name.
+| Difference | Since then |
+|---|---|
+| Headers of 100,000 bytes that arrived at once were accepted, where the limit is 64 KiB (K7). Those of 130,000 got their 431. | [Fixed](bugs/small_slips_at_the_edges.md) |
+| A copy reports a later `deadline` for purging than its source, if that has a shorter time of its own: 12.5 hours for one. By reading, it is still rewritten when the source is. | Unchanged, since the later time is still a true bound. The guide now says so |
+| `verify` said nothing of a lost floor, or of a lost or damaged object under `names/`. Neither fails a request. | [Fixed](bugs/verify_passes_lost_floor.md) |
+| A partial `delete_by_filter` of over 5,000,000 rows deleted 4,194,304, and said that rows remain. A whole one of 5,000,000 took 10 s, and on an overloaded machine got a 503. | Unchanged. The page on the API now gives that bound |
+| `Accept-Encoding: *` got no gzip. `freshet key` panicked if it could not print. A misspelt `FRESHET_*` variable is ignored, where a misspelt flag or line is refused. | The first two are [fixed](bugs/small_slips_at_the_edges.md). The variable draws a warning, and the page on settings now says why it is not refused |
+| If a lost roster is replaced by `adopt --force`, and one from before that is then put back under a stopped cluster, `verify` passed it and a node turns ready on it. | Tried once more at `3ac7efde`, with one node. `verify` failed. The two namespaces that were written since the adoption got 503s, and a third was served rightly. Another `adopt --force` brought all three back whole. The guide now warns of it |
+| A key at its `max_namespaces` still leaves an empty head and some tiny objects for each keyed write that is refused to a new name. | Unchanged, since the refusal must [stop the write's late attempts](bugs/late_attempt_without_receipt.md). The page on keys now says so |
 
 Every test that [the list](../docs/promises.md) names exists, and their assertions were read against the promises. Those of T10 and L19 did not check theirs, K7's checks a far larger header, and W9 named the wrong test as expected to fail. The list now says so.
 
 ## Promises that are weaker than they were
 
-The README and `docs/` at `f357e41` were compared with those of `2dae3d4`, and with the weakenings that were known then. These are neither back to their former words nor listed as open bugs:
+The README and `docs/` at `f357e41` were compared with those of `2dae3d4`, and with the weakenings that were known then. These seven were neither back to their former words nor listed as open bugs.
+Each was then staged, and in none did the former words hold. None was fixed, so each is now an open bug, with a test that is expected to fail.
 
-| Words | Since | Why they stay |
-|---|---|---|
-| The purge deadline is a day by default, where it was an hour | Before `2dae3d4` | It is a setting, whose shorter values cost more rewriting |
-| "Add the excess" to it, and it needs "an indexer that keeps up" | Before | No fixed time covers a rewrite of any size |
-| An orderly stop fails no request only if the others "have capacity to spare" | Before | A node without it must refuse |
-| Followers may read the bucket, and keyword queries wait for a takeover | Before | They cost only time |
-| A keyed write's answer can keep deleted ids past a deadline of under an hour, encrypted under a key that may be guessed | [purge_leaves_ids](bugs/purge_leaves_ids.md) | The resend is owed that answer. At `2dae3d4` the ids stayed in the clear |
-| A node that is too small for a backlog sets its namespace aside, though a larger node could serve it | The corrections | No fix was tried. It is only in [the known issues](../docs/known-issues.md) |
-| Pins that move together can pass a key's limit (K8) | Before | Likewise |
+| Words | Since | Open bug | Why it stays |
+|---|---|---|---|
+| The purge deadline is a day by default, where it was an hour | `dad5a73b` | [purges_take_longer](bugs/purges_take_longer.md) | The history shows a choice of cost, and no missed deadline: an hour rewrote six times as much. An hour can still be set |
+| "Add the excess" to it, and it needs "an indexer that keeps up" | `50a38403`, `0c85cdd9` | The same | No fixed time covers work of any size |
+| An orderly stop fails no request only if the others "have capacity to spare" | `038ee2d1` | [stop_needs_spare_capacity](bugs/stop_needs_spare_capacity.md) | A node without it must refuse |
+| Followers may read the bucket, and keyword queries wait for a takeover | `4fa99c8b`, `48c69101`, `91f7dc16` | [followers_need_the_owner](bugs/followers_need_the_owner.md) | They cost only time, and keep answers fresh |
+| A keyed write's answer can keep deleted ids past a deadline of under an hour, encrypted under a key that may be guessed | [purge_leaves_ids](bugs/purge_leaves_ids.md) | [purges_take_longer](bugs/purges_take_longer.md) | The resend is owed that answer. At `2dae3d4` the ids stayed in the clear |
+| A node that is too small for a backlog sets its namespace aside, though a larger node could serve it | The corrections | [small_node_keeps_backlog](bugs/small_node_keeps_backlog.md) | A fix would change the rules of ownership, and was not tried |
+| Pins that move together can pass a key's limit (K8) | Before `2dae3d4` | [pins_move_together](bugs/pins_move_together.md) | A fix needs a count for the whole cluster, and was not tried |
 
 Since `f357e41`, a `recall_target` no longer changes any search, since all make the highest effort, and a copy of a deleted source must begin again within half an hour.
 The default lease, the 400, the 422, "outcome unknown", the new limits and the one full stop to upgrade were decided, and are in [the changelog](../CHANGELOG.md).

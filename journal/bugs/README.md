@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 196: 5 open, 11 partly fixed, 178 fixed, 2 refuted.
+There are 202: 10 open, 11 partly fixed, 179 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -21,9 +21,14 @@ There are 196: 5 open, 11 partly fixed, 178 fixed, 2 refuted.
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
+| [small_node_keeps_backlog](small_node_keeps_backlog.md) | open | lost service | A node that is too small for a backlog keeps its namespace from a larger node |
+| [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
+| [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
+| [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
+| [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
@@ -200,6 +205,7 @@ There are 196: 5 open, 11 partly fixed, 178 fixed, 2 refuted.
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
+| [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |
 | [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |

@@ -126,6 +126,44 @@ async fn pins_that_come_together_keep_to_the_limit() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug pins_move_together")]
+async fn pins_that_move_to_one_node_keep_to_the_limit() {
+    let tenants = Tenants::start().await;
+    let acme = tenants.client(0, &tenants.mint("acme --access write --prefix acme-").await);
+    let body = json!({"pinning": {"replicas": 200}}).to_string();
+    // Each of the two nodes allows one such pin.
+    let mut pinned = Vec::new();
+    for name in (0..40).map(|number| format!("acme-{number}")) {
+        tenants.create(&[&name]).await;
+        let reply = send(&acme, "PATCH", &format!("/v1/namespaces/{name}/metadata"), &body).await;
+        pinned.extend((reply.status == 200).then_some(name));
+        if pinned.len() == 2 {
+            break;
+        }
+    }
+    assert_eq!(pinned.len(), 2);
+    tenants.cluster.node(1).terminate().await;
+    let mut replicas = 0;
+    for name in &pinned {
+        let metadata = settled(async || acme.metadata(name).await).await.ok().unwrap();
+        replicas += metadata["pinning"]["replicas"].as_u64().unwrap_or(0);
+    }
+    assert!(replicas <= 256, "known bug pins_move_together");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_key_that_cannot_be_printed_is_an_error_and_no_panic() {
+    let folder = Folder::new();
+    let full = std::fs::File::create("/dev/full").unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["key", "acme", "--access", "read", "--prefix", "acme-", "--keys-file"]);
+    let output = command.arg(folder.0.path().join("keys.toml")).stdout(full).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains("cannot print"), "{said}");
+}
+
+#[tokio::test]
 async fn each_endpoint_answers_each_kind_of_key_as_it_should() {
     let tenants = Tenants::start().await;
     let writer = tenants.mint("acme --access write --prefix acme-").await;

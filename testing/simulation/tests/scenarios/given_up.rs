@@ -1,4 +1,7 @@
-//! Promises that the correction of a worse bug has broken. Each story is expected to fail.
+//! Promises that were narrowed, or that the correction of a worse bug has broken. Each story is
+//! expected to fail.
+
+use serde_json::json;
 
 use super::*;
 
@@ -80,4 +83,32 @@ fn with_a_lease_a_warm_query_reads_nothing_long_after_an_outage() {
             assert!(!has_read, "known bug small_promises_given_up");
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "known bug stop_needs_spare_capacity")]
+fn an_orderly_stop_fails_no_write_though_the_other_node_is_full() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.indexers, plan.settings.backlog_memory_bytes) = (2, 0, 4 << 20);
+    };
+    tell(adjust, async |client| {
+        let (leaving, _) = create(client).await;
+        let staying = 1 - leaving;
+        let write = |name: &str| {
+            let body = json!({"deletes": Vec::from_iter(100..2_100)});
+            client.status_of(staying, "POST", format!("/v2/namespaces/{name}"), body)
+        };
+        let mut is_full = false;
+        for name in (0..500).map(|number| format!("other-{number}")) {
+            client.insist(client.unique(), &name, &upsert(client, [0], 0)).await;
+            is_full = client.fleet.holders(&name) == [staying] && write(&name).await == 429;
+            if is_full {
+                break;
+            }
+        }
+        assert!(is_full, "the story did not reach its point");
+        assert_eq!(write(NAME).await, 200);
+        client.fleet.stop(leaving).await;
+        assert!(write(NAME).await != 429, "known bug stop_needs_spare_capacity");
+    });
 }

@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use super::site::{MIB, NAME, Site};
-use crate::fixture::{settled, until_true};
+use crate::fixture::{pause, settled, until_true};
 
 /// One row of so many MiB, which takes an indexer next to no time.
 fn ballast(id: usize, mib: usize) -> Value {
@@ -157,6 +157,32 @@ async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one()
     node.start().await.unwrap();
     let path = format!("/v2/namespaces/{NAME}");
     settled(async || site.client.send("DELETE", &path, String::new()).await).await.ok().unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug small_node_keeps_backlog")]
+async fn a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node() {
+    let site = left_with_a_backlog("200MiB").await;
+    let (small, large) = (site.cluster.node(0), site.cluster.define_node(&[]).unwrap());
+    // Placement all but surely prefers the small node.
+    small.set_variable("FRESHET_WEIGHT", 1_000_000);
+    large.set_variable("FRESHET_WEIGHT", 1);
+    large.set_variable("FRESHET_MEMORY", "4GiB");
+    small.start().await.unwrap();
+    let is_set_aside = async || {
+        let reply = site.client.metadata(NAME).await;
+        reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains("a larger node"))
+    };
+    until_true("it is set aside", is_set_aside).await;
+    large.start().await.unwrap();
+    for _ in 0..15 {
+        if site.client.metadata(NAME).await.is_ok_and(|reply| reply.status == 200) {
+            return;
+        }
+        pause(1_000).await;
+    }
+    until_true("it is still set aside", is_set_aside).await;
+    panic!("known bug small_node_keeps_backlog");
 }
 
 #[tokio::test]
