@@ -328,29 +328,26 @@ impl Node {
 
     async fn answer_router(&self, me: Incarnation, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
-        let message = match Message::decode(&body) {
-            Ok(message) => message,
+        let (request, attempt, onward) = match Message::decode(&body) {
+            Ok(Message::Request { request, attempt, onward }) => (request, attempt, onward),
+            Ok(Message::Probe) => return Some(Bytes::new()),
+            Ok(Message::Note(note)) => return Some(self.0.router.suspects.witness(note).encode()),
+            Ok(Message::Outlived(nodes)) => {
+                self.0.router.suspects.survivors().hear(nodes);
+                return Some(Bytes::new());
+            }
+            Ok(Message::Steps { request, onward: Some(to) }) => {
+                let taken = Box::pin(self.0.router.relay.steps(request, Way::to(to))).await;
+                return Some(Steps { taken }.encode());
+            }
+            Ok(Message::Steps { request, onward: None }) => {
+                return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
+            }
+            Ok(Message::Report) => return Some(self.report(now).encode()),
             Err(error) => {
                 let reason = format!("the owner could not read the request: {error}");
                 return Some(Outcome::Unavailable(reason).encode());
             }
-        };
-        let (request, attempt, onward) = match message {
-            Message::Request { request, attempt, onward } => (request, attempt, onward),
-            Message::Probe => return Some(Bytes::new()),
-            Message::Note(note) => return Some(self.0.router.suspects.witness(note).encode()),
-            Message::Outlived(nodes) => {
-                self.0.router.suspects.survivors().hear(nodes);
-                return Some(Bytes::new());
-            }
-            Message::Steps { request, onward: Some(to) } => {
-                let taken = Box::pin(self.0.router.relay.steps(request, Way::to(to))).await;
-                return Some(Steps { taken }.encode());
-            }
-            Message::Steps { request, onward: None } => {
-                return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
-            }
-            Message::Report => return Some(self.report(now).encode()),
         };
         let _in_flight = InFlight::new(&self.0.in_flight);
         let mut memory = self.owner().body_memory(request.tenant);
