@@ -72,7 +72,7 @@ These are the changes since `2dae3d4`.
 | see a copy's saved head in the bucket, and not by a query | The head is read from the bucket, where a query had to succeed | As strict, by reading: the query showed only the staging, and its success was a bug. The waits and the last 200 are the same, and the rows are now checked too |
 | hide a later owner's first entry while an old head is claimed | One entry is taken out for one query | As strict where it hides the entry. But in the variant that it left alone, the claim now failed at once, so no owner under an old head was left for a sweep's listing to stop. A third variant brings that back |
 | Show nothing that only a head records until the floor has reached it (not marked as a change of a test) | Two expected failures moved to `shown.rs`. Who holds the namespace is asserted before the query, where it was after | As strict, by reading: that assertion only checks the staging, and the fix has the query claim the namespace. The final assertion is the same. It would also pass if every query failed, but the tests beside it require the change to be shown once the floor is back |
-| a foreign entry that was a deleted namespace's only one is collected | The entry must be gone, where it had to stay | Not yet checked by anyone but its author |
+| a foreign entry that was a deleted namespace's only one is collected | The entry must be gone, where it had to stay | As strict, by a second reading: the outcome is still exact, and it is now the one that a deletion promises. The other assertions are the same |
 | unrelated deaths of indexers end before the last pause is measured | The same four figures, but other deaths stop at the nineteenth try | As strict about the time after a fault, by reading. It no longer requires a try every 20 s while every indexer dies within 3 s. That behaviour was given up on purpose, and is [recorded as a cost](bugs/two_deadly_jobs.md) |
 | the fault run fills its largest corpus until a merge has been split | The fill is repeated up to six times, and counters are read before the first fault | As strict, by reading: a run with no split merge still fails. As before, one from the fill is enough, so a run does not show that a merge is split amid faults |
 | the clients of a throttled bucket finish their last requests | Clients stop after 20 minutes, where they were dropped | As strict, by reading, and it was run: the fault and the 30 s after it are timed as before, and the history now has the last requests too |
@@ -82,3 +82,4 @@ These are the changes since `2dae3d4`.
 | Let inherited receipts take no room from other keys (not marked as a change of a test) | The expected failure calls `inherit` for `force`, with the same figures | As strict about the pool, by reading. It does not show that a new owner calls `inherit`, and nothing bounded what was inherited, which [killed a node](bugs/inherited_receipts_fill_memory.md) |
 | Make room in a full port by its replies (not marked as a change of a test) | An expected failure about the number of connections gives way to a test of a full port | A fair exchange, by reading: the old test assumed one fix, and the new one checks the harm itself. The figure for 8 GiB is still asserted. The new test excuses a closed connection if its own steps took over 3 s, so a very slow machine can pass it without proof. No test holds 4,000 writes a second on real connections |
 | once every pulse is gone, one process is restarted | After all pulses are deleted or damaged, the cluster must refuse, and must serve 5 s after an indexer's restart. It had to serve with no restart | Looser about service and stricter about safety, and needed: by reading, the old story shows the processes the same store as a copy without pulses, on which a write would be lost. Its other assertions are the same. No test showed that for *damaged* pulses, so the story of the copy now has that case too. Recovery with no restart is still required where one pulse is left |
+| a write that two owners die with is an expected failure again | The mark is back, and the twin with a change of metadata goes | As strict as at `f357e41`, by a second reading. The test had passed only through [a rule that let a request kill five nodes](bugs/small_write_cleared_early.md) |
