@@ -5,6 +5,7 @@ mod cold;
 mod damage;
 mod following;
 mod generate;
+mod lookups;
 mod many_rows;
 mod memory;
 mod operations;
