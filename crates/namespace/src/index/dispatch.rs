@@ -7,7 +7,7 @@ use freshet_format::envelope;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
-use freshet_storage::indexer::Indexer;
+use freshet_storage::indexer::{Indexer, merge_limit_bytes};
 use freshet_storage::job::{Done, Job, JobReply, Work};
 use freshet_storage::marker::watch_period;
 use freshet_storage::paths::Part;
@@ -24,15 +24,26 @@ pub(crate) struct Product {
     pub output: Output,
 }
 
-/// Which indexer gets a job.
+/// Which indexer gets a job. `planned_bytes` is the limit on one job that its planner went by.
 #[derive(Clone, Copy)]
 pub(crate) enum RunOn<'a> {
     /// One at random, so that a busy namespace uses them all and a retry is likely to meet another.
-    Any,
+    Any { planned_bytes: u64 },
     /// The same, or this local one if the cluster has none.
     AnyOr(&'a Indexer),
     /// Jobs with consecutive turns go to different ones.
-    Turn(u64),
+    Turn { turn: u64, planned_bytes: u64 },
+}
+
+impl RunOn<'_> {
+    /// Whether `work` was planned for larger indexers than one with `memory_bytes`, or for none, and is
+    /// too large for it. An indexer runs whatever it is sent, since some jobs cannot be made to fit.
+    fn must_be_planned_again(self, work: &Work, memory_bytes: u64) -> bool {
+        let (Self::Any { planned_bytes } | Self::Turn { planned_bytes, .. }) = self else {
+            return false;
+        };
+        merge_limit_bytes(memory_bytes) < planned_bytes.min(work.memory_bytes)
+    }
 }
 
 /// Has `work` done on the namespace's own objects, and loads the result.
@@ -88,12 +99,16 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Erro
     let context = &tenure.context;
     let view = context.cluster.view();
     let indexers = view.ranked(&tenure.name, Role::Indexer);
-    let turn = if let RunOn::Turn(turn) = run_on { turn } else { context.host.random() };
+    let turn = if let RunOn::Turn { turn, .. } = run_on { turn } else { context.host.random() };
     let indexer = match ((turn as usize).checked_rem(indexers.len()), run_on) {
-        (Some(index), _) => indexers[index].incarnation,
+        (Some(index), _) => &indexers[index],
         (None, RunOn::AnyOr(local)) => return local.run(job).await,
         (None, _) => return Err(unavailable("the cluster has no indexer")),
     };
+    if indexer.memory_bytes.is_some_and(|it| run_on.must_be_planned_again(&job.work, it)) {
+        return Err(unavailable("a smaller indexer has joined since the job was planned"));
+    }
+    let indexer = indexer.incarnation;
     let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;
     let reply = reply.map_err(|error| match error {
         // A process that dies breaks its links at once. One that is evicted first is only out of reach.

@@ -50,6 +50,8 @@ pub(super) struct Merge {
     family: Option<u64>,
     /// The snapshot and the inputs' place in it, if they have tombstones that may still be needed.
     tombstones: Option<(Snapshot, Range<usize>)>,
+    /// The limit on one job when it was planned.
+    planned_bytes: u64,
     /// For the rows of one job, beside its `opening_bytes`.
     limit_bytes: u64,
     opening_bytes: u64,
@@ -64,7 +66,7 @@ impl Merge {
         snapshot: &Snapshot,
         run: Range<usize>,
         keep_tombstones: bool,
-        limit_bytes: u64,
+        planned_bytes: u64,
         timeout_factor: u32,
     ) -> Self {
         let mut families = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().family));
@@ -76,13 +78,14 @@ impl Merge {
         let inputs = snapshot.segments().take(run.end).skip(run.start);
         let directories = inputs.map(|(it, _)| u64::from(it.info().directory.payload_bytes));
         let opening_bytes = opening_bytes(directories.sum());
-        let limit_bytes = limit_for_rows(limit_bytes, opening_bytes);
+        let limit_bytes = limit_for_rows(planned_bytes, opening_bytes);
         let (schema, whole) = (snapshot.schema().clone(), Arc::new(snapshot.merge_of(run)));
         Self {
             schema,
             whole,
             family,
             tombstones,
+            planned_bytes,
             limit_bytes,
             opening_bytes,
             timeout_factor,
@@ -108,7 +111,7 @@ impl Merge {
         collector: &Arc<Collector>,
     ) -> Result<Vec<Product>, Error> {
         let Tenure { context, name, .. } = tenure;
-        let mut needless = None;
+        let (mut needless, planned_bytes) = (None, self.planned_bytes);
         if let Some((snapshot, run)) = self.tombstones.take() {
             let (mut loader, mut lookups) = Loader::for_ids(context, name);
             let judge =
@@ -117,7 +120,7 @@ impl Merge {
         }
         if self.whole.memory_bytes(0) <= self.limit_bytes {
             let work = self.work(&self.whole, 0, self.family, needless);
-            return Ok(vec![build(tenure, collector, work, RunOn::Any).await?]);
+            return Ok(vec![build(tenure, collector, work, RunOn::Any { planned_bytes }).await?]);
         }
         let (whole, limit_bytes, seed) =
             (self.whole.clone(), self.limit_bytes, context.host.random());
@@ -128,7 +131,8 @@ impl Merge {
         let shares = (0..split.count()).map(|number| {
             let turn = (seed >> 32) + number as u64;
             // Only the first share has tombstones.
-            build_share(tenure, collector, self.work(&split, number, family, needless.take()), turn)
+            let work = self.work(&split, number, family, needless.take());
+            build_share(tenure, collector, work, planned_bytes, turn)
         });
         // More would only wait at the indexers, ahead of other merges.
         let indexers = context.cluster.view().ranked(name, Role::Indexer).len();
@@ -160,9 +164,11 @@ async fn build_share(
     tenure: &Tenure,
     collector: &Arc<Collector>,
     work: Work,
+    planned_bytes: u64,
     first_turn: u64,
 ) -> Result<Product, Error> {
-    let attempt = |turn| build(tenure, collector, work.clone(), RunOn::Turn(turn));
+    let attempt =
+        |turn| build(tenure, collector, work.clone(), RunOn::Turn { turn, planned_bytes });
     let (last_turn, mut backoff) = (first_turn + MAX_SHARE_ATTEMPTS - 1, SHARE_BACKOFF);
     for turn in first_turn..last_turn {
         match attempt(turn).await {

@@ -280,8 +280,8 @@ impl Publisher {
                 };
                 let (replaces, time_limit) =
                     (Replaces::Entries { first, count }, work.time_limit());
-                let fold =
-                    async move { Ok(vec![build(&tenure, &collector, work, RunOn::Any).await?]) };
+                let run_on = RunOn::Any { planned_bytes: merge_limit_bytes };
+                let fold = async move { Ok(vec![build(&tenure, &collector, work, run_on).await?]) };
                 self.folds.push(self.spawn(replaces, time_limit, fold, receipts));
             }
             (NewJob::Merge { run, keep_tombstones }, Some(snapshot)) => {

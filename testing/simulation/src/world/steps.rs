@@ -251,6 +251,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Likewise holds back its requests for markers.
+    pub fn hold_markers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Marker];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its reads of segments.
     pub fn hold_downloads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Download];

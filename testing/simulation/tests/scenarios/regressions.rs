@@ -283,6 +283,40 @@ fn a_copy_that_takes_longer_than_its_client_waits_is_finished_by_resends() {
     );
 }
 
+/// With no indexer to go by, the owner plans one job for all the segments that a tiny one has made.
+#[test]
+fn a_merge_that_was_planned_before_a_small_indexer_joined_is_not_sent_to_it_whole() {
+    let (node, indexer) = (0, 1);
+    tell(
+        |plan| (plan.nodes, plan.indexer_memory_bytes) = (1, 12 << 10),
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            for first in (0..120).step_by(20) {
+                client.perform(NAME, upsert(client, first..first + 20, 0)).await;
+                client.await_index(NAME).await;
+            }
+            sleep(ms(60_000)).await;
+            let largest_segment = || {
+                let keys = built_segments(client).into_iter();
+                keys.map(|key| world.storage.read(&key).unwrap().len()).max().unwrap()
+            };
+            let usual_bytes = largest_segment();
+            fleet.stop(node).await;
+            fleet.stop(indexer).await;
+
+            let held = world.hold_markers(node);
+            fleet.start(node);
+            client.perform(NAME, READ).await;
+            sleep(ms(2_000)).await;
+            fleet.start(indexer);
+            fleet.settle().await;
+            drop(held);
+            let too_large = world.wait_for(ms(20_000), || largest_segment() > 2 * usual_bytes);
+            assert_eq!(too_large.await, None, "one job merged more than the indexer can hold");
+        },
+    );
+}
+
 #[test]
 fn idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out() {
     let adjust = |plan: &mut Plan| {
