@@ -296,6 +296,11 @@ impl Permit {
         self.priority
     }
 
+    /// The bytes that its work may hold at once. They are fewer than it asked for if that was over the limit.
+    pub fn bytes(&self) -> u64 {
+        self.cost.bytes
+    }
+
     /// Leaves the window, but goes on counting as memory. So bytes that have arrived and now wait
     /// for a core, or for a slow disk, keep nobody from using the device.
     pub fn note_arrival(&mut self) {

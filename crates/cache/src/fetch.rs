@@ -426,13 +426,22 @@ async fn read_records(
         assert!(groups.is_empty(), "records are read from the bucket only in turn");
         return Ok(Vec::new());
     };
-    let mut reads = Vec::new();
+    let (mut found, mut reads, mut reading_bytes) = (Vec::new(), Vec::new(), 0);
     for &Group { segment, ref pieces, .. } in groups {
-        let read =
-            |run| read_verified(entry, permit, segment, span(run), verifier(segment, run.to_vec()));
-        reads.extend(runs(pieces, BUCKET_GAP_BYTES).map(read));
+        for run in runs(pieces, BUCKET_GAP_BYTES) {
+            let (range, split) = (span(run), verifier(segment, run.to_vec()));
+            // With their gaps, a few megabytes of records can span gigabytes, and no permit is that large.
+            if reading_bytes + length(&range) > permit.bytes() {
+                found.extend(try_join_all(reads.drain(..)).await?);
+                reading_bytes = 0;
+            }
+            reading_bytes += length(&range);
+            reads.push(read_verified(entry, permit, segment, range, split));
+        }
     }
-    try_join_all(reads).await
+    let mut last = try_join_all(reads).await?;
+    last.append(&mut found);
+    Ok(last)
 }
 
 /// Joins the loads under way that will bring any of the group's pieces, and takes those pieces out of

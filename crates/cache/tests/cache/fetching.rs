@@ -78,6 +78,21 @@ async fn bytes_in_flight_are_bounded_and_loads_that_nobody_awaits_never_start() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn records_whose_gaps_exceed_the_limit_are_read_a_part_at_a_time() {
+    let machine = Machine::new(0);
+    let (cache, store) = (machine.start(16 * MIB).await, &machine.store);
+    let segment = Segment::plant(store, "a", 1, 200 * MIB, [100]).await;
+    segment.hold(&cache);
+    let scattered = Vec::from_iter(segment.records.iter().copied().step_by(25));
+    let fetch = || segment.fetch(&cache, &[], &scattered);
+    take(&store.bytes_read);
+    let _ = store.host.timeout(ROUND_TRIP + ms(25), fetch()).await;
+    let at_once = take(&store.bytes_read);
+    assert!((64 * MIB..=128 * MIB).contains(&at_once), "it read {at_once} bytes at once");
+    assert_eq!(fetch().await, scattered.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_block_larger_than_the_whole_cache_is_still_served() {
     let (_machine, cache, segment) = cold(16 * MIB, [40 << 20]).await;
     assert_eq!((segment.scan(&cache).await, cache.resident_bytes()), (1, 0));
