@@ -238,7 +238,12 @@ impl<'a> Loader<'a> {
         pinned_bytes: u64,
     ) -> Result<(), Error> {
         *excess = None;
-        let allowed_bytes = UNCHARGED_TURNS * self.context.pins.turn_bytes();
+        // Turns come out of the node's slack, which is nearly gone once memory is tight.
+        let allowed_bytes = if self.context.memory.is_tight() {
+            MAX_UNCHARGED_BYTES
+        } else {
+            UNCHARGED_TURNS * self.context.pins.turn_bytes()
+        };
         let bytes = listed_bytes + pinned_bytes.saturating_sub(allowed_bytes);
         if self.task != Task::Ids && bytes > UNCHARGED_REQUEST_BYTES {
             let held_bytes = Account::current().map_or(0, |query| query.memory.request_bytes());

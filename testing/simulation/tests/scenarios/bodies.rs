@@ -47,12 +47,18 @@ fn a_small_filter_is_charged_for_the_blocks_that_it_pins() {
                 assert_eq!(client.status_of(0, "POST", path, body).await, 200);
             }
             client.await_index("drafts").await;
-            for (pages, status) in [(ROWS / 2, 200), (ROWS, 413)] {
+            let memory = client.fleet.node(0).unwrap().namespaces().memory().clone();
+            // While memory is tight, its turn allows it next to nothing uncharged.
+            let cases =
+                [(ROWS / 2, false, 200), (ROWS, false, 413), (ROWS / 2, true, 413), (5, true, 200)];
+            for (pages, is_tight, status) in cases {
+                memory.set_tight(is_tight);
                 let drafts = Vec::from_iter((0..pages).map(|id| format!("{id:03}w")));
                 let query = json!({"top_k": 1, "filters": ["draft", "In", drafts]});
                 let path = "/v2/namespaces/drafts/query".into();
                 assert_eq!(client.status_of(0, "POST", path, query).await, status);
             }
+            memory.set_tight(false);
             let path = "/v2/namespaces/drafts".into();
             assert_eq!(client.status_of(0, "DELETE", path, json!({})).await, 200);
         },
