@@ -206,6 +206,13 @@ impl Queue {
         self.let_through(state);
     }
 
+    /// Lowers the requests that one priority may hold, if they are more than `requests`.
+    pub fn limit_requests(&self, priority: Priority, requests: u64) {
+        let mut state = self.0.state.lock();
+        let most = &mut state.classes[priority as usize].limits.most;
+        most.requests = most.requests.min(requests);
+    }
+
     /// Whether over half of the window is in use.
     pub(crate) fn is_busy(&self) -> bool {
         let state = self.0.state.lock();
@@ -296,9 +303,9 @@ impl Permit {
         self.priority
     }
 
-    /// The bytes that its work may hold at once. They are fewer than it asked for if that was over the limit.
-    pub fn bytes(&self) -> u64 {
-        self.cost.bytes
+    /// Whether its work may have `cost` under way at once. It has less than it asked for if that was over the limit.
+    pub fn covers(&self, cost: Cost) -> bool {
+        cost.fits(self.cost)
     }
 
     /// Leaves the window, but goes on counting as memory. So bytes that have arrived and now wait

@@ -426,16 +426,17 @@ async fn read_records(
         assert!(groups.is_empty(), "records are read from the bucket only in turn");
         return Ok(Vec::new());
     };
-    let (mut found, mut reads, mut reading_bytes) = (Vec::new(), Vec::new(), 0);
+    let (mut found, mut reads, mut reading) = (Vec::new(), Vec::new(), Cost::default());
     for &Group { segment, ref pieces, .. } in groups {
         for run in runs(pieces, BUCKET_GAP_BYTES) {
             let (range, split) = (span(run), verifier(segment, run.to_vec()));
+            let cost = Cost::of_bytes(length(&range));
             // With their gaps, a few megabytes of records can span gigabytes, and no permit is that large.
-            if reading_bytes + length(&range) > permit.bytes() {
+            if !permit.covers(reading + cost) {
                 found.extend(try_join_all(reads.drain(..)).await?);
-                reading_bytes = 0;
+                reading = Cost::default();
             }
-            reading_bytes += length(&range);
+            reading = reading + cost;
             reads.push(read_verified(entry, permit, segment, range, split));
         }
     }

@@ -23,6 +23,8 @@ const INLINE_BYTES: u64 = 128 << 10;
 
 /// A read of records is mostly the gaps between them, which take memory only while they arrive.
 const GAP_DISCOUNT: u64 = 4;
+/// Each read under way has a connection, which keeps its buffers afterwards. So there is one for this much of the reads' memory.
+const BYTES_PER_CONNECTION: u64 = 48 << 10;
 /// See the bucket's own limit for fills that nobody waits for.
 const MAX_UNAWAITED_BYTES: u64 = 96 * MIB;
 
@@ -90,6 +92,7 @@ impl Shares {
         ] {
             bucket_queue.set_most_bytes(priority, bytes);
         }
+        bucket_queue.limit_requests(Priority::Records, self.bucket_reads / BYTES_PER_CONNECTION);
     }
 }
 

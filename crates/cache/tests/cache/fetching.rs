@@ -90,6 +90,12 @@ async fn records_whose_gaps_exceed_the_limit_are_read_a_part_at_a_time() {
     let at_once = take(&store.bytes_read);
     assert!((64 * MIB..=128 * MIB).contains(&at_once), "it read {at_once} bytes at once");
     assert_eq!(fetch().await, scattered.len());
+
+    // Each of these has a read, and so a connection, of its own.
+    let apart = Vec::from_iter(segment.records.iter().copied().step_by(50));
+    take(&store.gets);
+    let _ = store.host.timeout(ms(10), segment.fetch(&cache, &[], &apart)).await;
+    assert_eq!((apart.len(), take(&store.gets)), (1049, 682));
 }
 
 #[tokio::test(start_paused = true)]
