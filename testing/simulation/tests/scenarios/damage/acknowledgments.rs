@@ -10,9 +10,9 @@ fn is_answered(attempt: &Attempt<Answer>) -> bool {
     matches!(attempt, Attempt::Answered(_))
 }
 
-/// A successor seals the log at once, and only then waits for the lease to run out.
-#[test]
-fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
+/// Tells `story` of an owner that has just been evicted, cannot learn of that, and still has a lease.
+/// It is also given another node.
+fn tell_of_a_deposed_owner(story: impl AsyncFnOnce(&Client, usize, usize)) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
         (plan.indexers, plan.lease) = (0, ms(4_000));
@@ -23,6 +23,16 @@ fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
         let _alone = world.sever(Place::Process(owner), Place::Processes);
         let _kept_out = world.refuse_roster_swaps(owner);
         world.evict(owner);
+        story(&client, owner, other).await;
+    });
+    told.unwrap();
+}
+
+/// A successor seals the log at once, and only then waits for the lease to run out.
+#[test]
+fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
+    tell_of_a_deposed_owner(async |client, owner, other| {
+        let world = &client.fleet.world;
         let (seal, removal) = (slot(NAME, 1, 1), remove(2));
         let late_write = async {
             world.wait_for(ms(5_000), || world.storage.read(&seal).is_some()).await.unwrap();
@@ -31,10 +41,9 @@ fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
             assert!(world.storage.read(&seal).is_some(), "the entry took the seal's place");
             attempt
         };
-        let (attempt, ()) = tokio::join!(late_write, succeed(&client, other, READ));
+        let (attempt, ()) = tokio::join!(late_write, succeed(client, other, READ));
         assert!(!is_answered(&attempt), "its successor never reads that entry");
     });
-    told.unwrap();
 }
 
 #[test]
@@ -83,10 +92,8 @@ fn a_follower_shows_no_entry_that_only_the_floor_mentions() {
     tell(
         |plan| plan.indexers = 0,
         async |client| {
-            let (fleet, world) = (&client.fleet, &client.fleet.world);
-            let (owner, follower) = create(client).await;
-            fleet.follow(follower, NAME, owner);
-            sleep(ms(2_000)).await;
+            let world = &client.fleet.world;
+            let (owner, follower) = create_with_follower(client).await;
             let _lost = world.lose_floor_replies(owner);
             let _must_probe = world.refuse_questions(follower);
             let before = world.storage.read(FLOOR);
@@ -207,16 +214,8 @@ fn the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged() {
 /// Its swap succeeds, and the floor is ahead of it already. Its successor goes on without the change.
 #[test]
 fn a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back() {
-    let told = world::run(0, async |world| {
-        let mut plan = Plan::default();
-        (plan.indexers, plan.lease) = (0, ms(4_000));
-        let client = Client::new(Fleet::launch(&world, plan));
-        client.fleet.settle().await;
-        let (owner, other) = create(&client).await;
-        let _unaware = world.cut(Place::Roster, Place::Process(owner));
-        let _alone = world.sever(Place::Process(owner), Place::Processes);
-        let _kept_out = world.refuse_roster_swaps(owner);
-        world.evict(owner);
+    tell_of_a_deposed_owner(async |client, owner, other| {
+        let world = &client.fleet.world;
         let (head, seal) = ("heads/tenant", slot(NAME, 1, 1));
         let older = world.storage.read(head);
         let deletion = async {
@@ -226,10 +225,9 @@ fn a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back() {
             assert_ne!(world.storage.read(head), older, "the swap was saved");
             attempt
         };
-        let (attempt, ()) = tokio::join!(deletion, succeed(&client, other, READ));
+        let (attempt, ()) = tokio::join!(deletion, succeed(client, other, READ));
         assert!(!is_answered(&attempt), "its successor still returns the rows");
     });
-    told.unwrap();
 }
 
 /// The first attempt waits for a read of the roster. The second finds the change made, and has a lease.
@@ -240,16 +238,8 @@ fn nor_does_it_acknowledge_the_resend_of_such_a_change() {
         (Operation::Delete, None),
         (Operation::SetReadOnly(true), None),
     ] {
-        let told = world::run(0, async |world| {
-            let mut plan = Plan::default();
-            (plan.indexers, plan.lease) = (0, ms(4_000));
-            let client = Client::new(Fleet::launch(&world, plan));
-            client.fleet.settle().await;
-            let (owner, other) = create(&client).await;
-            let _unaware = world.cut(Place::Roster, Place::Process(owner));
-            let _alone = world.sever(Place::Process(owner), Place::Processes);
-            let _kept_out = world.refuse_roster_swaps(owner);
-            world.evict(owner);
+        tell_of_a_deposed_owner(async |client, owner, other| {
+            let world = &client.fleet.world;
             let (head, seal) = ("heads/tenant", slot(NAME, 1, 1));
             let older = world.storage.read(head);
             let resend = async {
@@ -259,10 +249,9 @@ fn nor_does_it_acknowledge_the_resend_of_such_a_change() {
                 assert_ne!(world.storage.read(head), older, "the swap was saved");
                 client.attempt(owner, NAME, &change, key, ms(5_000)).await
             };
-            let (attempt, ()) = tokio::join!(resend, succeed(&client, other, READ));
+            let (attempt, ()) = tokio::join!(resend, succeed(client, other, READ));
             assert!(!is_answered(&attempt), "its successor goes on without {change:?}");
         });
-        told.unwrap();
     }
 }
 

@@ -57,6 +57,14 @@ fn tell_afresh<T>(story: impl AsyncFnOnce(&Rig) -> T) -> T {
     tell_from(0, &Objects::new(), story).unwrap_or_else(|reason| panic!("{reason}"))
 }
 
+/// Creates the namespace, and lets another node come to follow it. Gives the owner and that node.
+async fn create_with_follower(client: &Client) -> (usize, usize) {
+    let (owner, follower) = create(client).await;
+    client.fleet.follow(follower, NAME, owner);
+    sleep(ms(2_000)).await;
+    (owner, follower)
+}
+
 impl Rig {
     /// Resends for a while as long as the answer is a 503.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {

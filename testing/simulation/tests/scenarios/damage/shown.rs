@@ -136,10 +136,8 @@ fn a_follower_shows_no_deletion_ahead_of_the_floor() {
         tell(
             |plan| plan.indexers = 0,
             async |client| {
-                let (fleet, world) = (&client.fleet, &client.fleet.world);
-                let (owner, follower) = create(client).await;
-                fleet.follow(follower, NAME, owner);
-                sleep(ms(2_000)).await;
+                let world = &client.fleet.world;
+                let (owner, follower) = create_with_follower(client).await;
                 let _refused = world.refuse_floors(owner);
                 let _unasked = must_probe.then(|| world.refuse_questions(follower));
                 client.try_once(owner, NAME, Operation::Delete, ms(2_000)).await;
@@ -158,9 +156,7 @@ fn a_floor_that_is_lost_or_spoilt_fails_no_query_that_reaches_a_follower() {
             |plan| plan.indexers = 0,
             async |client| {
                 let (fleet, world) = (&client.fleet, &client.fleet.world);
-                let (owner, follower) = create(client).await;
-                fleet.follow(follower, NAME, owner);
-                sleep(ms(2_000)).await;
+                let (owner, follower) = create_with_follower(client).await;
                 world.storage.overwrite(FLOOR, harm.clone());
                 let unasked = world.refuse_questions(follower);
                 succeed(client, follower, READ).await;
