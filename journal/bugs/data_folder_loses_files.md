@@ -29,3 +29,5 @@ It also refused to start beside an empty `identity.json` or `cluster.json`, whic
 A foreign `objects.redb` and files in the processes' folders were left alone, and logs were only added to. A folder that `f357e41` had been killed in started.
 
 By reading, this is still taken for ours: a numbered file that is put into `files` after the emulator's first start.
+
+A third person emptied both of those files, and later left junk in all three drafts. Each time `freshet dev` started and had every earlier row. It left an `identity.draft` alone.

@@ -30,4 +30,7 @@ A head that has the note cannot be shown to be foreign by the entries before tha
 
 ## Attempts to break it
 
-Nobody but its author has tried. The second test also deletes under a later owner, and with the floor lost.
+The second test also deletes under a later owner, and with the floor lost.
+
+Someone else read the fix, and found no way for a sound log to get the note. On real processes, they deleted a namespace that had unindexed writes of three owners, created it again and killed its owner.
+The rows were right, and `verify` passed. They staged no foreign entry.

@@ -30,4 +30,7 @@ One more round, if the mapping is not cached.
 
 ## Attempts to break it
 
-Nobody but its author has tried. No mapping was large enough to need a second window, so the test was run once with windows of 100 KiB. The answer was still that of a warm search.
+No mapping was large enough to need a second window, so the test was run once with windows of 100 KiB. The answer was still that of a warm search.
+
+Someone else searched 60,000 rows with two vectors of 768 dimensions on a real node with no disk cache. Half of the further vectors were nearly the same. With a `top_k` from 10 to 10,000, with and without a filter, every answer had
+distinct rows and true distances, and recall against an exact search rounded to 1.000. A first search for ten rows took 4.0 s, against 7.5 s on `f357e41`. That the windows of a large mapping make progress was only read.

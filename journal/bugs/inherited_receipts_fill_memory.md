@@ -29,4 +29,7 @@ On such a node, a greedy key's resend gets a 429 in place of its first answer, f
 
 ## Attempts to break it
 
-Only its author's. A head does not give the size of an object of receipts, so each is charged only once it has been read, and many are read at once. That is the likely cause of the higher peak, which was with an empty cache. A full cache was not tried.
+A head does not give the size of an object of receipts, so each is charged only once it has been read, and many are read at once. That is the likely cause of the higher peak, which was with an empty cache. A full cache was not tried.
+
+Someone else ran ordinary keyed writes on two real nodes of 1 GiB, through two kills and two stops. All 800 writes and 2,000 resends got a 200, and none was applied twice. That was far below the bound, which they only read:
+a refused load leaves the receipts unloaded, so every later change with a key or a retry count tries the load again before it is judged.

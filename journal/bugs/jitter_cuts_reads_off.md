@@ -34,4 +34,6 @@ A narrow link is noticed up to 350 ms later. At 2 MB/s the real node answered 11
 
 ## Attempts to break it
 
-Only by its author, with the runs above and those in [narrow_link_ends_lease](narrow_link_ends_lease.md). By reading, a body that is large enough to take 250 ms also counts as trickling, so a bucket that turns slow meanwhile can still bring a needless cut.
+By its author, with the runs above and those in [narrow_link_ends_lease](narrow_link_ends_lease.md). By reading, a body that is large enough to take 250 ms also counts as trickling, so a bucket that turns slow meanwhile can still bring a needless cut.
+
+Someone else read the fix, and found no way for a limit to hold reads back for good. They ran nothing on a narrow or an erratic link.

@@ -68,3 +68,5 @@ failed no query and evicted nobody. The slowest query took 1.0 s with a lease an
 These gave the right rows on a release build from before that last change: the guide's backup, restores in place and under a new prefix with an earlier roster, an earlier floor or none, and `adopt`. An earlier roster in place needed `adopt --force`, as its error said.
 Rolling restarts from `f357e41`, back and forward again failed none of 4,211 writes, with and without a lease. After a kill, the median of five failovers was 1.90 s, against 1.67 s on `f357e41`. After a pause it was 2.56 s against 2.49 s.
 A roster from before an adoption is not noticed if every process was stopped: `verify` passes it and a node starts on it, since the floor is another cluster's. By reading, that gives no wrong answer.
+
+A third person only read the rule on gaps between replies, and found no fault. It can only add reads of heads.

@@ -23,4 +23,5 @@ The parser has no schema, so a text with such initials is charged whatever its a
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else sent filters with such initials to real nodes of 1 GiB, in queries and in deletes, for both the legal and the default tokenizer. A thousand short clauses passed, and so did a hundred of 8,000 characters.
+The cost shows only beyond that. With the default tokenizer, a query of 200 such long clauses passed. Those of 300 and 500, which are 2.4 and 4 MB, now get a 413, and `f357e41` answered them. Both builds refuse 800.

@@ -46,3 +46,6 @@ Someone else broke it in the simulation. The state of purging was read before wr
 It is now read within the pause. The test failed before that, and passes now. On real processes, 15 such races had not shown it.
 There, 64 updates of a wide schema and its branch were compared with the next GET. They differed only where the update's own receipt had since made the index's status `updating`, and where a repeat with a retry count was told
 "may or may not". By reading, a description holds names of attributes and counts, and no id or value that a purge would have to remove.
+
+A third person looked for a deadlock in that last change. By reading, it takes the pause and then the head's lock, in the same order as the swap does. On real processes, 130 purges and changes of their deadline, with and without keys,
+raced with writes and 30 deletions. Each got a 200 or a 404 within five seconds, each reply had the deadline that it had set, and no write to the busy namespace failed.

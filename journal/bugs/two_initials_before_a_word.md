@@ -49,4 +49,6 @@ Every phrase found all that `2dae3d4` had found. Of what `f357e41` had found, on
 
 Someone else cut 869 queries out of 1,500 random texts of letters, initials and short words, with and without stop words. All were run as phrases, and about 250 as tokens, prefixes, negations, `ContainsNear` and BM25. Each gave one answer on the segments
 of `f357e41`, unindexed, and after the rebuild. Many that begin or end inside joined letters miss their own text, as Left says: 293 did, against 324 at `f357e41` and 186 at `2dae3d4`. For five queries, a delete by each token filter or its negation took just
-the rows that the query gave. During a rebuild, 20,000 rows were answered rightly, and 120,000 got a 409 until a second after an indexer of the new build had started. Nobody but their author has tried the two later changes.
+the rows that the query gave. During a rebuild, 20,000 rows were answered rightly, and 120,000 got a 409 until a second after an indexer of the new build had started. The two later changes came after these runs.
+
+A third person read those two changes, and ran six texts such as `the U. S. B sued` as phrases on real processes. Each found its own row. No-break spaces were not run.

@@ -26,4 +26,7 @@ The test reads a new field, so it cannot run without the fix. On real processes,
 
 ## Attempts to break it
 
-Nobody but its author has tried. A head that was last saved before its first floor does not show that there was one, and nothing is said of it.
+A head that was last saved before its first floor does not show that there was one, and nothing is said of it.
+
+Someone else looked for false alarms on real processes, and saw none. They ran `verify` on live, deleted, recreated, branched and copied namespaces of `2dae3d4` and `f357e41`: before and after an upgrade, after a handover, on a backup, and after its adoption.
+A floor and a note that they then deleted were both named. The next owner wrote the floor anew, but not the note, which only a claim that finds no floor does. So that namespace stayed `sound, but unguarded`.
