@@ -2,9 +2,76 @@
 
 [The corrections](../CHANGELOG.md#corrections) that followed `2dae3d4` put right answers before speed. Two of them cost the most: by default
 [every query waits for the bucket](bugs/frozen_clock.md), and [a search scores every row that matches](bugs/starting_effort.md).
-**The nodes take about twice the CPU, and writes over twice the time. Four nodes on one 32-core machine carry 12,000 queries a second, and have not carried the headline's 20,000 since.** Recall rose from 0.94 to over 0.99.
+**At `51ff9eaa` the nodes take over twice the CPU, and writes over twice the time. Four nodes on one 32-core machine carry 11,000 queries a second, where they carried 32,000 or more.** Recall rose from 0.93-0.96 to 0.999.
 
 ## Measured
+
+`2dae3d4` and `51ff9eaa` ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated in memory, at 100-200 ms a request.
+Each cell gives all three runs, in order, from each run's `report.json`. One namespace took 4,000 batches a second throughout, and the others 100 between them. A miss counts as infinitely slow.
+**No answer was wrong, and no query or write failed, timed out, or got a 413 or a 503.** The only 429s came at rates that filled the machine.
+
+**The host starved the last run of `51ff9eaa`.** The virtual CPUs waited for the host's for 47, 7 and 1,220 s in that build's runs of six to eight minutes, and for 200, 14 and 7 s in the old build's runs of three.
+That run's first measurement, the default at 5,000 a second, agrees with the others. All its later ones are far worse. It was not repeated, so the highest rate rests on two runs.
+
+    freshet bench headline --keep FOLDER --query-rate 5000 --seconds 15 --node-flags "--lease LEASE"
+
+| 5,000 queries a second | `2dae3d4`, `--lease 1s` | `51ff9eaa`, default (`--lease 0`) | `51ff9eaa`, `--lease 1s` |
+|---|---|---|---|
+| Query p50, ms | 2.4; 1.22; 1.18 | 158; 158; 158 | 1.78; 1.46; 1,163 |
+| Query p99, ms | 22.8; 6.02; 5.44 | 307; 315; 320 | 20; 17.2; 2,589 |
+| Write p50 in the busiest namespace, ms | 197; 188; 186 | 418; 426; 430 | 426; 422; 5,505 |
+| Write p99 there, ms | 256; 246; 250 | 565; 573; 565 | 573; 557; ∞ |
+| Queries missed | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Writes missed, all of them never sent by the generator | 0; 0; 0 | 0; 0; 0 | 0; 0; 7,253 |
+| Recall under the worst of 17 kinds of filter | 0.958; 0.952; 0.927 | 0.999; 1.000; 1.000 | 0.999; 0.999; 1.000 |
+| Cores of the nodes | 7.66; 5.10; 4.95 | 12.1; 12.2; 12.5 | 12.7; 10.8; 17.1 |
+| Cores of the indexers | 7.22; 2.09; 2.03 | 1.35; 2.72; 1.94 | 2.42; 1.98; 4.21 |
+| GETs a second | 666; 651; 617 | 1,401; 1,482; 1,391 | 1,406; 1,451; 1,320 |
+| PUTs a second | 373; 374; 353 | 543; 579; 543 | 548; 577; 576 |
+
+With so many writes, a lease saves few reads. The default's p99 is 100 ms higher than [at `70d140a`](#earlier-at-70d140a-and-491b3ee), and the cause was not looked into.
+
+For the highest rate, a cluster was started on that folder and warmed at 3,000 queries a second. The rate then rose until p99 was over a second. A rate is *carried* if nothing was missed and p99 stayed under that.
+The nodes' cores are those of their fourth busiest second. The indexers, the bucket and the generator share the same 32.
+
+    freshet dev --nodes 4 --indexers 2 --latency 100-200 --lease LEASE --data FOLDER
+    freshet bench headline --urls URLS --api-key KEY --keep FOLDER --query-rate RATE --warm-up 1 --seconds 8
+
+| Build and setting | Queries a second | Query p50, ms | Query p99, ms | Write p99, ms | Cores of the nodes | Queries refused with a 429 |
+|---|--:|---|---|---|---|---|
+| `51ff9eaa`, default (`--lease 0`) | 3,000 | 156; 154; 180 | 311; 295; 1,458 | 582; 582; 1,606 | 9; 8; 11 | 0; 0; 0 |
+| | 7,000 | 160; 160; 2,687 | 320; 320; 5,702 | 582; 565; ∞ | 17; 15; 18 | 0; 0; 0 |
+| | 9,000 | 164; 160; - | 332; 320; - | 573; 582; - | 20; 20; - | 0; 0; - |
+| | **11,000** | 170; 162; - | 344; 324; - | 606; 582; - | 25; 23; - | 0; 0; - |
+| | 13,000 | 242; 168; - | ∞; 336; - | 1,130; 598; - | 29; 26; - | 1,552; 0; - |
+| | 15,000 | -; 250; - | -; ∞; - | -; 942; - | -; 27; - | -; 5,068; - |
+| `51ff9eaa`, `--lease 1s` | 3,000 | 1.36; 1.42; 32.5 | 17.9; 17.4; 721 | 573; 573; 1,065 | 8; 7; 10 | 0; 0; 0 |
+| | 7,000 | 2.59; 2.05; 795 | 37.9; 30.5; 2,130 | 582; 573; 5,571 | 15; 15; 20 | 0; 0; 0 |
+| | 9,000 | 1.82; 1.52; - | 24.3; 20; - | 557; 557; - | 19; 19; - | 0; 0; - |
+| | **11,000** | 2.62; 3.62; - | 34.8; 45.6; - | 565; 590; - | 24; 24; - | 0; 0; - |
+| | 13,000 | 28.7; 19.7; - | ∞; 365; - | 721; 655; - | 29; 29; - | 3,047; 0; - |
+| | 15,000 | -; 496; - | -; ∞; - | -; 2,327; - | -; 30; - | -; 3,685; - |
+| `2dae3d4`, `--lease 1s` | 3,000 | 1.41; 1.15; 1.06 | 7.62; 5.44; 4.8 | 246; 248; 250 | 4; 3; 3 | 0; 0; 0 |
+| | 20,000 | 1.22; 1.42; 1.22 | 8.13; 10.1; 7.36 | 246; 250; 250 | 14; 15; 14 | 0; 0; 0 |
+| | 26,000 | 1.02; 1.3; 1.02 | 4.93; 8.32; 4.8 | 248; 324; 252 | 16; 17; 16 | 0; 0; 0 |
+| | **32,000** | 1.5; 1.82; 1.41 | 10.1; 9.47; 7.17 | 250; 252; 248 | 20; 21; 20 | 0; 0; 0 |
+
+A dash is a rate that the run did not reach. At the default's 7,000 in the starved run, the generator never sent 7,389 writes. No other write was missed in this table.
+Steps of 8 s do not show that a rate can be kept up for hours. The old build was not tried above 32,000.
+
+    freshet bench headline --nodes 1 --namespaces 1 --rows ROWS --write-rate 0 --query-rate 500 --warm-up 3 --seconds 5 --node-flags "--lease LEASE"
+
+| All of a node's CPU for each query of 128 dimensions, ms. The new build's two settings ran at once | `2dae3d4`, `--lease 1s` | `51ff9eaa`, default (`--lease 0`) | `51ff9eaa`, `--lease 1s` |
+|---|---|---|---|
+| 130,000 rows | 0.53; 0.58; 0.56 | 1.24; 1.16; 1.83 | 1.02; 0.97; 1.57 |
+| A million rows | 1.14; 1.40; 1.25 | 5.84; 5.29; 6.71 | 4.94; 4.74; 6.84 |
+| The medians, over the old build's | | 2.2 and 4.7 | 1.8 and 4.0 |
+
+**Not measured:** longer vectors, larger namespaces, nodes of three cores, rows on disk, cold queries, and the fixes that came after `51ff9eaa`.
+
+### Earlier, at `70d140a` and `491b3ee`
+
+Those builds did not yet make the greatest effort in every search. None of these figures is today's.
 
 The old and the new build ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated, at 100-200 ms a request.
 Each cell gives all three runs, in order, from each run's `report.json`. **No query or write was refused, failed or left unsent in any of them,** and no answer was wrong.
@@ -111,7 +178,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | Without a lease, which is the default, each query waits for a shared read of the roster | [frozen_clock](bugs/frozen_clock.md) |
 | Time | A search's CPU is in proportion to the matching rows. At `e1baeb3a` or before, the search alone was measured at about 1.5 times the old at 130,000 rows, 5 times at a million, and 15 times at four million. Codes that are not in memory are read for every query | [starting_effort](bugs/starting_effort.md) |
 | Time | Some searches score their rows twice. Signs and corrections are gone, so a warm search reads the code of every matching row, and one of long vectors reads about twice as many rows. Without a filter it took 1.6 to 2 times the CPU, at about 100,000 rows. The figures of `e1baeb3a` were measured before this | [lucky_estimates](bugs/lucky_estimates.md), [paging](bugs/paging.md) |
-| Time | Every search makes the greatest effort. On 60,000 rows that took 1.5 times the CPU in memory, 1.4 to 2.3 times on disk, and 2 to 3.4 times in the bucket, with 2 to 5 times the GETs. No figure or price on this page includes that | [paging](bugs/paging.md#cost) |
+| Time | Every search makes the greatest effort. On 60,000 rows that took 1.5 times the CPU in memory, 1.4 to 2.3 times on disk, and 2 to 3.4 times in the bucket, with 2 to 5 times the GETs. The figures of `51ff9eaa` include that, for rows in memory | [paging](bugs/paging.md#cost) |
 | Time | Large merges no longer wait for idle cores, so they delay the queries of a node on the same machine | [fold_waits_for_idle_cores](bugs/fold_waits_for_idle_cores.md) |
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
@@ -168,7 +235,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 
 ## The monthly price
 
-**These are estimates,** for [the reference deployment](../docs/capacity.md) and at its prices: one PUT a second is $13 a month, and one GET a second $1.04.
+**These are estimates,** from the figures of `51ff9eaa`, for [the reference deployment](../docs/capacity.md) and at its prices: one PUT a second is $13 a month, and one GET a second $1.04.
 
 | | Default | `--lease 1s` |
 |---|--:|--:|
@@ -182,11 +249,12 @@ This is from the code and from each bug's page, and was not timed unless it says
 | The roster's floor: about as many again | $930 | $320 |
 | **In all, on nine nodes** | **about $18,000** | **about $16,900** |
 | Each further node, with its requests | $1,220 | $1,010 |
-| If queries go to namespaces of the mean size: 9-12 nodes | $18,000-21,700 | $16,900-19,900 |
-| If every query goes to a namespace of a million rows: 12-38 nodes | $21,700-53,400 | $19,900-46,200 |
+| If queries go to namespaces of the mean size: 9-17 nodes | $18,000-27,800 | $16,900-25,000 |
+| If every query goes to a namespace of a million rows: 18-56 nodes, or 15-56 with a lease | $29,000-75,300 | $23,000-64,400 |
 
 The runs above made about 200 more PUTs a second for 100 scattered writes, and about 200 more GETs a second on each node. They were not counted by kind, so the rows for PUTs and for receipts may overlap.
 
-The mean namespace has 133,000 rows of 768 dimensions, which have not been measured again. The low ends take the factors measured for a whole query at 128 dimensions: 1.4 there, and 3 at a million rows.
-The high ends take those of the search alone, 1.5 and 5, and double them for the loss of signs and corrections. Applied to all of a query's CPU but its forwarding, they call for 88-182 cores
-and 182-594, where the load called for 64. Memory already calls for nine nodes of 16 cores. None of this has been run.
+The mean namespace has 133,000 rows of 768 dimensions, which have not been measured again. The low ends take the factors measured for a whole query at 128 dimensions: by default 2.2 there and 4.7 at a million rows, and with a lease 1.8 and 4.0.
+The high ends take those of the search alone, 1.5 and 5, double them for the loss of signs and corrections, and add half for the greatest effort, which makes 4.5 and 15.
+Applied to all of a query's CPU but its forwarding, they call by default for 134-269 cores and 281-884, and with a lease for 111-269 and 240-884, where the load called for 64. Memory already calls for nine nodes of 16 cores.
+The further rows that a search reads from the drive are not priced, and 56 nodes are about [the most that can do without a lease](../docs/operations.md#the-lease). None of this has been run.
