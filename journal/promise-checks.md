@@ -111,6 +111,14 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `3ac7efde` | fourth | starved | 900582 | 47 | 61,153 | 16,313 | 7,372 | 19,385 | 57 | W7, D2 | L7 (1), L10 (14) |
 | `3ac7efde` | fourth | keys | 770432 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
 | `3ac7efde` | first | tight | 936584 | 55 | 71,817 | 17,361 | 6,475 | 12,654 | 55 | B14, W7, D2 | W4 (6), L2 (69), L3 (69) |
+| `c0564387` | fourth | tight | 740332 | 52 | 70,856 | 19,236 | 8,615 | 13,425 | 59 | W7, D2 | none |
+| `c0564387` | fourth | tight --lease 1s | 285230 | 53 | 72,071 | 19,483 | 8,376 | 13,612 | 58 | B14, W7, D2 | none |
+| `c0564387` | fourth | default | 811515 | 50 | 74,582 | 21,007 | 7,321 | 11,696 | 58 | D1, D3, D4 | none |
+| `c0564387` | fourth | tight-lease0 | 442842 | 50 | 72,880 | 19,830 | 7,723 | 13,060 | 59 | W7, D2 | none |
+| `c0564387` | fourth | storm | 996723 | 90 | 72,928 | 19,144 | 3,746 | 17,873 | 53 | B11, B14, W7, L9, L10, L11, D2 | B6 (1) |
+| `c0564387` | fourth | long | 415883 | 9 | 58,305 | 15,515 | 48,345 | 12,495 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `c0564387` | fourth | starved | 311096 | 48 | 65,485 | 17,121 | 8,529 | 19,669 | 57 | W7, D2 | W4 (5), L7 (1) |
+| `c0564387` | fourth | keys | 231581 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
 
 <!-- end of runs -->
 
@@ -142,8 +150,12 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | L10, in `starved` 900582 | In an outage of 10 s, every node began to refuse at once only after about 6 s. No earlier run of `starved` here showed that. By reading, it came with the fix of [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md): silence now counts from the last byte that arrived, and replies under the link's cap may have gone on arriving after the cut. It was [reproduced in the simulation and fixed](bugs/outage_noticed_late.md). |
 | L7, in the same run | One search of the large namespace reached its 12 s during a rolling restart, on nodes with no grace period and a full link. It was not traced further. |
 | B6, in `storm` 197066 | An attempt with no header landed after its resend and a later delete, once clients had been cut off from a node. That is [plain_resend](bugs/plain_resend.md). |
+| B6, in `storm` 996723 | An attempt with no header went to a node that had just been cut off from its clients. It landed after its resend and a later delete, when the link came back 8 s later. That is [plain_resend](bugs/plain_resend.md). |
+| W4, in `starved` 311096 | One late resend of a branch, sent five times, was given up as deadly 22 s after its call had got a 200. No node had died while it had the request, and nothing was applied twice. By reading, that is a case which the fix of [witness_misses_acquittal](bugs/witness_misses_acquittal.md#attempts-to-break-it) leaves. |
+| L7, in the same run | One search of the large namespace outlasted its snapshot after 11 s, during a stop, on nodes with no grace period and a full link. Six others in that run got the same answer, and 196 a 429. That is [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). This profile now refuses more of those searches: 196 of 853 got a 429, where 73 of 865 did in run 952486. The higher search effort is the likely reason, but the machine was busier too. |
 
-The runs of `d73ec1e` are of a debug build, at half the load.
+The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c0564387` are of a release build. They ran at once on all 32 cores, beside other work, at a load of 110 to 240.
+L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.
 
 ## What the first version reports now
 

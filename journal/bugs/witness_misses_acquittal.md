@@ -33,3 +33,8 @@ Two other ways were weighed. A router that repeats its message may die first. A 
 ## Attempts to break it
 
 Someone else read it, and found no way to shelter a deadly request beyond those under "Cost". Resends went through [a cluster of mixed versions](innocent_resend_refused.md#attempts-to-break-it), in which no node was killed.
+
+At `c0564387` the check broke W4 in the same way again, once in eight runs, in `starved` 311096. A resend of a branch reached a node 0.8 s after that node had evicted the three others, and 0.1 s after the first of them had joined again.
+It got a 200 while that one was paused for a second. The node that had answered was killed 4.6 s later, and its predecessor had been killed 23 s before the resend. A late resend, 22 s after the 200, was told that two nodes had died with it.
+By reading, only the witnesses of the attempt that was served are told so, and here those were at most the paused node and the one that was then killed. That is the case under "Cost": an old note outlived all who knew better.
+The record does not show the witnesses' notes, and this was not staged.
