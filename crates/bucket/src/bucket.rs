@@ -311,7 +311,7 @@ impl Bucket {
 
     /// Deletes the keys; absent ones are no error.
     pub async fn delete(&self, keys: &[String]) -> Result<(), Unreachable> {
-        for keys in keys.chunks(KEYS_PER_REQUEST) {
+        for keys in keys.chunks(self.store.keys_per_deletion()) {
             self.call(&self.kinds.delete, &Progress::default(), || self.store.delete(keys)).await?;
         }
         Ok(())

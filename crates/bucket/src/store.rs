@@ -7,6 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::bucket::KEYS_PER_REQUEST;
+
 /// An object's ETag, or on Google its generation. Equal bodies may have equal tags, so every swapped body must be unique.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Tag(pub String);
@@ -106,6 +108,10 @@ pub trait Store: Send + Sync + 'static {
     /// How long the store wants between two writes of one key.
     fn rewrite_interval(&self) -> Duration {
         Duration::ZERO
+    }
+    /// The most keys that one request deletes. A call for more would share one time limit among several.
+    fn keys_per_deletion(&self) -> usize {
+        KEYS_PER_REQUEST
     }
     /// Whether [`copy`](Self::copy) passes the bytes through this process, a part at a time.
     fn relays_copies(&self) -> bool {

@@ -22,6 +22,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetRange, GetResult, PutMode, PutOptions, UpdateVersion,
 };
 
+use crate::bucket::KEYS_PER_REQUEST;
 use crate::digest::{Evidence, WrongDigest};
 use crate::genuine::Call;
 use crate::{
@@ -250,6 +251,14 @@ impl Store for CloudStore {
 
     fn rewrite_interval(&self) -> Duration {
         if self.provider == Provider::Google { GOOGLE_REWRITE_INTERVAL } else { Duration::ZERO }
+    }
+
+    fn keys_per_deletion(&self) -> usize {
+        match self.provider {
+            Provider::S3 => KEYS_PER_REQUEST,
+            Provider::Azure => 256,
+            Provider::Google => 100,
+        }
     }
 
     fn relays_copies(&self) -> bool {

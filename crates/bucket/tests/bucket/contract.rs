@@ -152,6 +152,20 @@ async fn the_emulator_keeps_the_contract_in_googles_protocol() {
     assert_eq!(connect(&bucket, "").rewrite_interval(), Duration::from_secs(1));
 }
 
+/// Without batches, Google's client deletes ten keys at a time. These take longer than any one call may.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thousand_keys_are_deleted_though_the_store_takes_them_a_few_at_a_time() {
+    let data = TempDir::new().unwrap();
+    let (emulator, bucket) = emulator(&data).await;
+    let store = connect(&ExternalBucket { location: "gs://bucket".into(), ..bucket }, "");
+    let names: Vec<_> = (0..1000).map(|slot| format!("log/{slot:04}")).collect();
+    store.put(&names[999], "entry".into(), Precondition::None).await.unwrap();
+    let all = Profile { latency: Some(Latency::between(130, 130)), ..Profile::default() };
+    emulator.set_faults(Faults { all, ..Faults::default() });
+    Bucket::new(Host::system(1), store.clone()).delete(&names).await.unwrap();
+    assert_eq!(keys(&*store).await, [""; 0]);
+}
+
 /// The client library's own retries would turn each of these successes into a refusal.
 #[tokio::test(flavor = "multi_thread")]
 async fn over_real_sockets_a_lone_writer_is_never_told_that_it_lost() {
