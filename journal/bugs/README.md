@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 202: 10 open, 11 partly fixed, 179 fixed, 2 refuted.
+There are 203: 10 open, 11 partly fixed, 180 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -191,6 +191,7 @@ There are 202: 10 open, 11 partly fixed, 179 fixed, 2 refuted.
 | [fuzz_evidence](fuzz_evidence.md) | fixed | broken promise | A failure of the fuzz tests left neither its seed nor its output behind |
 | [guide_loses_its_indexer](guide_loses_its_indexer.md) | fixed | broken promise | The operations guide's first commands could start a cluster with no indexer |
 | [import_keeps_dropped_column](import_keeps_dropped_column.md) | fixed | broken promise | A misspelt `--drop-column` failed an import of NDJSON only after the column was in |
+| [large_deletions_time_out](large_deletions_time_out.md) | fixed | broken promise | On Azure and Google, a deletion of many objects could time out every time |
 | [late_purge_after_a_storm](late_purge_after_a_storm.md) | fixed | broken promise | On crowded nodes, a purge waited for visits to namespaces that had nothing to purge |
 | [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |
 | [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
