@@ -211,6 +211,8 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | A backlog that its new owner cannot hold is set aside. Messages that are arriving from peers are bounded | [takeover_of_many_backlogs](bugs/takeover_of_many_backlogs.md), [arriving_messages_fill_memory](bugs/arriving_messages_fill_memory.md) |
 | Limit | Ties, selected ids, requests of over 8 KiB and crowds of forwarded ones are charged, and so can get a 413 or a 429. The time that this takes was not measured | [ties_fill_memory](bugs/ties_fill_memory.md), [selected_ids_fill_memory](bugs/selected_ids_fill_memory.md), [unfinished_requests_fill_memory](bugs/unfinished_requests_fill_memory.md), [forwarded_crowd_fills_memory](bugs/forwarded_crowd_fills_memory.md) |
 | Limit | Filters' sets of rows, and blocks that a query pins beyond its turn, are charged. A score of long integers takes two to three times the CPU | [filter_sets_fill_memory](bugs/filter_sets_fill_memory.md), [pinned_blocks_fill_memory](bugs/pinned_blocks_fill_memory.md), [long_scores_refused](bugs/long_scores_refused.md) |
+| Limit | A node of 1 GiB has 682 reads of records under way, where it had 1,792, and a very large read takes more round trips. While memory is tight, queries are charged for nearly all that they pin | [scattered_reads_fill_memory](bugs/scattered_reads_fill_memory.md) |
+| Time | A merge can be begun again when a smaller indexer joins | [job_outgrows_a_late_indexer](bugs/job_outgrows_a_late_indexer.md) |
 | Requests | A commit or an opening reads uncached ids a window at a time, in more round trips, and large ones take turns | [scattered_ids_fill_memory](bugs/scattered_ids_fill_memory.md) |
 | Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Availability | A job that keeps being lost waits until some indexer has lived as long as its pause, and one restart no longer ends a long pause | [two_deadly_jobs](bugs/two_deadly_jobs.md) |

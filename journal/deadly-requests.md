@@ -47,3 +47,30 @@ Each query was sent alone, and then 16 at once for each GiB. The bystander got n
 so many queries ran out of time before they had done their worst, above all on 4 GiB. The follower was not ready within the 15 s that it was given, so following was mostly read and not attacked.
 Its build lacked two later fixes, to long shortlists and to abandoned reads. With those, only the scattered deletes and three of the vector searches were run again.
 Long vectors among millions of rows were not tried, and neither were several keys at once against them.
+
+## The third search
+
+A third person, who had written none of the fixes above, read those of the second search, repeated its attacks, and added more. The watchdog and the bystander were the same, and the bystander got no wrong answer.
+The attacks ran on release builds of `51ff9eaa` or of the same memory fixes just before it. The last run was on a release build of `c0564387`, which has this search's own fixes.
+
+| Attack | Before | In the last run |
+|---|---|---|
+| All of the second search's, on 1 GiB and 4 GiB | No death | No death. Its queries and writes over the three namespaces took at most 735 MiB and 2.7 GiB |
+| Six keys at once with patches, searches and exports, over 300,000 vectors of 768 dimensions and 20,000 of 4,096 | [Killed the node of 1 GiB twice](bugs/scattered_reads_fill_memory.md) | No death in 14 rounds, but **two passed nine tenths of the memory, and one reached 968 MiB**. On 4 GiB, 2.7 GiB |
+| The same kinds of request, one kind at a time | 915 MiB | At most 889 MiB |
+| Six keys with heavy queries and scattered writes, over four million rows | 718 MiB | No death on either size |
+| An indexer of 1 GiB joins just after a merge was planned | [It reached 0.99 GiB](bugs/job_outgrows_a_late_indexer.md), and held up all folds | 0.33 GiB |
+| A purge on an indexer of 1 GiB that is starved of CPU | 0.36 GiB | Not run again |
+| A follower is stopped for up to 8 s amid scattered deletes and overwrites, with 500,000 rows on 1 GiB and three million on 4 GiB | Not run | It caught up, and every count was right. At most 0.22 GiB and 0.99 GiB |
+| One key's cold scattered deletes in 16 namespaces | [Another tenant's cold write waited 3 s](bugs/scattered_ids_fill_memory.md#attempts-to-break-it) | Not run again |
+| Ordinary cold `kNN` and `ANN` over the long vectors, on 1 GiB | Each was answered rightly when alone. Of four at once, [some got a 429](bugs/pinned_blocks_fill_memory.md#attempts-to-break-it) | The same |
+
+The second search's follower was never ready because a node declines to follow a namespace whose index does not fit its memory cache. The smaller namespaces here do fit.
+
+**The last run killed nothing, but it cannot be said to have found nothing.** It was made by the author of this search's fixes, and it raised two flags. One is the 968 MiB above.
+The other is a node that stayed busy for 7 s after 60 cold queries had been answered. Half of them had been told that their namespace was still opening, so that was most likely the openings, which are meant to go on.
+On 4 GiB, one write and query of the bystander's together took 16 s under the six keys. How much of that was the overloaded client was not found out.
+
+The machine again had four to eight times as many runnable threads as cores. Of the 116 requests that were sent alone to the three namespaces, **53 only ran out of their 6 to 20 s**, and so may not have reached their peak.
+They were mostly scores of long integers, trees of tokens, scores with many parts or patterns, proximity, `kNN`, deep `ANN` and recall. Two more flags came up on `51ff9eaa`: the same busy node, and a first text index over huge rows that was not built in 70 s.
+The new attacks used no disk cache and no TLS, and none was aimed at a node of under 1 GiB.

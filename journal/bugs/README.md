@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 203: 10 open, 11 partly fixed, 180 fixed, 2 refuted.
+There are 205: 10 open, 11 partly fixed, 182 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -113,6 +113,7 @@ There are 203: 10 open, 11 partly fixed, 180 fixed, 2 refuted.
 | [greedy_body](greedy_body.md) | fixed | crash or hang | One write of 140 KB killed a node while it was parsed |
 | [greedy_query](greedy_query.md) | fixed | crash or hang | One query of about 100 bytes from a read-only key killed a node |
 | [inherited_receipts_fill_memory](inherited_receipts_fill_memory.md) | fixed | crash or hang | Inherited receipts took a node past its memory |
+| [job_outgrows_a_late_indexer](job_outgrows_a_late_indexer.md) | fixed | crash or hang | A merge that was planned before a small indexer joined took all of that indexer's memory |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
 | [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |
@@ -120,6 +121,7 @@ There are 203: 10 open, 11 partly fixed, 180 fixed, 2 refuted.
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
 | [pinned_blocks_fill_memory](pinned_blocks_fill_memory.md) | fixed | crash or hang | Cold vector searches killed a node with the blocks and records that they fetched |
 | [scattered_ids_fill_memory](scattered_ids_fill_memory.md) | fixed | crash or hang | A small write with scattered ids killed the owner of a large namespace, after it was logged |
+| [scattered_reads_fill_memory](scattered_reads_fill_memory.md) | fixed | crash or hang | Several keys that read long vectors from the bucket killed a small node |
 | [scoring_cannot_be_stopped](scoring_cannot_be_stopped.md) | fixed | crash or hang | Some scores and prefixes kept a thread long after their client had gone |
 | [selected_ids_fill_memory](selected_ids_fill_memory.md) | fixed | crash or hang | A delete by filter that matched millions of rows killed a node |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |

@@ -24,4 +24,5 @@ None that was measured.
 
 ## Attempts to break it
 
-Nobody has tried. The purge was not run again with the fix.
+Someone else purged four million rows for five minutes on an indexer of 1 GiB that shared two busy cores. It peaked at 0.36 GiB. They found [another cause](job_outgrows_a_late_indexer.md), which took such an indexer to 0.99 GiB,
+and which fits the first sighting better: there too, the node had opened the namespace before the indexer joined.

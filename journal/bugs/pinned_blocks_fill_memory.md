@@ -26,5 +26,9 @@ Large cold queries can get a 429, and one that needs over 224 MiB of blocks at o
 
 ## Attempts to break it
 
-Nobody but its author has tried. [The search that found it](../deadly-requests.md) was run again after the fix.
+[The search that found it](../deadly-requests.md) was run again after the fix.
 That one query then peaked at 353 MiB, gave the same nearest row, and took 17 s where it had taken 18 s.
+
+Someone else [killed a node with six keys and long vectors](scattered_reads_fill_memory.md). They also sent cold `kNN` and `ANN` queries to 300,000 vectors of 768 dimensions and 20,000 of 4,096. Alone, each was answered rightly.
+Of four cold `kNN` queries at once over all the longer vectors, on 1 GiB, one or two got a 429 for their key's memory, where `f357e41` answered all four. On 2 GiB all four were answered.
+With the exact scan's window cut to 40 KiB, the search crate's tests still gave the right answers.

@@ -25,5 +25,9 @@ Four full windows are read at once, in order of asking, so one tenant's large lo
 
 ## Attempts to break it
 
-Nobody but its author has tried. [The search that found it](../deadly-requests.md) was run again after the fix. The five writes then took the node to 436 MiB, and their replay took the next to 376 MiB. The counts were right.
+[The search that found it](../deadly-requests.md) was run again after the fix. The five writes then took the node to 436 MiB, and their replay took the next to 376 MiB. The counts were right.
 The test with an unlimited window stands for the old code. The random histories of that crate now make their look-ups through this one, with nothing in memory.
+
+Someone else read the look-ups and their callers, and found no wrong mark and no circle of waits. They added `one_set_of_lookups_serves_a_whole_history_through_any_window`, which checks every kind of change against a plain map,
+through windows from one byte up, with a cache that changes in each round. It passed 300 seeds. On real nodes, a follower that was stopped amid scattered deletes and overwrites caught up and counted rightly.
+One key's cold deletes in 16 namespaces of a million ids made another tenant's 100 cold deletes take 3.6 s, where they took 0.6 s alone. Turns are not shared out by key, so more namespaces would make that longer.

@@ -23,4 +23,6 @@ A subtraction for each row that is scored.
 
 ## Attempts to break it
 
-Nobody but its author has tried. [The search that found it](../deadly-requests.md) was run again after the fix.
+[The search that found it](../deadly-requests.md) was run again after the fix.
+
+In [someone else's search](../deadly-requests.md#the-third-search), no scoring went on for 3 s after its clients had left.

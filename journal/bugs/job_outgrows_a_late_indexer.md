@@ -1,0 +1,27 @@
+# A merge that was planned before a small indexer joined took all of that indexer's memory
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `a_merge_that_was_planned_before_a_small_indexer_joined_is_not_sent_to_it_whole` in `testing/simulation/tests/scenarios/regressions.rs`
+
+## How it showed
+
+It was found by reading, in search of why [an indexer of 1 GiB had once reached 1.00 GiB](abandoned_reads_stay.md). To show it, a node opened four million rows with no indexer, and the marker that goes
+before a job was delayed by four seconds. An indexer of 1 GiB joined meanwhile. It reached 0.99 GiB, finished no merge in four minutes, and ran none of another tenant's folds. It was not killed in that time.
+
+## Cause
+
+An owner plans a job for the smallest indexer that it knows of, and with none for 5 GiB. It chooses the indexer later: after a marker, after judging tombstones, and again for each share and each attempt.
+An indexer runs whatever merge it is sent, since some cannot be made to fit. So one that had joined in between, or had been evicted and come back, got a job that was planned for ten times its limit.
+
+## Fix
+
+A job remembers the limit that it was planned for. If the chosen indexer's is lower, and the job is over it, the job fails without being sent, and is planned again.
+
+## Cost
+
+A split merge can be begun again when a smaller indexer joins, and the shares that it had built are then wasted.
+
+## Attempts to break it
+
+Only its author has tried. The test fails without the fix. With it, the case above peaked at 0.36 GiB and at 0.33 GiB, and in the first of those runs 21 merges were done in 200 s.

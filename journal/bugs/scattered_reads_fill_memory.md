@@ -1,0 +1,36 @@
+# Several keys that read long vectors from the bucket killed a small node
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `records_whose_gaps_exceed_the_limit_are_read_a_part_at_a_time` in `crates/cache/tests/cache/fetching.rs`; `a_small_filter_is_charged_for_the_blocks_that_it_pins` in `testing/simulation/tests/scenarios/bodies.rs`
+
+## How it showed
+
+A node of 1 GiB with no disk cache and no indexer had 300,000 vectors of 768 dimensions, and 20,000 of 4,096. Six keys sent it patches of scattered rows, searches and exports, 28 at once.
+It passed its memory twice in five rounds of 20 s. In another run of three rounds it reached 1,017 MiB.
+
+## Cause
+
+With the cache and the pools nearly full, three things that nobody was charged for shared the last quarter of the memory.
+
+- The node had about 1,900 connections to the bucket, as many as the largest node may have. Each keeps its buffers. This seems to have been the largest part: with the other two mended, the node still reached 997 MiB.
+- A permit to read records is cut to its priority's limit, but all of a request's reads were sent at once. With their gaps, a few megabytes of records can span a whole segment. One such request alone did no harm.
+- Each query could pin two turns' worth of blocks uncharged, however little memory was left.
+
+## Fix
+
+A node has one read of records under way for each 48 KiB of its memory for reads: 682 on 1 GiB, and as many as before from about 3 GiB. A request keeps to its permit, in bytes and in reads.
+While memory is tight, a query is charged for all that it pins beyond 2 MiB.
+
+## Cost
+
+A request that is over those limits takes more round trips, and a small node reads fewer records a second from the bucket. Neither was measured. While memory is tight, cold queries get a 429 or a 413 sooner.
+
+A limit of 512 reads kept the node under 865 MiB, but was given up: `a_stalled_disk_is_tried_less_and_less_often` failed, because too many queries were held up.
+
+## Attempts to break it
+
+Only its author has tried. Each of the three parts was undone in turn, and its test then failed.
+
+The attack was run again for 14 rounds on a release build and 18 on a development build, and killed nothing. **The margin is thin.** Five of those rounds passed nine tenths of the memory, and one reached 968 MiB.
+The buffers are still not counted, and the limit on connections for whole blocks does not depend on the memory. On 4 GiB, 100 such clients took the node to 2.7 GiB.
