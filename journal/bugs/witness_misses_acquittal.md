@@ -1,8 +1,9 @@
 # A witness that was away holds a request's old note against it
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Test:** `the_death_of_a_node_that_had_answered_is_not_held_against_a_request` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** If a node is paused or cut off while an SDK's resend is answered, and all the nodes that heard of that answer then end, a further resend of the same bytes within five minutes can be given up as deadly, with a final 503. Nothing is lost or applied twice. `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted` is expected to fail.
 
 ## How it showed
 
@@ -37,4 +38,4 @@ Someone else read it, and found no way to shelter a deadly request beyond those 
 At `c0564387` the check broke W4 in the same way again, once in eight runs, in `starved` 311096. A resend of a branch reached a node 0.8 s after that node had evicted the three others, and 0.1 s after the first of them had joined again.
 It got a 200 while that one was paused for a second. The node that had answered was killed 4.6 s later, and its predecessor had been killed 23 s before the resend. A late resend, 22 s after the 200, was told that two nodes had died with it.
 By reading, only the witnesses of the attempt that was served are told so, and here those were at most the paused node and the one that was then killed. That is the case under "Cost": an old note outlived all who knew better.
-The record does not show the witnesses' notes, and this was not staged.
+The record does not show the witnesses' notes. The expected failure stages that cause, by restarting the other witnesses. No fix for it has been tried.

@@ -435,8 +435,8 @@ fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied()
     );
 }
 
-#[test]
-fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
+/// One witness misses the news that a resend was served. The `restarted` ones, by rank, then forget it.
+fn check_a_resend_after_a_missed_acquittal(restarted: &[usize], complaint: &str) {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
@@ -458,6 +458,11 @@ fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
             sleep(ms(20_000)).await;
             drop(cut);
             sleep(ms(60_000)).await;
+            for &rank in restarted {
+                fleet.stop(nodes[rank]).await;
+                fleet.start(nodes[rank]);
+                fleet.settle().await;
+            }
             fleet.kill(owner);
             fleet.settle().await;
             sleep(ms(40_000)).await;
@@ -473,9 +478,20 @@ fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
             tokio::join!(send(3), kill);
             fleet.settle().await;
             let attempt = send(4).await;
-            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+            assert!(matches!(attempt, Attempt::Answered(_)), "{complaint}: {attempt:?}");
         },
     );
+}
+
+#[test]
+fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
+    check_a_resend_after_a_missed_acquittal(&[], "the other witnesses know better");
+}
+
+#[test]
+#[should_panic(expected = "known bug witness_misses_acquittal")]
+fn an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted() {
+    check_a_resend_after_a_missed_acquittal(&[1, 2], "known bug witness_misses_acquittal");
 }
 
 /// Sends one attempt at a query, and says whether an SDK would send another.
