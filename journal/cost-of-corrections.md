@@ -232,6 +232,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Availability | After a creation, a deletion or a copy, queries wait for the floor, and fail while it cannot be raised. So does metadata after a change of settings | [shown_ahead_of_the_floor](bugs/shown_ahead_of_the_floor.md) |
 | Limit | A copy whose source was deleted can begin again for at most half an hour | [abandoned_copies_keep_a_spare](bugs/abandoned_copies_keep_a_spare.md) |
 | Requests | The deletion of a namespace with unindexed writes takes one more round trip, to read the last entry of each epoch | [foreign_head_over_one_entry](bugs/foreign_head_over_one_entry.md) |
+| Requests | On Azure and Google, the batches of a large deletion follow one another, where up to four or ten ran at once. The time that this adds was not measured | [large_deletions_time_out](bugs/large_deletions_time_out.md) |
 | Requests | A claim makes one more GET, beside its swap | [wrong_head](bugs/wrong_head.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |
 
