@@ -24,4 +24,7 @@ A split merge can be begun again when a smaller indexer joins, and the shares th
 
 ## Attempts to break it
 
-Only its author has tried. The test fails without the fix. With it, the case above peaked at 0.36 GiB and at 0.33 GiB, and in the first of those runs 21 merges were done in 200 s.
+The test fails without the fix. With it, the case above peaked at 0.36 GiB and at 0.33 GiB, and in the first of those runs 21 merges were done in 200 s.
+
+Someone else read the fix. The planner goes by the smallest indexer, so a refused job is planned again to fit, and no refusal can repeat for good. On real processes, 60,000 rows with two long vectors were indexed
+while indexers of 1 and 4 GiB joined and one was killed. The refusal itself did not show in the logs.

@@ -24,13 +24,17 @@ While memory is tight, a query is charged for all that it pins beyond 2 MiB.
 
 ## Cost
 
-A request that is over those limits takes more round trips, and a small node reads fewer records a second from the bucket. Neither was measured. While memory is tight, cold queries get a 429 or a 413 sooner.
+A request that is over those limits takes more round trips, and a small node reads fewer records a second from the bucket. Neither was measured. While memory is tight, cold queries get a 429 sooner.
 
 A limit of 512 reads kept the node under 865 MiB, but was given up: `a_stalled_disk_is_tried_less_and_less_often` failed, because too many queries were held up.
 
 ## Attempts to break it
 
-Only its author has tried. Each of the three parts was undone in turn, and its test then failed.
+Each of the three parts was undone in turn, and its test then failed.
 
 The attack was run again for 14 rounds on a release build and 18 on a development build, and killed nothing. **The margin is thin.** Five of those rounds passed nine tenths of the memory, and one reached 968 MiB.
 The buffers are still not counted, and the limit on connections for whole blocks does not depend on the memory. On 4 GiB, 100 such clients took the node to 2.7 GiB.
+
+Someone else ran cold searches over 370 MB of vectors on real nodes of 256 MiB, 512 MiB and 1 GiB, with no disk cache and 100 to 200 ms for each request to the bucket. None hung, and each that ran alone was answered.
+Of 24 heavy searches sent 8 or 24 at a time, about 20 got a 429, as on `f357e41`. The peak of the node of 1 GiB was 290 MiB, against 450 MiB on `f357e41`. That of the node of 256 MiB was 278 MiB, and only that node was seen to be short of memory.
+They found by reading that a query which fits at other times could get a 413 while memory was tight. It now gets a 429.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
 use freshet_format::{ReadError, Reader, Tier};
-use freshet_governor::{Pool, Reservation, UNCHARGED_REQUEST_BYTES};
+use freshet_governor::{Pool, Refusal, Reservation, UNCHARGED_REQUEST_BYTES};
 use freshet_host::{Account, Lane, Share};
 use freshet_model::{Error, Name};
 use freshet_search::{IdLookups, Purpose, Segment, SegmentInfo, ranges_to_open};
@@ -238,17 +238,20 @@ impl<'a> Loader<'a> {
         pinned_bytes: u64,
     ) -> Result<(), Error> {
         *excess = None;
+        let beyond = |allowed_bytes| listed_bytes + pinned_bytes.saturating_sub(allowed_bytes);
+        let usual_bytes = beyond(UNCHARGED_TURNS * self.context.pins.turn_bytes());
         // Turns come out of the node's slack, which is nearly gone once memory is tight.
-        let allowed_bytes = if self.context.memory.is_tight() {
-            MAX_UNCHARGED_BYTES
-        } else {
-            UNCHARGED_TURNS * self.context.pins.turn_bytes()
-        };
-        let bytes = listed_bytes + pinned_bytes.saturating_sub(allowed_bytes);
+        let is_tight = self.context.memory.is_tight();
+        let bytes = if is_tight { beyond(MAX_UNCHARGED_BYTES) } else { usual_bytes };
         if self.task != Task::Ids && bytes > UNCHARGED_REQUEST_BYTES {
             let held_bytes = Account::current().map_or(0, |query| query.memory.request_bytes());
             let memory = self.context.memory.reserve(Pool::Requests, Share::current().tenant);
-            excess.insert(Box::new(memory.beside(held_bytes))).grow(bytes)?;
+            let memory = excess.insert(Box::new(memory.beside(held_bytes)));
+            memory.grow(usual_bytes)?;
+            if bytes > usual_bytes {
+                // The query fits at other times, so it must not be told that it never will.
+                memory.grow(bytes - usual_bytes).map_err(|_| Refusal::NotNow)?;
+            }
         }
         Ok(())
     }
