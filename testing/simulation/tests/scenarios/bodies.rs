@@ -49,14 +49,21 @@ fn a_small_filter_is_charged_for_the_blocks_that_it_pins() {
             client.await_index("drafts").await;
             let memory = client.fleet.node(0).unwrap().namespaces().memory().clone();
             // While memory is tight, its turn allows it next to nothing uncharged.
-            let cases =
-                [(ROWS / 2, false, 200), (ROWS, false, 413), (ROWS / 2, true, 413), (5, true, 200)];
+            let cases = [
+                (ROWS / 2, false, 200),
+                (ROWS, false, 413),
+                (ROWS, true, 413),
+                (ROWS / 2, true, 429),
+                (5, true, 200),
+            ];
             for (pages, is_tight, status) in cases {
                 memory.set_tight(is_tight);
                 let drafts = Vec::from_iter((0..pages).map(|id| format!("{id:03}w")));
                 let query = json!({"top_k": 1, "filters": ["draft", "In", drafts]});
                 let path = "/v2/namespaces/drafts/query".into();
                 assert_eq!(client.status_of(0, "POST", path, query).await, status);
+                // A key that has had a 429 is refused at once for a moment.
+                sleep(ms(2_000)).await;
             }
             memory.set_tight(false);
             let path = "/v2/namespaces/drafts".into();
