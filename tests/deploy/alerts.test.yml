@@ -87,8 +87,8 @@ tests:
   - name: a recall target is missed on one node, and only within the error of the sample on another
     interval: 1m
     input_series:
-      - {series: 'freshet_recall_shortfall{job="freshet",instance="a"}', values: 0.02x30}
-      - {series: 'freshet_recall_shortfall{job="freshet",instance="b"}', values: 0.005x30}
+      - {series: 'freshet_recall_margin{job="freshet",instance="a"}', values: -0.02x30}
+      - {series: 'freshet_recall_margin{job="freshet",instance="b"}', values: -0.005x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m

@@ -69,7 +69,7 @@ groups:
         annotations:
           summary: "A namespace on {{ $labels.instance }} has a measured recall under 0.89."
       - alert: FreshetRecallUnderTarget
-        expr: freshet_recall_shortfall > 0.01
+        expr: freshet_recall_margin < -0.01
         for: 20m
         labels: {severity: warning}
         annotations:

@@ -133,15 +133,15 @@ impl Measurements {
         trusted.filter_map(|(recall, _)| recall).reduce(f64::min)
     }
 
-    /// The most by which a class has missed the target of its attribute in `schema`, or 0. Each class
-    /// counts alone, so that many easy queries do not hide a few hard ones.
-    pub fn shortfall(&self, schema: &Schema) -> f64 {
+    /// The least by which a class is above the target of its attribute in `schema`, or 1 if none has had
+    /// enough audits. Each class counts alone, so that many easy queries do not hide a few hard ones.
+    pub fn margin(&self, schema: &Schema) -> f64 {
         let of_attribute = |(id, vector): (VectorId, &VectorAttribute)| {
             let learned = self.known(id)?.learned.lock();
             let trusted = learned.classes.iter().filter(|it| it.audits >= TRUSTED_AUDITS);
-            trusted.map(|it| vector.target().share() - f64::from(it.recall)).reduce(f64::max)
+            trusted.map(|it| f64::from(it.recall) - vector.target().share()).reduce(f64::min)
         };
-        VectorId::all().zip(&schema.vectors).filter_map(of_attribute).fold(0.0, f64::max)
+        VectorId::all().zip(&schema.vectors).filter_map(of_attribute).fold(1.0, f64::min)
     }
 
     fn known(&self, id: VectorId) -> Option<&Attribute> {

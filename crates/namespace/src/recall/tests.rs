@@ -49,14 +49,14 @@ fn the_measured_recall_counts_each_class_by_its_traffic_and_exact_answers_too() 
 }
 
 #[test]
-fn a_shortfall_is_measured_against_the_target_once_there_are_enough_audits() {
+fn the_margin_is_measured_against_the_target_once_there_are_enough_audits() {
     let (measurements, class) = (Measurements::default(), QueryClass::new(10, false));
-    let shortfall = |target| (100.0 * measurements.shortfall(&schema(target))).round();
+    let margin = |target| (100.0 * measurements.margin(&schema(target))).round();
     (0..31).for_each(|_| audit(&measurements, class, 0.93));
-    assert_eq!(shortfall(RecallTarget::HIGHEST), 0.0);
+    assert_eq!(margin(RecallTarget::HIGHEST), 100.0);
     audit(&measurements, class, 0.93);
     let targets = [RecallTarget::LOWEST, RecallTarget::DEFAULT, RecallTarget::HIGHEST];
-    assert_eq!(targets.map(shortfall), [0.0, 2.0, 6.0]);
+    assert_eq!(targets.map(margin), [3.0, -2.0, -6.0]);
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn easy_queries_do_not_hide_a_rare_class_of_hard_ones() {
         serve(&measurements, QueryClass::new(10, true), 0.6, 1);
     }
     assert!(measurements.lowest_recall().unwrap() > 0.95);
-    assert!(measurements.shortfall(&schema(RecallTarget::DEFAULT)) > 0.34);
+    assert!(measurements.margin(&schema(RecallTarget::DEFAULT)) < -0.34);
 }
 
 #[test]

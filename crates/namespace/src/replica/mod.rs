@@ -134,9 +134,9 @@ impl Replica {
         self.measurements.lowest_recall()
     }
 
-    /// The most by which some kind of query has missed its attribute's recall target, or 0.
-    pub fn recall_shortfall(&self) -> f64 {
-        self.schema().map_or(0.0, |schema| self.measurements.shortfall(&schema))
+    /// The least by which any kind of query is above its attribute's recall target, or 1 if that is not known.
+    pub fn recall_margin(&self) -> f64 {
+        self.schema().map_or(1.0, |schema| self.measurements.margin(&schema))
     }
 
     fn schema(&self) -> Option<Arc<Schema>> {

@@ -175,8 +175,8 @@ fn report(registry: &Registry, namespaces: &[Surveyed], followed_cores: f64) {
     context.cluster.set_busy(node_load(registry).is_busy());
     let recalls = namespaces.iter().filter_map(|it| it.owned.owner.replica().lowest_recall());
     metrics::gauge!("freshet_lowest_recall").set(recalls.fold(1.0, f64::min));
-    let shortfalls = namespaces.iter().map(|it| it.owned.owner.replica().recall_shortfall());
-    metrics::gauge!("freshet_recall_shortfall").set(shortfalls.fold(0.0, f64::max));
+    let margins = namespaces.iter().map(|it| it.owned.owner.replica().recall_margin());
+    metrics::gauge!("freshet_recall_margin").set(margins.fold(1.0, f64::min));
     metrics::gauge!("freshet_load_cores").set(cores);
     metrics::gauge!("freshet_search_delay_seconds").set(context.host.search_delay());
     metrics::gauge!("freshet_open_namespaces").set(namespaces.len() as f64);
