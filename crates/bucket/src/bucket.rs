@@ -19,6 +19,7 @@ use crate::health::{Access, Health};
 use crate::link::{Link, read_cost};
 use crate::queue::{Cost, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
+use crate::store::KEYS_PER_REQUEST;
 use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
@@ -29,8 +30,6 @@ const PARTS_IN_FLIGHT: usize = 64;
 pub(crate) const LARGE_PUT_BYTES: usize = 32 << 20;
 /// Copies that may pass through a process at once. Each holds a part of 8 MiB for each of its attempts.
 const MAX_RELAYED_COPIES: usize = 8;
-/// S3's limit on the keys in one deletion or one page of a listing.
-pub(crate) const KEYS_PER_REQUEST: usize = 1000;
 pub(crate) const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
 /// Where a path in doubt is tried. No namespace has this name, and nothing is ever stored there.
 const CHECKED_KEY: &str = "namespaces/~check";

@@ -7,7 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::bucket::KEYS_PER_REQUEST;
+/// S3's limit on the keys in one deletion or one page of a listing.
+pub(crate) const KEYS_PER_REQUEST: usize = 1000;
 
 /// An object's ETag, or on Google its generation. Equal bodies may have equal tags, so every swapped body must be unique.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -22,9 +22,9 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetRange, GetResult, PutMode, PutOptions, UpdateVersion,
 };
 
-use crate::bucket::KEYS_PER_REQUEST;
 use crate::digest::{Evidence, WrongDigest};
 use crate::genuine::Call;
+use crate::store::KEYS_PER_REQUEST;
 use crate::{
     Listed, Object, Precondition, Progress, Store, StoreError, Tag, parse_upload_note, upload_note,
 };

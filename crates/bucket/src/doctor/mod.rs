@@ -16,7 +16,8 @@ mod subject;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::bucket::{KEYS_PER_REQUEST, LARGE_PUT_BYTES};
+use crate::bucket::LARGE_PUT_BYTES;
+use crate::store::KEYS_PER_REQUEST;
 use crate::{Bucket, ProbeError, Unreachable};
 
 pub use latency::Timing;
