@@ -83,3 +83,4 @@ These are the changes since `2dae3d4`.
 | Make room in a full port by its replies (not marked as a change of a test) | An expected failure about the number of connections gives way to a test of a full port | A fair exchange, by reading: the old test assumed one fix, and the new one checks the harm itself. The figure for 8 GiB is still asserted. The new test excuses a closed connection if its own steps took over 3 s, so a very slow machine can pass it without proof. No test holds 4,000 writes a second on real connections |
 | once every pulse is gone, one process is restarted | After all pulses are deleted or damaged, the cluster must refuse, and must serve 5 s after an indexer's restart. It had to serve with no restart | Looser about service and stricter about safety, and needed: by reading, the old story shows the processes the same store as a copy without pulses, on which a write would be lost. Its other assertions are the same. No test showed that for *damaged* pulses, so the story of the copy now has that case too. Recovery with no restart is still required where one pulse is left |
 | a write that two owners die with is an expected failure again | The mark is back, and the twin with a change of metadata goes | As strict as at `f357e41`, by a second reading. The test had passed only through [a rule that let a request kill five nodes](bugs/small_write_cleared_early.md) |
+| a query that is too large only while memory is tight gets a 429 | One case expects 429 for 413, and a new one keeps the 413. The queries are 2 s apart | As strict, by a second reading: each case still has one exact status, and the pause keeps one refusal from causing the next |
