@@ -389,4 +389,7 @@ With the new fault and every fix in place, the 100 pass. It changed the draw of 
 | `707c8d5`, with writes confirmed by the floor | 2,000, from 530000000 | None |
 | `1c6e50c`, with stamps, spares and long faults | 4,000, from 531000000 | None |
 | `f0e6a48` | 6,000, from 532000000 | One: [a first text index in far too many shares](bugs/shares_for_every_row.md) |
-| `69a4e38`, with that mended | 30,000, from 540000000 | None |
+| `69a4e38`, with that mended | 56,000, from 540000000 | None |
+| `3ac7efde`, with readers that wait for the floor, and checks of the head after a blind spot | 6,000, from 910000000 | None |
+| `c0564387`, with the fixes to those and to memory | 14,000, from 920000000 | None |
+| `9fc89dfd` | 2,000, from 930000000 | None |
