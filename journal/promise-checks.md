@@ -119,6 +119,12 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `c0564387` | fourth | long | 415883 | 9 | 58,305 | 15,515 | 48,345 | 12,495 | 55 | B11, B14, W7, L7, L9, D2 | none |
 | `c0564387` | fourth | starved | 311096 | 48 | 65,485 | 17,121 | 8,529 | 19,669 | 57 | W7, D2 | W4 (5), L7 (1) |
 | `c0564387` | fourth | keys | 231581 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `9fc89dfd` | fourth | tight | 69462 | 47 | 73,858 | 19,757 | 8,416 | 12,465 | 59 | W7, D2 | none |
+| `9fc89dfd` | fourth | tight --lease 1s | 98451 | 52 | 73,256 | 19,453 | 12,134 | 13,305 | 58 | B14, W7, D2 | none |
+| `9fc89dfd` | fourth | default | 743592 | 46 | 75,408 | 20,585 | 8,881 | 12,405 | 58 | D1, D3, D4 | none |
+| `9fc89dfd` | fourth | tight-lease0 | 83443 | 49 | 72,185 | 19,047 | 8,878 | 13,406 | 59 | W7, D2 | none |
+| `9fc89dfd` | fourth | storm | 894788 | 93 | 69,973 | 17,659 | 4,372 | 18,057 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `9fc89dfd` | fourth | long | 256832 | 9 | 61,647 | 16,404 | 63,419 | 12,234 | 55 | B11, B14, W7, L7, L9, D2 | none |
 
 <!-- end of runs -->
 
@@ -156,6 +162,7 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 
 The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c0564387` are of a release build. They ran at once on all 32 cores, beside other work, at a load of 110 to 240.
 L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.
+The six of `9fc89dfd` ran in the same way, at a load of 100 to 200. They leave out `starved` and `keys`, and no commit between the two builds addresses what broke at `c0564387`.
 
 ## What the first version reports now
 
