@@ -132,6 +132,13 @@ pub async fn owner_of(namespace: &str, client: &Client) -> Value {
     .await
 }
 
+/// One of a process's gauges, by its name and labels.
+pub async fn gauge(client: &Client, name: &str) -> Option<f64> {
+    let metrics = client.get("/metrics").await.ok()?;
+    let metrics = String::from_utf8_lossy(&metrics.body);
+    metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+}
+
 /// Polls until `attempt` gives something.
 pub async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let start = Instant::now();

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use freshet_local::Client;
 use serde_json::{Value, json};
 
-use crate::fixture::{Cluster, until_true};
+use crate::fixture::{Cluster, gauge, until_true};
 use crate::table::Table;
 
 /// These tests send thousands of queries one after another, which must not each wait for the bucket.
@@ -57,6 +57,19 @@ async fn true_recall(table: &Table, client: &Client, target: Value) -> f64 {
     found as f64 / TOP_K as f64 / MEASURED_QUERIES as f64
 }
 
+/// Both gauges rest at 1 until there are enough audits, so it shows nothing that they are above zero.
+async fn until_the_alerts_see(table: &Table, client: &Client, target: f64) {
+    until_true("the gauges show the measured recall, and its margin", async || {
+        let measured = reported(table, client).await["measured"].as_f64().unwrap();
+        let shows = async |name, expected: f64| {
+            gauge(client, name).await.is_some_and(|it| (it - expected).abs() < 0.002)
+        };
+        shows("freshet_lowest_recall", measured).await
+            && shows("freshet_recall_margin", measured - target).await
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
     let cluster = Cluster::start(1, &[LEASE]).await;
@@ -68,6 +81,9 @@ async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
     let usual = true_recall(&table, client, Value::Null).await;
     let measured = reported(&table, client).await["measured"].as_f64().unwrap();
     assert!(usual >= 0.99 && (measured - usual).abs() <= 0.03, "{usual}, reported as {measured}");
+    // A namespace that has had no audit must not hide it.
+    Table::new("unaudited", 4).upsert(client, [0], 1).await;
+    until_the_alerts_see(&table, client, 0.95).await;
 
     let low = true_recall(&table, client, json!(0.9)).await;
     assert!(low >= 0.99, "{low}");
@@ -76,6 +92,7 @@ async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
     assert_eq!(reported(&table, client).await["target"], 0.99);
     let high = true_recall(&table, client, Value::Null).await;
     assert!(high >= 0.99, "{high}, and {low} for the lowest target");
+    until_the_alerts_see(&table, client, 0.99).await;
 }
 
 #[tokio::test]

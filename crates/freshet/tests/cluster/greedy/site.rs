@@ -108,9 +108,7 @@ impl Site {
 
     /// One of the node's gauges, by its name and labels.
     pub async fn gauge(&self, name: &str) -> Option<f64> {
-        let metrics = self.client.get("/metrics").await.ok()?;
-        let metrics = String::from_utf8_lossy(&metrics.body);
-        metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+        crate::fixture::gauge(&self.client, name).await
     }
 
     pub fn resident_bytes(&self) -> u64 {
