@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 205: 10 open, 12 partly fixed, 181 fixed, 2 refuted.
+There are 206: 11 open, 12 partly fixed, 181 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -19,6 +19,7 @@ There are 205: 10 open, 12 partly fixed, 181 fixed, 2 refuted.
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
+| [listing_takes_too_long](listing_takes_too_long.md) | open | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | open | lost service | A node that is too small for a backlog keeps its namespace from a larger node |

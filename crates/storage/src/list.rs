@@ -149,21 +149,47 @@ pub async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Erro
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use freshet_scripted::{Fate, Scripted, ms};
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_listing_of_very_many_deleted_namespaces_ends_with_an_error() {
+    /// A store that is as slow to list as the reference bucket.
+    async fn with_deleted_names(count: usize) -> (Arc<Scripted>, Bucket) {
         let (store, bucket) = Scripted::new();
-        for number in 0..40_000 {
+        for number in 0..count {
             for folder in [paths::HEADS, paths::FLOORS] {
                 store.plant(&format!("{folder}gone-{number}"), "odd").await;
             }
         }
         store.weather(|_| Fate::Takes(ms(1500)));
+        (store, bucket)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_of_very_many_deleted_namespaces_ends_with_an_error() {
+        let (store, bucket) = with_deleted_names(40_000).await;
         let listed = list(&store.host, &bucket, "", None, 10).await;
         assert!(matches!(listed, Err(Error::Unavailable(_))));
         assert!(list(&store.host, &bucket, "gone-1", None, 10).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known bug listing_takes_too_long")]
+    async fn a_namespace_is_listed_behind_any_number_of_deleted_ones() {
+        let (store, bucket) = with_deleted_names(40_000).await;
+        store.plant(&format!("{}live", paths::HEADS), "even").await;
+        assert_eq!(list(&store.host, &bucket, "l", None, 10).await.unwrap().names.len(), 1);
+        let listed = list(&store.host, &bucket, "", None, 10).await;
+        assert!(listed.is_ok_and(|it| it.names.len() == 1), "known bug listing_takes_too_long");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known bug listing_takes_too_long")]
+    async fn a_listing_is_held_no_longer_than_any_other_read() {
+        let (store, bucket) = with_deleted_names(10_000).await;
+        let (_, took) = store.timed(list(&store.host, &bucket, "", None, 10)).await;
+        assert!(took <= ms(12_000), "known bug listing_takes_too_long");
     }
 }
