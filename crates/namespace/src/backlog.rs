@@ -199,4 +199,15 @@ mod tests {
         assert!(matches!(backlog.reserve(4 << 30, now), Err(Error::TooLarge(_))));
         (0..8).for_each(|_| backlog.reserve(1 << 30, now).unwrap());
     }
+
+    #[test]
+    fn a_backlog_takes_4096_entries_however_small_they_are() {
+        let (governor, now) = (Governor::new(0, 1 << 40), Instant::default());
+        let mut backlog = Backlog::new(&Settings::default(), &governor, &VecDeque::new(), now);
+        for _ in 0..4096 {
+            backlog.reserve(1, now).unwrap();
+            backlog.add_entry(0, now);
+        }
+        assert!(matches!(backlog.reserve(1, now), Err(Error::Overloaded { .. })));
+    }
 }

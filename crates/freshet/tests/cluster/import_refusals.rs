@@ -2,13 +2,13 @@
 
 use std::process::Stdio;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
 use crate::fixture::{BINARY, Cluster, Folder};
 use crate::import_export::{exported, save};
 use crate::table::Table;
-use crate::tool::{tool, tool_with_input};
+use crate::tool::{Ran, tool, tool_with_input};
 
 const FILES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/files");
 
@@ -162,6 +162,43 @@ async fn the_last_row_of_a_uuid_wins_however_it_is_spelled() {
     assert_eq!(exported(&cluster, "ids").await.1, [json!({"id": id, "n": 3})]);
 }
 
+/// Makes a `change` after the export's first page. That must be more than a pipe holds, so that the
+/// export waits until it is read.
+async fn export_around(cluster: &Cluster, name: &str, change: impl Future<Output = ()>) -> Ran {
+    let mut export = tokio::process::Command::new(BINARY);
+    export.args(["export", name, "--url", &cluster.node(0).url()]).kill_on_drop(true);
+    export.env("FRESHET_API_KEY", cluster.api_key()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut export = export.spawn().unwrap();
+    let (mut output, mut stdout) = (BufReader::new(export.stdout.take().unwrap()), String::new());
+    output.read_line(&mut stdout).await.unwrap();
+    change.await;
+    output.read_to_string(&mut stdout).await.unwrap();
+    let ended = export.wait_with_output().await.unwrap();
+    let stderr = String::from_utf8(ended.stderr).unwrap();
+    Ran { succeeded: ended.status.success(), stdout, stderr }
+}
+
+#[tokio::test]
+async fn an_export_beside_writes_has_each_unchanged_row_once_and_no_row_twice() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, table) = (cluster.client(0), Table::new("moving", 0));
+    let row = |id: u64| json!({"id": id, "text": "x".repeat(30_000)});
+    let rows = Vec::from_iter((0..220).step_by(2).map(row));
+    table.write(&client, &json!({"upsert_rows": rows})).await;
+
+    // Rows come and go on both sides of the first page's end, in numbers that would shift an offset.
+    let (deletes, upserts) = ([0, 2, 4, 198, 210], [1, 6, 199, 204]);
+    let change = json!({"deletes": deletes, "upsert_rows": upserts.map(row)});
+    let change = async { drop(table.write(&client, &change).await) };
+    let ran = export_around(&cluster, &table.name, change).await;
+    assert!(ran.succeeded, "{}", ran.stderr);
+    let id = |line: &str| line.parse::<Value>().unwrap()["id"].as_u64();
+    let ids = Vec::from_iter(ran.stdout.lines().filter_map(id));
+    assert!(ids.is_sorted_by(|one, next| one < next), "{ids:?}");
+    let mut kept = (0..220).step_by(2).filter(|id| !deletes.contains(id));
+    assert!(kept.all(|id| ids.contains(&id)), "{ids:?}");
+}
+
 #[tokio::test]
 async fn an_export_fails_if_an_attribute_gets_a_new_type_and_its_file_is_then_refused() {
     let cluster = Cluster::start(1, &[]).await;
@@ -170,18 +207,11 @@ async fn an_export_fails_if_an_attribute_gets_a_new_type_and_its_file_is_then_re
     let rows = Vec::from_iter((0..110).map(row));
     table.write(&client, &json!({"upsert_rows": rows, "schema": {"signed": "datetime"}})).await;
 
-    // The first page is more than a pipe holds, so the export waits until it is read.
-    let mut export = tokio::process::Command::new(BINARY);
-    export.args(["export", "retyped", "--url", &cluster.node(0).url()]).kill_on_drop(true);
-    export.env("FRESHET_API_KEY", cluster.api_key()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    let mut export = export.spawn().unwrap();
-    let (mut output, mut text) = (BufReader::new(export.stdout.take().unwrap()), String::new());
-    output.read_line(&mut text).await.unwrap();
-    table.write(&client, &json!({"schema": {"signed": {"drop": true}}})).await;
-    table.write(&client, &json!({"patch_rows": [{"id": 109, "signed": true}]})).await;
-    output.read_to_string(&mut text).await.unwrap();
-    let ended = export.wait_with_output().await.unwrap();
-    let said = String::from_utf8_lossy(&ended.stderr);
-    assert!(!ended.status.success() && said.contains("`signed` got another type"), "{said}");
-    tool_with_input(&cluster, "import copy -", &text).await.failed("export failed");
+    let retype = async {
+        table.write(&client, &json!({"schema": {"signed": {"drop": true}}})).await;
+        table.write(&client, &json!({"patch_rows": [{"id": 109, "signed": true}]})).await;
+    };
+    let ran = export_around(&cluster, &table.name, retype).await;
+    assert!(!ran.succeeded && ran.stderr.contains("`signed` got another type"), "{}", ran.stderr);
+    tool_with_input(&cluster, "import copy -", &ran.stdout).await.failed("export failed");
 }

@@ -1,8 +1,9 @@
-//! `freshet status`.
+//! `freshet status`, and the probes that it agrees with.
 
+use freshet_local::{EVERYONE, Faults};
 use serde_json::Value;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, until_true};
 use crate::table::Table;
 use crate::tool::tool;
 
@@ -30,4 +31,32 @@ async fn status_shows_the_nodes_and_who_owns_what() {
     tool(&cluster, "status --api-key wrong").await.failed("HTTP 401");
     cluster.node(0).kill().await;
     tool(&cluster, "status").await.failed("cannot reach");
+}
+
+#[tokio::test]
+async fn in_an_outage_of_the_bucket_a_node_is_live_but_not_ready_and_status_fails() {
+    let cluster = Cluster::start(1, &[]).await;
+    let client = cluster.client(0);
+    let probe = async |path| client.get(path).await.unwrap().status;
+    cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();
+    until_true("it is not ready", async || probe("/readyz").await == 503).await;
+    // A request that is refused shows that the node has taken the silence for an outage.
+    assert_eq!(client.metadata("any").await.unwrap().status, 503);
+    assert_eq!([probe("/livez").await, probe("/readyz").await], [200, 503]);
+    tool(&cluster, "status").await.failed("1 of 1 nodes are not ready");
+
+    cluster.set_faults(&Faults::default()).await.unwrap();
+    until_true("it is ready again", async || probe("/readyz").await == 200).await;
+}
+
+#[tokio::test]
+async fn status_fails_if_a_node_is_silent() {
+    let cluster = Cluster::start(2, &[]).await;
+    until_true("both are ready", async || tool(&cluster, "status").await.succeeded).await;
+    // Without the bucket nobody can evict it, however slowly this test runs.
+    cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();
+    cluster.node(1).pause();
+    let report = tool(&cluster, "status").await.failed("nodes are not ready").stdout;
+    let line = report.lines().find(|line| line.starts_with(cluster.node(1).name()));
+    assert!(line.is_some_and(|line| line.contains("silent")), "{report}");
 }

@@ -212,6 +212,19 @@ fn owners_that_keep_dying_do_not_put_the_purge_off() {
 }
 
 #[test]
+fn a_row_that_was_deleted_before_its_namespace_turned_read_only_is_purged() {
+    tell(purge_soon, async |client| {
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        client.perform(NAME, remove(7)).await;
+        client.perform(NAME, Operation::SetReadOnly(true)).await;
+        assert!(!traces(client).is_empty());
+        client.fleet.replace_all().await;
+        expect_purge(client).await;
+    });
+}
+
+#[test]
 fn a_full_node_purges_what_it_inherits_by_the_deadline() {
     let adjust = |plan: &mut Plan| {
         (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
