@@ -211,6 +211,28 @@ These differed from the documents in small ways:
 
 Every test that [the list](../docs/promises.md) names exists, and their assertions were read against the promises. Those of T10 and L19 did not check theirs, K7's checks a far larger header, and W9 named the wrong test as expected to fail. The list now says so.
 
+## Checked by hand again
+
+Most of those checks were repeated at `9fc89dfd`, on a busy machine: the pages' commands, the API and its limits, keys, backups, repairs, purges, replicas, TLS, a sick node and the upgrade from `2dae3d4`. They broke no promise.
+One write of 2,097,152 rows, the most that is allowed, got a 503 after 25 s there. These were new:
+
+| Check | Result |
+|---|---|
+| For 50 s, the bucket ignored, refused, delayed by 5 s, or dropped its replies to one of nine classes of key, such as `floors/` or `roster-pulses/`. That makes 36 runs. Each sent 70 requests at once: every kind, to open and to released namespaces, and changes with and without a key | No acknowledged change was lost or half applied, and every keyed resend got its answer. Service was back within 8 s, and `verify` passed. Listings were held for 20 s, which is [listing_takes_too_long](bugs/listing_takes_too_long.md). One measure of recall got its 503 after 14 s, as in [long_queries_are_held](bugs/long_queries_are_held.md). No other request was held past 12.6 s if it read, 27.6 s if it wrote or 47.6 s if it copied |
+| L18: 4,096 log entries with no indexer, and then a takeover | Writes got a 429 before and after it, queries went on, and writes resumed once an indexer was started |
+| L19, L21 and T10, in an outage and with a paused node, under both settings of the lease | Held. Each now has a test, as do D8 and T1 |
+
+The documents had some figures that passed for today's. These were measured on one node, and the documents now agree with them:
+
+| | `9fc89dfd`, default | `9fc89dfd`, `--lease 1s` | `2dae3d4`, with its lease |
+|---|---|---|---|
+| GETs of segments for a top-10 query, with the index in memory and the rows in the bucket. The mean of 50 queries, on 130,000 generated rows of 768 dimensions | 94 | | 15 |
+| Round trips for the first query to a released namespace of 100 rows | 3 | 2 | 2 |
+| For its first write; for a later one | 4; 2 | 3; 2 | 2; 1 |
+| For a write that creates a namespace | 8 | 7 | 5 |
+
+Round trips are the request's time on a bucket that took exactly 300 ms.
+
 ## Promises that are weaker than they were
 
 The README and `docs/` at `f357e41` were compared with those of `2dae3d4`, and with the weakenings that were known then. These seven were neither back to their former words nor listed as open bugs.
