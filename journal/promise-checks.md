@@ -221,6 +221,10 @@ One write of 2,097,152 rows, the most that is allowed, got a 503 after 25 s ther
 | For 50 s, the bucket ignored, refused, delayed by 5 s, or dropped its replies to one of nine classes of key, such as `floors/` or `roster-pulses/`. That makes 36 runs. Each sent 70 requests at once: every kind, to open and to released namespaces, and changes with and without a key | No acknowledged change was lost or half applied, and every keyed resend got its answer. Service was back within 8 s, and `verify` passed. Listings were held for 20 s, which is [listing_takes_too_long](bugs/listing_takes_too_long.md). One measure of recall got its 503 after 14 s, as in [long_queries_are_held](bugs/long_queries_are_held.md). No other request was held past 12.6 s if it read, 27.6 s if it wrote or 47.6 s if it copied |
 | L18: 4,096 log entries with no indexer, and then a takeover | Writes got a 429 before and after it, queries went on, and writes resumed once an indexer was started |
 | L19, L21 and T10, in an outage and with a paused node, under both settings of the lease | Held. Each now has a test, as do D8 and T1 |
+| The same faults, or conflicts, in 27 more runs, in which one of the two nodes was also stopped, killed or paused | Nothing more broke. Service was back within 6 s, and the slowest orderly stop took 102 s |
+| W17: the limits on fusion, proximity, patterns, sort keys, groups, highlights and attributes, at each limit and just past it | Held |
+| F9: three busy namespaces on a small disk, beside a fourth that was rewritten 25 times. Then five more, and a second node | The three stayed on the disk. Those that did not fit moved to the new node, once, and no query failed |
+| T4: 400 namespaces with random schemas and awkward values, exported and imported again, with and without `--base64` | Every row came back. In 11, a text option had changed in its last digit: [options_parsed_inexactly](bugs/options_parsed_inexactly.md) |
 
 The documents had some figures that passed for today's. These were measured on one node, and the documents now agree with them:
 

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 206: 11 open, 12 partly fixed, 181 fixed, 2 refuted.
+There are 207: 12 open, 12 partly fixed, 181 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -26,6 +26,7 @@ There are 206: 11 open, 12 partly fixed, 181 fixed, 2 refuted.
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
+| [options_parsed_inexactly](options_parsed_inexactly.md) | open | broken promise | Options and constants with many digits are read slightly wrong |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
 | [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |

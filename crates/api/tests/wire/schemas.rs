@@ -62,6 +62,21 @@ fn options_change_in_place_and_those_left_out_stay() {
     assert_eq!(namespace.described()["title"]["full_text_search"], replaced);
 }
 
+/// It compares text, since to parse the reply would round it again.
+#[test]
+#[should_panic(expected = "known bug options_parsed_inexactly")]
+fn a_text_option_keeps_its_last_digit() {
+    let comes_back = |k1: f64| {
+        let mut namespace = Namespace::with(LIBRARY);
+        let schema = json!({"title": {"full_text_search": {"k1": k1}}});
+        namespace.write(&json!({"schema": schema}).to_string());
+        let described = freshet_api::render_schema(namespace.schema());
+        String::from_utf8_lossy(&described).contains(&format!(r#""k1":{k1},"#))
+    };
+    assert!(comes_back(1.25));
+    assert!(comes_back(1.208_899_598_058_064_1), "known bug options_parsed_inexactly");
+}
+
 #[test]
 fn a_recall_target_is_rounded_up_to_a_hundredth_and_stays_until_it_is_changed() {
     let mut namespace = Namespace::with(LIBRARY);
