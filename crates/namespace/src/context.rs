@@ -37,7 +37,7 @@ pub struct Context {
     pub settings: Settings,
     /// The memory of requests and of backlogs.
     pub memory: Governor,
-    /// The objects that copies of namespaces are still reading.
+    /// The objects that copies and queries are still reading.
     pub holds: Holds,
     /// Tells this process from every other. Unlike its incarnation, it outlasts an eviction.
     pub process_id: u64,

@@ -46,7 +46,7 @@ pub use collect::{Collector, Output};
 pub use context::Context;
 pub use copy::StagedCopy;
 pub use description::Description;
-pub use failure::{Failure, no_longer_owner};
+pub use failure::{Failure, SNAPSHOT_LOST, no_longer_owner};
 pub use feed::{Confirmation, News, Pull};
 pub use follow::{Follower, Upstream};
 pub use holds::{HOLD_TIME, Holds};

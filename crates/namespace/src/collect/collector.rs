@@ -6,7 +6,7 @@
 //! But the head that was claimed may have gone back together with its floor, and the true one may need
 //! what this owner has folded or merged. So nothing of an earlier epoch is deleted before a listing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -38,6 +38,12 @@ const MAX_GARBAGE: usize = 1 << 20;
 /// The least pause between deletions, however short the grace period.
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 
+/// A segment that queries still read is spared past its grace period for this share of the time for
+/// collecting, since a purge's waits take up to seven eighths of that. The least time comes out of the
+/// minute that every deadline adds.
+const SPARED_ONE_IN: u32 = 16;
+const MIN_TIME_SPARED: Duration = Duration::from_secs(20);
+
 /// Deletes what one owner has replaced or abandoned, and keeps its marker.
 pub struct Collector {
     pub(super) tenure: Arc<Tenure>,
@@ -56,6 +62,8 @@ struct Ledger {
     marker: Option<ObjectId>,
     /// With the time from which each may be deleted.
     garbage: BTreeSet<(Instant, Garbage)>,
+    /// The segments among it that are overdue because of queries, with the time when that must end.
+    spared: BTreeMap<ObjectId, Instant>,
     /// Outputs that are neither kept nor abandoned yet.
     open_outputs: BTreeSet<ObjectId>,
     /// The indexers' markers for outputs that are named by a head that is not saved yet.
@@ -149,19 +157,29 @@ impl Collector {
         ledger.garbage.extend(garbage.into_iter().map(|item| (due, item)));
         if ledger.garbage.len() > MAX_GARBAGE {
             ledger.garbage.clear();
+            ledger.spared.clear();
             ledger.marker = None;
         }
         self.changed.notify_one();
     }
 
-    /// The garbage to delete now. What a copy still reads falls due again when its hold runs out.
+    /// The garbage to delete now. What a copy still reads falls due again when its hold runs out, and
+    /// what a query reads after a pause.
     fn take_due(&self, now: Instant) -> Vec<Garbage> {
         let Tenure { context, name, .. } = &*self.tenure;
-        let garbage = &mut self.ledger.lock().garbage;
+        let Ledger { garbage, spared, .. } = &mut *self.ledger.lock();
+        let time_spared = MIN_TIME_SPARED.max(context.settings.collect_within() / SPARED_ONE_IN);
         let mut due = Vec::from_iter(garbage.extract_if(.., |(due, _)| *due <= now).map(|it| it.1));
         due.retain(|item| {
             let Garbage::Part(part) = *item else { return true };
-            let held_until = context.holds.expiry(name, part, now);
+            let mut held_until = context.holds.expiry(name, part, now);
+            if let (None, Part::Segment(id)) = (held_until, part) {
+                let limit = spared.remove(&id).unwrap_or(now + time_spared);
+                if now < limit && context.holds.is_queried(id) {
+                    spared.insert(id, limit);
+                    held_until = Some(now + MIN_PAUSE);
+                }
+            }
             garbage.extend(held_until.map(|expiry| (expiry, *item)));
             held_until.is_none()
         });

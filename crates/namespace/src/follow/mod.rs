@@ -38,7 +38,7 @@ pub use self::listen::Upstream;
 use self::probe::{Probe, Prober};
 use self::rounds::{Outcome, Rounds};
 use crate::context::Context;
-use crate::failure::Failure;
+use crate::failure::{Failure, SNAPSHOT_LOST};
 use crate::feed::Applied;
 use crate::replica::{Freshness, Replica};
 use crate::state::State;
@@ -153,7 +153,7 @@ impl Follower {
         state.resume(replica.context(), replica.name(), head, (Vec::new(), &Room::default())).await
     }
 
-    /// Answers one query or several, or says with [`Failure::Elsewhere`] that the owner must.
+    /// Answers one query or several, or says with [`Failure::Elsewhere`] or [`SNAPSHOT_LOST`] that the owner must.
     pub async fn query(
         &self,
         deadline: Instant,
@@ -172,11 +172,16 @@ impl Follower {
             Err(error) => ("none", Err(error.into())),
         };
         let (outcome, answer) = match answer {
-            Err(Failure::Error(error @ (Error::Unavailable(_) | Error::Damaged(_)))) => {
-                if matches!(error, Error::Damaged(_)) {
-                    // Most likely our segments were collected, and a newer head names others.
-                    self.knowledge.suspect_head();
-                }
+            Err(Failure::Error(Error::Damaged(error))) => {
+                // Most likely our segments were collected, and a newer head names others.
+                self.knowledge.suspect_head();
+                tracing::debug!(namespace = %self.replica().name(), %error, "a follower forwards");
+                ("forwarded", Err(unavailable(SNAPSHOT_LOST).into()))
+            }
+            Err(Failure::Error(Error::Unavailable(ref reason))) if reason == SNAPSHOT_LOST => {
+                ("forwarded", answer)
+            }
+            Err(Failure::Error(error @ Error::Unavailable(_))) => {
                 tracing::debug!(namespace = %self.replica().name(), %error, "a follower forwards");
                 ("forwarded", Err(Failure::Elsewhere(self.owner())))
             }

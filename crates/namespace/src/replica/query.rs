@@ -18,7 +18,7 @@ use super::audit::{self, Served};
 use super::shared_scan::{is_worth_sharing, may_share};
 use super::summary::Summary;
 use crate::context::Context;
-use crate::failure::Failure;
+use crate::failure::{Failure, SNAPSHOT_LOST};
 use crate::loader::Loader;
 use crate::state::{Live, State};
 use freshet_storage::errors::not_found;
@@ -70,6 +70,7 @@ impl Replica {
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
+        let _hold = self.context.holds.for_query(&snapshot);
         self.cache.note_query();
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
         let mut answers = Vec::new();
@@ -161,11 +162,12 @@ impl Replica {
             loader.run(Some(lane), step).await
         };
         if matches!(answer, Err(Error::Damaged(_))) {
-            // A query that outlasts the grace period finds its segments collected. That is no damage.
+            // Another node's collector knows nothing of this query, and ours waits only so long. So it
+            // is damage only if a fresh state still has those segments.
             let deadline = deadline.max(self.context.host.now() + TIME_TO_LOOK_AGAIN);
-            let current = freshness.read(self, deadline, |state| state.documents.clone()).await?;
-            if !current.has_segments_of(snapshot) {
-                return Err(unavailable("the query outlasted its snapshot").into());
+            let current = freshness.read(self, deadline, |state| state.documents.clone()).await;
+            if !current.is_ok_and(|current| current.has_segments_of(snapshot)) {
+                return Err(unavailable(SNAPSHOT_LOST).into());
             }
         }
         let (answer, is_approximate) = answer?;

@@ -47,6 +47,7 @@ pub(crate) async fn measure_recall(
         OptionFuture::from(filter.clone().map(copy))
     };
     let mut loader = Loader::for_query(&replica.context, &replica.name, replica.cache.clone());
+    let _hold = replica.context.holds.for_query(&snapshot);
     let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
     let vectors = match own_query {
         Some(own_query) => vec![own_query],

@@ -27,6 +27,7 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Role, Standing, View};
 use freshet_host::{Instant, planted};
 use freshet_model::Name;
+use freshet_namespace::SNAPSHOT_LOST;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -119,8 +120,9 @@ impl Router {
                 may_spread = false;
                 match self.ask_replicas(request, &progress, route, &view).boxed().await {
                     Some(reply) => break reply,
-                    None => continue,
+                    None => progress.start_afresh_if_cut_short(host.now()),
                 }
+                continue;
             }
             let owner = route.map(|route| route.set.owner);
             let outcome = match self.find_owner(&request.name, progress.told, owner, &view) {
@@ -259,6 +261,7 @@ impl Router {
             }
             // The owner is away, and its last writes could change this query's answer.
             Outcome::Elsewhere(_) => {}
+            Outcome::Unavailable(reason) if reason == SNAPSHOT_LOST => {}
             Outcome::NotAReplica => self.routes.forget(&request.name, node),
             Outcome::Unavailable(_) | Outcome::Unsettled(_) => {
                 self.peers.lock().note_no_reply(node, sent, host.now());
@@ -386,16 +389,30 @@ impl Router {
         });
         let first_asking =
             Self::first_asking(now, limit).filter(|_| request.operation == Operation::Query);
-        if let Ok(outcome) = host.until(first_asking.unwrap_or(limit), &mut sending).await {
-            return outcome;
+        let mut outcome = host.until(first_asking.unwrap_or(limit), &mut sending).await.ok();
+        if outcome.is_none() && first_asking.is_some() {
+            let overtime = self.overtime(request.id, way, progress.received, limit).boxed();
+            if let Either::Left((late, _)) = select(sending, overtime).await {
+                outcome = Some(late);
+            }
         }
-        if first_asking.is_some()
-            && let Either::Left((outcome, _)) =
-                select(sending, self.overtime(request.id, way, limit).boxed()).await
-        {
-            return outcome;
+        let Some(outcome) = outcome else {
+            return Outcome::Unsettled("the owner did not answer in time".into());
+        };
+        if request.operation == Operation::Query && self.is_cut_short(&outcome, target.node) {
+            progress.is_cut_short.store(true, Ordering::Relaxed);
         }
-        Outcome::Unsettled("the owner did not answer in time".into())
+        outcome
+    }
+
+    /// Whether an attempt at `node` came to nothing although all is well. A stopping node waits only
+    /// so long for its last requests, and announces its exit before it drops them.
+    fn is_cut_short(&self, outcome: &Outcome, node: Incarnation) -> bool {
+        match outcome {
+            Outcome::Unavailable(reason) => reason == SNAPSHOT_LOST,
+            Outcome::Unsettled(_) => self.suspects.survivors().known().contains(&node),
+            _ => false,
+        }
     }
 
     /// Whether a request that has failed should be refused now, rather than held and tried again.

@@ -20,8 +20,8 @@ const MAX_STEP: Duration = Duration::from_secs(45);
 /// So many askings in a row may go unanswered once the query is known to advance. Its node's link may
 /// be full of the very blocks that it reads, or it may be sending the reply.
 const MAX_SILENCES: u32 = 4;
-/// However well it advances.
-const MAX_OVERTIME: Duration = Duration::from_secs(300);
+/// From its arrival, however well it advances and however often it begins again.
+pub(super) const MAX_QUERY_TIME: Duration = Duration::from_secs(312);
 /// The bucket's client gives up a silent read after 5 s, so an attempt that has lasted longer than this
 /// has got some bytes. A younger one may be the repeat of one that got none.
 const MIN_ATTEMPT: Duration = Duration::from_secs(6);
@@ -34,16 +34,21 @@ impl Router {
 
     /// Ends when `request` is past its `limit`, and no longer worth waiting for. It runs here, or else
     /// is asked about by the `way` that it went, since its reply must come back by that.
-    pub(super) async fn overtime(&self, request: u64, way: Option<Way>, limit: Instant) {
-        self.watch(request, way).await;
+    pub(super) async fn overtime(
+        &self,
+        request: u64,
+        way: Option<Way>,
+        received: Instant,
+        limit: Instant,
+    ) {
+        self.watch(request, way, received).await;
         self.owner.host.sleep_until(limit).await;
     }
 
     /// Ends when it has stopped advancing.
-    async fn watch(&self, request: u64, way: Option<Way>) {
+    async fn watch(&self, request: u64, way: Option<Way>, received: Instant) {
         let (host, cluster) = (&self.owner.host, &self.owner.cluster);
-        let began = host.now();
-        let (mut steps, mut last_step, mut silences) = (0, began, 0);
+        let (mut steps, mut last_step, mut silences) = (0, host.now(), 0);
         while !cluster.is_in_outage() {
             let next = host.now() + ASKING_INTERVAL;
             match host.until(next, self.steps_of(request, way)).await.ok().flatten() {
@@ -55,7 +60,7 @@ impl Router {
                 None => silences += 1,
             }
             let is_stalled = steps == 0 || silences > MAX_SILENCES || next > last_step + MAX_STEP;
-            if is_stalled || next > began + MAX_OVERTIME {
+            if is_stalled || next > received + MAX_QUERY_TIME {
                 return;
             }
             host.sleep_until(next).await;

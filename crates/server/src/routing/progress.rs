@@ -8,11 +8,15 @@ use freshet_host::{Backoff, Instant, planted};
 use freshet_model::Error;
 use parking_lot::Mutex;
 
+use super::QUERY_OVERRUN;
+use super::overtime::MAX_QUERY_TIME;
 use crate::forward::{Outcome, Request};
 use crate::reply::Reply;
 
 /// How long a read is held: several takeovers' worth.
 const READ_DEADLINE: Duration = Duration::from_secs(10);
+/// How often a query gets that time anew, after an attempt was cut short through no fault.
+const MAX_FRESH_STARTS: u32 = 3;
 /// No change starts later than this. SDKs give up and resend after 60 s.
 const CHANGE_DEADLINE: Duration = Duration::from_secs(25);
 /// Redirections followed without a pause: remembered owner, then preferred node, then true owner.
@@ -53,6 +57,9 @@ pub(super) struct Progress {
     pub silent: Mutex<Vec<Incarnation>>,
     /// Two attempts have run at once.
     pub is_hedged: AtomicBool,
+    /// An attempt at a query lost its snapshot, or its node stopped in good order.
+    pub is_cut_short: AtomicBool,
+    fresh_starts: u32,
 }
 
 impl Progress {
@@ -70,6 +77,18 @@ impl Progress {
             unsettled: false,
             silent: Mutex::default(),
             is_hedged: AtomicBool::new(false),
+            is_cut_short: AtomicBool::new(false),
+            fresh_starts: 0,
+        }
+    }
+
+    /// The time that a query's last attempt took is not held against it, if that was cut short.
+    pub(super) fn start_afresh_if_cut_short(&mut self, now: Instant) {
+        let is_in_time = now + READ_DEADLINE + QUERY_OVERRUN <= self.received + MAX_QUERY_TIME;
+        let is_cut_short = std::mem::take(self.is_cut_short.get_mut());
+        if is_cut_short && is_in_time && self.fresh_starts < MAX_FRESH_STARTS {
+            self.fresh_starts += 1;
+            self.deadline = now + READ_DEADLINE;
         }
     }
 
@@ -85,6 +104,7 @@ impl Progress {
         now: Instant,
         is_hopeless: impl Fn() -> bool,
     ) -> Next {
+        self.start_afresh_if_cut_short(now);
         let reason = match outcome {
             Outcome::Replied(reply) if planted("refusal-after-doubt") && reply.status != 200 => {
                 return Next::Reply(reply);

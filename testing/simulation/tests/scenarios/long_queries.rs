@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use freshet_simulation::world::World;
+use serde_json::{Value, json};
 
 use super::*;
 
@@ -21,9 +22,14 @@ pub(super) struct Stage {
 
 impl Stage {
     pub fn tell<T>(story: impl AsyncFnOnce(&Self) -> T) -> T {
+        Self::tell_with(|_| {}, story)
+    }
+
+    fn tell_with<T>(adjust: impl FnOnce(&mut Plan), story: impl AsyncFnOnce(&Self) -> T) -> T {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
             (plan.cache_bytes, plan.has_disks) = (1, false);
+            adjust(&mut plan);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
             for id in BALLAST_ID..BALLAST_ID + 28 {
@@ -50,6 +56,49 @@ impl Stage {
         stretch_reads_to(5);
         succeed(&self.client, self.owner, READ).await;
         stretch_reads_to(15);
+    }
+
+    /// Deletes every row, and asks for a purge. That takes the segments out of the head with little reading.
+    async fn replace_segments(&self) -> Vec<String> {
+        let Self { world, client, .. } = self;
+        let segments = world.storage.named_segments(NAME);
+        let deletes = Vec::from_iter(BALLAST_ID..BALLAST_ID + 28);
+        client.perform(NAME, Operation::Write(Batch { deletes, ..Batch::default() })).await;
+        client.manage("POST", format!("/v1/namespaces/{NAME}/purge"), Value::Null).await;
+        let are_replaced =
+            || world.storage.named_segments(NAME).iter().all(|it| !segments.contains(it));
+        world.wait_for(ms(60_000), are_replaced).await.unwrap();
+        segments
+    }
+
+    fn holds_any(&self, keys: &[String]) -> bool {
+        keys.iter().any(|key| self.world.storage.read(key).is_some())
+    }
+
+    async fn is_purging(&self) -> bool {
+        let status = self.client.manage("GET", format!("/v1/namespaces/{NAME}/purge"), Value::Null);
+        status.await["is_purging"].as_bool().unwrap()
+    }
+
+    /// Like [`Self::ask`], for 16 searches in one request. The first owner reads for only one in each `pause`.
+    async fn ask_slowly(&self, pause: Duration) -> (bool, Duration) {
+        let Self { world, client, .. } = self;
+        let trickle = async {
+            loop {
+                let held = world.hold_downloads(self.owner);
+                sleep(pause).await;
+                drop(held);
+                sleep(ms(1)).await;
+            }
+        };
+        let search = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true});
+        let request = http::Request::post(format!("/v2/namespaces/{NAME}/query"));
+        let (body, began) = (json!({"queries": vec![search; 16]}), world.now());
+        tokio::select! {
+            biased;
+            status = keys::send(client, self.other, request, body) => (status == 200, world.now() - began),
+            never = trickle => never,
+        }
     }
 
     /// Whether one query through `router` is answered, and how long that takes to learn.
@@ -112,4 +161,71 @@ fn a_query_that_advances_is_held_no_longer_than_any_other_read() {
         stage.ask(stage.owner).await
     });
     assert!(took < ON_TIME, "known bug long_queries_are_held");
+}
+
+fn without_grace(plan: &mut Plan) {
+    plan.settings.grace = ms(0);
+}
+
+#[test]
+fn a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it() {
+    Stage::tell_with(without_grace, async |stage| {
+        let purge = async {
+            sleep(ms(2_000)).await;
+            let segments = stage.replace_segments().await;
+            while stage.is_purging().await {
+                sleep(ms(200)).await;
+            }
+            assert!(!stage.holds_any(&segments), "the purge was done early");
+        };
+        let ((), (is_answered, took)) = tokio::join!(purge, stage.ask_slowly(ms(1_000)));
+        // Had it begun again, it would have had no rows to read.
+        assert!(is_answered && took > ms(16_000), "{is_answered} after {took:?}");
+    });
+}
+
+#[test]
+fn a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again() {
+    let adjust = |plan: &mut Plan| {
+        (plan.settings.grace, plan.settings.purge_within) = (ms(0), ms(20_000));
+    };
+    Stage::tell_with(adjust, async |stage| {
+        let purge = async {
+            sleep(ms(2_000)).await;
+            let segments = stage.replace_segments().await;
+            let wait = stage.world.wait_for(ms(23_000), || !stage.holds_any(&segments));
+            wait.await.expect("the segments were spared for too long")
+        };
+        let (spared, (is_answered, took)) = tokio::join!(purge, stage.ask_slowly(ms(3_000)));
+        assert!(is_answered && spared > ms(15_000), "{is_answered} after {took:?}, {spared:?}");
+    });
+}
+
+#[test]
+fn a_long_query_is_answered_though_its_owner_stops_and_the_successor_replaces_its_segments() {
+    Stage::tell_with(without_grace, async |stage| {
+        let stop = async {
+            sleep(ms(9_000)).await;
+            let replace = async {
+                let has_left = || !stage.client.fleet.holders(NAME).contains(&stage.owner);
+                stage.world.wait_for(ms(60_000), has_left).await.unwrap();
+                stage.replace_segments().await;
+            };
+            tokio::join!(stage.client.fleet.stop(stage.owner), replace);
+        };
+        let ((), (is_answered, took)) = tokio::join!(stop, stage.ask_slowly(ms(1_000)));
+        assert!(is_answered && took > ms(12_000), "{is_answered} after {took:?}");
+    });
+}
+
+#[test]
+fn a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another() {
+    Stage::tell(async |stage| {
+        let stop = async {
+            sleep(ms(1_000)).await;
+            stage.client.fleet.stop(stage.owner).await;
+        };
+        let ((), (is_answered, took)) = tokio::join!(stop, stage.ask_slowly(ms(2_000)));
+        assert!(is_answered && took > ms(15_000), "{is_answered} after {took:?}");
+    });
 }
