@@ -220,8 +220,9 @@ impl<'a> Loader<'a> {
             Task::Query => {
                 let patience =
                     if self.from_bucket == 0 { BUCKET_PATIENCE } else { LATER_BUCKET_PATIENCE };
-                self.fetch_round(&mut reader, cache.fetch_within(&blocks, &records, patience))
-                    .await?
+                let (cluster, fetch) =
+                    (&self.context.cluster, cache.fetch_within(&blocks, &records, patience));
+                cluster.unless_outage(self.fetch_round(&mut reader, fetch)).await??
             }
             Task::Ids | Task::Other => {
                 self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?

@@ -365,7 +365,8 @@ impl Namespaces {
     ) -> Result<NamePage, Error> {
         let context = &self.registry.context;
         context.cluster.check_no_outage()?;
-        list::list(&context.host, &context.bucket, prefix, after, limit).await
+        let listing = list::list(&context.host, &context.bucket, prefix, after, limit);
+        context.cluster.unless_outage(Box::pin(listing)).await?
     }
 
     /// Each open namespace for which `counts` holds, with the replicas that are pinned.

@@ -184,9 +184,10 @@ impl Registry {
         if let Some(owned) = self.serving(name) {
             return Ok(owned);
         }
-        let opened =
-            self.context.host.until(deadline, Box::pin(self.wait_until_open(name, intent))).await;
-        opened.unwrap_or_else(|_| Err(unavailable("the namespace is still opening").into()))
+        // The opening has a task of its own, which goes on through an outage.
+        let opening = self.wait_until_open(name, intent);
+        let opened = Box::pin(self.context.cluster.wait_for_bucket(deadline, opening)).await;
+        opened.unwrap_or_else(|| Err(unavailable("the namespace is still opening").into()))
     }
 
     /// A replica of the indexed part of a namespace that cannot be served yet. It may lack

@@ -243,6 +243,21 @@ impl Cluster {
         }
     }
 
+    /// The same for work that ends by itself, but later than an outage is noticed. Work that needs the
+    /// bucket less than it seemed to gets a moment even then.
+    pub async fn unless_outage<F: Future>(&self, work: F) -> Result<F::Output, Error> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            match self.shared.host.timeout(OUTAGE_CHECK, &mut work).await {
+                Ok(output) => return Ok(output),
+                Err(_) if self.is_in_outage() => {
+                    return Err(Error::Unavailable("the bucket is unreachable".into()));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
     /// Refuses a request that would only wait for the bucket, or might go to a copy of it.
     pub fn check_no_outage(&self) -> Result<(), Error> {
         if self.shared.lock().0.trust != Trust::Sound {

@@ -194,7 +194,7 @@ impl Follower {
 
     /// Asks the owner, and if that takes long or fails, probes the bucket too.
     async fn prove(&self, deadline: Instant) -> Result<Proof, Error> {
-        let host = &self.replica().context().host;
+        let cluster = &self.replica().context().cluster;
         if !self.replica().is_serving() {
             return Err(unavailable("the follower is still loading"));
         }
@@ -205,7 +205,7 @@ impl Follower {
         if let Some(applied) = self.await_answer(&mut question, deadline).await {
             return Ok(Proof::Confirmed(applied));
         }
-        self.replica().context().cluster.check_no_outage()?;
+        cluster.check_no_outage()?;
         let either = Box::pin(async {
             tokio::select! {
                 biased;
@@ -213,8 +213,8 @@ impl Follower {
                 probe = self.probes.join() => probe.map(Proof::Probed),
             }
         });
-        let timed_out = |_| Err(unavailable("neither the owner nor the bucket answered"));
-        host.until(deadline, either).await.unwrap_or_else(timed_out)
+        let timed_out = || Err(unavailable("neither the owner nor the bucket answered"));
+        Box::pin(cluster.wait_for_bucket(deadline, either)).await.unwrap_or_else(timed_out)
     }
 
     /// Waits for `question` until it is time to probe. While the owner answers nobody, the time that

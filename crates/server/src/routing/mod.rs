@@ -19,6 +19,7 @@ mod survivors;
 mod suspects;
 mod witness;
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -50,6 +51,9 @@ use crate::reply::Reply;
 const QUERY_OVERRUN: Duration = Duration::from_secs(2);
 /// The same for work that may be long, such as a copy. The sum stays under the SDKs' 60 s.
 const LONG_OVERRUN: Duration = Duration::from_secs(30);
+/// An attempt that takes longer is watched, so often, in case the bucket and its node have fallen silent.
+const USUAL_WAIT: Duration = Duration::from_secs(2);
+const OUTAGE_CHECK: Duration = Duration::from_millis(250);
 /// By then its busy namespaces have moved to a new node, or it follows them and knows their owners.
 const NEWCOMER_FOR: Duration = Duration::from_secs(3);
 
@@ -277,8 +281,7 @@ impl Router {
         target: Target,
         view: &View,
     ) -> Outcome {
-        // Without the roster we would not hear of a silent node's eviction, and would wait for it in vain.
-        if self.owner.cluster.is_in_outage() && !self.suspects.is_alive(target.node).boxed().await {
+        if self.is_waiting_in_vain(target.node).await {
             return Outcome::Unavailable("the bucket is unreachable".into());
         }
         if request.retry_count > Some(0) || !progress.silent.lock().is_empty() {
@@ -387,22 +390,55 @@ impl Router {
             None => Either::Left(self.owner.attempt(request, attempt, progress.received).boxed()),
             Some(way) => Either::Right(self.relay.send(request, attempt, way, held_since)),
         });
-        let first_asking =
-            Self::first_asking(now, limit).filter(|_| request.operation == Operation::Query);
-        let mut outcome = host.until(first_asking.unwrap_or(limit), &mut sending).await.ok();
-        if outcome.is_none() && first_asking.is_some() {
-            let overtime = self.overtime(request.id, way, progress.received, limit).boxed();
-            if let Either::Left((late, _)) = select(sending, overtime).await {
-                outcome = Some(late);
-            }
-        }
-        let Some(outcome) = outcome else {
-            return Outcome::Unsettled("the owner did not answer in time".into());
+        let outcome = match host.until(limit.min(now + USUAL_WAIT), &mut sending).await {
+            Ok(outcome) => outcome,
+            Err(_) => tokio::select! {
+                biased;
+                outcome = sending => outcome,
+                outcome = self.give_up(request, progress, (target.node, way), now..limit).boxed() => outcome,
+            },
         };
         if request.operation == Operation::Query && self.is_cut_short(&outcome, target.node) {
             progress.is_cut_short.store(true, Ordering::Relaxed);
         }
         outcome
+    }
+
+    /// Ends when an attempt at `node`, which was sent to last for this `time`, is no longer worth waiting for.
+    async fn give_up(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        (node, way): (Incarnation, Option<Way>),
+        time: Range<Instant>,
+    ) -> Outcome {
+        let host = &self.owner.host;
+        let first_asking = Self::first_asking(time.start, time.end)
+            .filter(|_| request.operation == Operation::Query);
+        let overdue = async {
+            host.sleep_until(first_asking.unwrap_or(time.end)).await;
+            if first_asking.is_some() {
+                self.overtime(request.id, way, progress.received, time.end).await;
+            }
+        };
+        let stranded = async {
+            while !self.is_waiting_in_vain(node).await {
+                host.sleep(OUTAGE_CHECK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = overdue => Outcome::Unsettled("the owner did not answer in time".into()),
+            // A change may yet succeed, which is better than an unknown outcome.
+            () = stranded, if !request.operation.changes_state() => {
+                Outcome::Unavailable("the bucket is unreachable".into())
+            }
+        }
+    }
+
+    /// Without the roster we would not hear of a silent node's eviction.
+    async fn is_waiting_in_vain(&self, node: Incarnation) -> bool {
+        self.owner.cluster.is_in_outage() && !self.suspects.is_alive(node).boxed().await
     }
 
     /// Whether an attempt at `node` came to nothing although all is well. A stopping node waits only

@@ -97,6 +97,54 @@ fn in_an_outage_new_requests_are_refused_at_once_whatever_they_would_wait_for() 
     }
 }
 
+/// What a read that is under way as an outage begins may be waiting for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Awaited {
+    Opening,
+    Rows,
+    Listing,
+    SilentOwner,
+    Probe,
+}
+
+#[test]
+fn a_read_that_is_under_way_when_an_outage_begins_is_refused_once_that_is_noticed() {
+    use Awaited::*;
+    let cases = [Opening, Rows, Listing, SilentOwner, Probe];
+    let mut late = Vec::new();
+    for (lease, awaited) in [0, 1_000].into_iter().flat_map(|lease| cases.map(|it| (lease, it))) {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            plan.lease = ms(lease);
+            if awaited == Rows {
+                (plan.cache_bytes, plan.has_disks) = (1, false);
+            }
+            let client = &Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            let (owner, other) =
+                if awaited == Probe { create_pinned(client).await } else { create(client).await };
+            client.await_index(NAME).await;
+            if awaited == Opening {
+                client.fleet.replace_all().await;
+            }
+            let _outage = world.sever(Place::Processes, Place::Bucket);
+            let is_owner_silent = matches!(awaited, SilentOwner | Probe);
+            let _pause = is_owner_silent.then(|| client.fleet.computer(owner).unwrap().pause());
+            let began = world.now();
+            if awaited == Listing {
+                let path = "/v1/namespaces".into();
+                assert_eq!(client.status_of(other, "GET", path, Value::Null).await, 503);
+            } else {
+                let attempt = client.try_once(other, NAME, READ, ms(20_000)).await;
+                assert_eq!(attempt, Attempt::Refused(503), "{awaited:?}");
+            }
+            world.now() - began
+        });
+        late.extend(Some((lease, awaited, told.unwrap())).filter(|it| it.2 > ms(4_300)));
+    }
+    assert_eq!(late, []);
+}
+
 #[test]
 fn in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began() {
     let reads = [
