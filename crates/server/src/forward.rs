@@ -98,6 +98,9 @@ pub(crate) struct Note {
     pub(crate) stage: Stage,
     #[serde(default)]
     pub(crate) retry_count: u8,
+    /// How long ago that was, if this repeats a message. It says nothing of attempts since then.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub(crate) age: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -330,7 +330,7 @@ impl Router {
         match (noted, &outcome) {
             // A node's only final refusal says that the same request was applied, so it is harmless too.
             (Some(noted), Outcome::Replied(reply)) if reply.status == 200 || reply.is_final => {
-                noted.acquit()
+                noted.acquit(request)
             }
             (Some(noted), _) if progress.silent.lock().contains(&target.node) => noted.keep(),
             _ => {}

@@ -22,6 +22,7 @@ use freshet_host::Host;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
 
 use super::losses::{CALL_LIMIT, Fate, earlier_victims, fate_of_lost, loss_of};
 use super::survivors::Survivors;
@@ -30,6 +31,11 @@ use crate::forward::{Message, Note, Recalled, Request, Stage, Wire};
 
 /// The namespace's best-ranked nodes. Enough that some outlive the request's two victims.
 const WITNESSES: usize = 4;
+/// So many are told that a request was served, since nodes that have joined may have displaced some witnesses.
+const ACQUITTAL_HEARERS: usize = 2 * WITNESSES;
+/// The pauses before a member that did not answer is told again that a note is void, and for how many notes at once.
+const REPEAT_PAUSES_SECONDS: [u64; 6] = [1, 2, 4, 8, 16, 32];
+const MAX_REPEATING: usize = 1_000;
 /// After its first refusal, so many more resends of a request are refused, in case replies were lost.
 /// That is all that an SDK sends. A client that still insists is held until the notes expire.
 const REFUSED_RESENDS: u8 = 4;
@@ -48,6 +54,7 @@ struct Shared {
     cluster: Cluster,
     witness: Mutex<Witness>,
     survivors: Survivors,
+    repeating: Semaphore,
 }
 
 /// Whether an attempt may go to a node.
@@ -70,7 +77,8 @@ pub(super) struct Noted {
 impl Suspects {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
         let survivors = Survivors::new(host.clone(), cluster.clone());
-        Self { shared: Arc::new(Shared { host, cluster, witness: Mutex::default(), survivors }) }
+        let (witness, repeating) = (Mutex::default(), Semaphore::new(MAX_REPEATING));
+        Self { shared: Arc::new(Shared { host, cluster, witness, survivors, repeating }) }
     }
 
     pub(crate) fn survivors(&self) -> &Survivors {
@@ -206,7 +214,7 @@ impl Suspects {
         silent: &[Incarnation],
         node: Incarnation,
     ) -> (Option<Noted>, Recalled) {
-        let witnesses = self.shared.witnesses(request, silent);
+        let witnesses = self.shared.best_ranked(request, silent, WITNESSES);
         // A node that is dead already must not be noted even for a moment, in which it would count.
         let stage = if self.is_alive(node).await { Stage::Sent } else { Stage::NotSent };
         let note = note_of(request, node, stage);
@@ -224,7 +232,10 @@ impl Noted {
     }
 
     /// Has the witnesses forget all the request's notes, since it has been served.
-    pub(super) fn acquit(self) {
+    pub(super) fn acquit(mut self, request: &Request) {
+        let mut others = self.shared.best_ranked(request, &[], ACQUITTAL_HEARERS);
+        others.retain(|node| !self.witnesses.contains(node));
+        self.witnesses.extend(others);
         self.send(self.note.node, Stage::Served);
         self.keep();
     }
@@ -234,7 +245,7 @@ impl Noted {
         let (shared, witnesses) = (self.shared.clone(), self.witnesses.clone());
         let note = Note { node, stage, ..self.note };
         if !witnesses.is_empty() {
-            self.shared.host.detach(async move { drop(shared.tell(&witnesses, note).await) });
+            self.shared.host.detach(async move { shared.inform(witnesses, note).await });
         }
     }
 }
@@ -249,7 +260,7 @@ impl Drop for Noted {
 
 impl Shared {
     fn witness(&self, note: Note) -> Recalled {
-        let mut recalled = self.witness.lock().hear(note, self.host.now());
+        let mut recalled = self.witness.lock().hear(note, self.cluster.view().me, self.host.now());
         if recalled.holders.iter().any(|(holder, _)| *holder != note.node) {
             self.add_losses(&mut recalled);
         }
@@ -265,33 +276,62 @@ impl Shared {
         recalled.survivors.extend(self.survivors.known());
     }
 
-    fn witnesses(&self, request: &Request, silent: &[Incarnation]) -> Vec<Incarnation> {
+    fn best_ranked(
+        &self,
+        request: &Request,
+        silent: &[Incarnation],
+        count: usize,
+    ) -> Vec<Incarnation> {
         let view = self.cluster.view();
         let ranked = view.ranked(&request.name, Role::Node).into_iter().map(|it| it.incarnation);
-        ranked.filter(|it| !silent.contains(it)).take(WITNESSES).collect()
+        ranked.filter(|it| !silent.contains(it)).take(count).collect()
     }
 
     /// All that those of the witnesses recall who answer in time.
     async fn tell(&self, witnesses: &[Incarnation], note: Note) -> Recalled {
-        let me = self.cluster.view().me;
-        let tell = |witness: Incarnation| async move {
-            if Some(witness) == me {
-                return Some(self.witness(note));
-            }
-            let call = self.cluster.call(witness, Service::Forward, Message::Note(note).encode());
-            Recalled::decode(&self.host.timeout(CALL_LIMIT, call).await.ok()?.ok()?).ok()
-        };
+        let answers = join_all(witnesses.iter().map(|it| self.tell_one(*it, note))).await;
         let mut all = Recalled::default();
-        for recalled in join_all(witnesses.iter().copied().map(tell)).await.into_iter().flatten() {
-            all.merge(recalled);
-        }
+        answers.into_iter().flatten().for_each(|recalled| all.merge(recalled));
         all
+    }
+
+    async fn tell_one(&self, witness: Incarnation, note: Note) -> Option<Recalled> {
+        if Some(witness) == self.cluster.view().me {
+            return Some(self.witness(note));
+        }
+        let call = self.cluster.call(witness, Service::Forward, Message::Note(note).encode());
+        Recalled::decode(&self.host.timeout(CALL_LIMIT, call).await.ok()?.ok()?).ok()
+    }
+
+    /// Tells the witnesses news. If that speaks for the request, it is repeated to those that miss it.
+    async fn inform(&self, witnesses: Vec<Incarnation>, note: Note) {
+        let began = self.host.now();
+        let mut unaware = self.find_unaware(witnesses, note).await;
+        if !matches!(note.stage, Stage::Back | Stage::Served) {
+            return;
+        }
+        let Ok(_place) = self.repeating.try_acquire() else { return };
+        for seconds in REPEAT_PAUSES_SECONDS {
+            unaware.retain(|witness| self.cluster.view().member(*witness).is_some());
+            if unaware.is_empty() {
+                return;
+            }
+            self.host.sleep(Duration::from_secs(seconds)).await;
+            let age = self.host.now() - began;
+            unaware = self.find_unaware(unaware, Note { age, ..note }).await;
+        }
+    }
+
+    /// Tells the witnesses, and gives those that did not answer.
+    async fn find_unaware(&self, witnesses: Vec<Incarnation>, note: Note) -> Vec<Incarnation> {
+        let tell = async |witness| self.tell_one(witness, note).await.is_none().then_some(witness);
+        join_all(witnesses.into_iter().map(tell)).await.into_iter().flatten().collect()
     }
 }
 
 fn note_of(request: &Request, node: Incarnation, stage: Stage) -> Note {
     let retry_count = request.retry_count.unwrap_or(0);
-    Note { fingerprint: fingerprint(request), node, stage, retry_count }
+    Note { fingerprint: fingerprint(request), node, stage, retry_count, age: Duration::ZERO }
 }
 
 /// The same for every attempt at a request, and cheap however large that is. A wrong match costs at

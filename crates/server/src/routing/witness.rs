@@ -1,7 +1,8 @@
 //! What a witness remembers of the resends that routers have told it of.
 //!
 //! Any message may be missed. So a witness remembers not only where a request is, but also where it was
-//! before it was served, which overrules the note of another witness that was away at the time.
+//! before it was served, which overrules the note of another witness that was away at the time. And
+//! nobody tells a witness anything while it is out of the roster, so its notes end with its incarnation.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -25,6 +26,8 @@ type Key = (u64, Incarnation);
 
 #[derive(Default)]
 pub(super) struct Witness {
+    /// Ours, when the `notes` were taken.
+    incarnation: Option<Incarnation>,
     notes: BTreeMap<Key, Kept>,
     past: BTreeMap<Key, Past>,
     next_pruning: Instant,
@@ -45,7 +48,10 @@ struct Past {
 
 impl Witness {
     /// Takes in `note`, and gives all that is known of its request.
-    pub(super) fn hear(&mut self, note: Note, now: Instant) -> Recalled {
+    pub(super) fn hear(&mut self, note: Note, me: Option<Incarnation>, now: Instant) -> Recalled {
+        if std::mem::replace(&mut self.incarnation, me) != me {
+            self.notes.clear();
+        }
         self.prune(now);
         let (key, alike) = ((note.fingerprint, note.node), keys_of(note.fingerprint));
         match note.stage {
@@ -57,10 +63,10 @@ impl Witness {
                 }
             }
             Stage::NotSent => {}
-            Stage::Back => self.close(key, now),
+            Stage::Back => self.close(key, note.age, now),
             Stage::Served => {
                 let held = Vec::from_iter(self.notes.range(alike.clone()).map(|(key, _)| *key));
-                held.into_iter().chain([key]).for_each(|key| self.close(key, now));
+                held.into_iter().chain([key]).for_each(|key| self.close(key, note.age, now));
                 self.past.range_mut(alike.clone()).for_each(|(_, past)| past.is_served = true);
             }
             Stage::GivenUp => {
@@ -80,7 +86,11 @@ impl Witness {
         }
     }
 
-    fn close(&mut self, key: Key, now: Instant) {
+    /// Takes a note back on news of this `age`.
+    fn close(&mut self, key: Key, age: Duration, now: Instant) {
+        if self.notes.get(&key).is_some_and(|kept| now - kept.sent < age) {
+            return;
+        }
         self.notes.remove(&key);
         if self.past.len() >= MAX_NOTES {
             // Fingerprints are hashes, so this forgets no request in particular.

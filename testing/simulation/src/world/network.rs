@@ -82,7 +82,7 @@ impl Drop for Cut {
 }
 
 /// Keeps one process from connecting to another.
-pub(crate) struct BrokenLink(Arc<World>, (usize, usize));
+pub struct BrokenLink(Arc<World>, (usize, usize));
 
 impl Drop for BrokenLink {
     fn drop(&mut self) {
@@ -151,7 +151,7 @@ impl World {
     }
 
     /// Makes calls from one process to another fail at once, where a cut would make them hang.
-    pub(crate) fn break_link(self: &Arc<Self>, from: usize, to: usize) -> BrokenLink {
+    pub fn break_link(self: &Arc<Self>, from: usize, to: usize) -> BrokenLink {
         self.network.broken_links.lock().push((from, to));
         BrokenLink(self.clone(), (from, to))
     }

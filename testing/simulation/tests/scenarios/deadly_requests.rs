@@ -489,9 +489,8 @@ fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
 }
 
 #[test]
-#[should_panic(expected = "known bug witness_misses_acquittal")]
 fn an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted() {
-    check_a_resend_after_a_missed_acquittal(&[1, 2], "known bug witness_misses_acquittal");
+    check_a_resend_after_a_missed_acquittal(&[1, 2], "an old note was counted");
 }
 
 /// Sends one attempt at a query, and says whether an SDK would send another.
@@ -575,4 +574,58 @@ fn a_hedged_query_kills_no_third_replica() {
             },
         );
     }
+}
+
+#[test]
+fn a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, CHANGE);
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let nodes = ranked(client);
+            let (owner, door) = (nodes[0], nodes[NODES - 1]);
+            let stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
+            // Only their links to the router fail, so the other witnesses stay members.
+            let deafen = async {
+                sleep(ms(300)).await;
+                let cuts = [1, 2, 3].map(|rank| fleet.world.break_link(door, nodes[rank]));
+                drop(stall);
+                cuts
+            };
+            let (_, cuts) = tokio::join!(assert_resend_is_answered(client, &write, 1), deafen);
+            sleep(ms(5_000)).await;
+            drop(cuts);
+            sleep(ms(10_000)).await;
+            fleet.kill(owner);
+            fleet.settle().await;
+            sleep(ms(40_000)).await;
+            assert_one_more_death_is_borne(client, &write).await;
+        },
+    );
+}
+
+#[test]
+fn a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, nodes, write) = (&client.fleet, ranked(client), CHANGE);
+            fleet.stop(nodes[1]).await;
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            // The fifth node is a witness of this attempt, and not of the next.
+            lose_owner_with_resend(client, &write, 1, |owner| fleet.kill(owner)).await;
+            nodes[..2].iter().for_each(|node| fleet.start(*node));
+            fleet.settle().await;
+            assert_resend_is_answered(client, &write, 2).await;
+            for &node in &nodes[..3] {
+                fleet.stop(node).await;
+                fleet.start(node);
+                fleet.settle().await;
+            }
+            fleet.stop(nodes[3]).await;
+            sleep(ms(40_000)).await;
+            assert_one_more_death_is_borne(client, &write).await;
+        },
+    );
 }
