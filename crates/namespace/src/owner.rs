@@ -326,6 +326,15 @@ impl Owner {
             && self.tenure.head.try_lock().is_ok_and(|saved| is_over(&saved))
     }
 
+    /// Whether the namespace was set aside as too large for this node, in which case its error names the flag.
+    pub fn lacks_memory(&self) -> bool {
+        let is_too_large = |state: &State| match &state.documents {
+            Documents::Damaged(Error::SetAside(reason)) => reason.contains("--memory"),
+            _ => false,
+        };
+        self.replica.read(is_too_large) == Ok(true)
+    }
+
     /// Whether the publisher has been asked to index the tail without its usual delays.
     pub fn is_retiring(&self) -> bool {
         self.publisher.is_retiring()

@@ -113,6 +113,7 @@ pub(crate) async fn prepare(
     let arrival = Arrival { replica, end_of_log, inheritance };
     let token = registry.prepared.insert(name, head, arrival, host.random(), host.now())?;
     registry.successors.forget(name);
+    registry.passed_on.forget(name);
     Ok(token)
 }
 

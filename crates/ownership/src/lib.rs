@@ -22,6 +22,7 @@ mod follower_rpc;
 mod handover;
 mod incoming_copy;
 mod intent;
+mod larger_node;
 mod namespaces;
 mod owned;
 mod peer;

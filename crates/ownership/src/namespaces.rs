@@ -30,7 +30,7 @@ use crate::peer::{Message, Reply};
 use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::sweep::Sweeper;
-use crate::{census, controller, copy, dead_pulses, handover};
+use crate::{census, controller, copy, dead_pulses, handover, larger_node};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -438,6 +438,7 @@ impl Namespaces {
             Message::Confirm { name, may_claim, trusts_clocks } => {
                 return Ok(follower_rpc::confirm(registry, &name, may_claim, trusts_clocks).await);
             }
+            Message::Measure => return larger_node::measure(registry),
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
             Message::Describe { name, may_claim, asker } => {
                 return Ok(copy::describe(registry, &name, may_claim, asker).await);

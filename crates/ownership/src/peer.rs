@@ -47,6 +47,8 @@ pub(crate) enum Message {
     Pull(Name, Pull),
     /// Follow some namespaces for the next few seconds if you have room, and stop following others.
     Place(Orders),
+    /// Say how much memory you have, if you would open a namespace now.
+    Measure,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +65,8 @@ pub(crate) enum Reply {
     Reports(Reports),
     /// The source of a copy cannot be described until it is repaired.
     Damaged(String),
+    /// The bytes that the node has for requests.
+    Memory(u64),
 }
 
 /// Everything that a successor needs to load the final state.

@@ -29,6 +29,7 @@ use tokio::sync::oneshot;
 
 use crate::claim::{self, Facts};
 use crate::intent::{Creation, Intent};
+use crate::larger_node::PassedOn;
 use crate::owned::Owned;
 use crate::placement::{Assignment, Followed};
 use crate::prepared::Prepared;
@@ -77,6 +78,7 @@ pub(crate) struct Registry {
     pub busy_cores: Mutex<f64>,
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
+    pub passed_on: PassedOn,
     pub sweep_order: Mutex<SweepOrder>,
     /// Held by the first of the visits that wait for a place. The lock is fair, so it is their queue.
     sweep_queue: tokio::sync::Mutex<()>,
@@ -92,6 +94,7 @@ impl Registry {
             busy_cores: Mutex::default(),
             prepared: Prepared::default(),
             successors: Successors::default(),
+            passed_on: PassedOn::default(),
             sweep_order: Mutex::default(),
             sweep_queue: tokio::sync::Mutex::default(),
         })
@@ -249,6 +252,10 @@ impl Registry {
         {
             return Err(Failure::Elsewhere(Some(successor)));
         }
+        let (view, now) = (self.context.cluster.view(), self.context.host.now());
+        if let Some(larger) = self.passed_on.claimant(name, &view, now) {
+            return Err(Failure::Elsewhere(Some(larger)));
+        }
         // Releases normally keep the count near the setting; this is the hard bound.
         let spare_places = self.context.settings.max_open_namespaces / 2;
         if held.len() >= self.places_with_sweeps().saturating_add(spare_places) {
@@ -351,6 +358,9 @@ impl Registry {
         let claim = claim::decide(facts).into_claim(name)?;
         if head.name.is_some() && head.stored.is_none() {
             Box::pin(self.check_without_floor(name, head)).await?;
+        }
+        if head.failed_opens.is_none() && head.owner.is_none() {
+            self.passed_on.forget(name);
         }
         // This only frees memory. A prepared head that has yet to be saved loses to our claim, or
         // our claim to it. One that was saved and has been replaced names an evicted incarnation.

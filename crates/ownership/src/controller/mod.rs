@@ -12,10 +12,12 @@ use std::time::Duration;
 use freshet_cache::Load;
 use freshet_cluster::{Incarnation, Role, View};
 use freshet_host::Instant;
+use freshet_model::Error;
 
 use self::survey::{Surveyed, survey};
 use crate::follower_rpc::start_follower;
 use crate::handover::hand_over;
+use crate::larger_node::pass_on;
 use crate::owned::Owned;
 use crate::peer::{self, Message, Reply};
 use crate::placement::{
@@ -218,6 +220,9 @@ impl Tick {
         for action in owned.change_plan(|plan| self.decide(namespace, plan, node)) {
             self.act(namespace, action, lacks_room);
         }
+        if owned.owner.lacks_memory() {
+            self.offer_to_larger_node(owned);
+        }
         if let Some(has_accepted) = owned.plan.lock().has_heir_accepted() {
             if residency.is_in_use() {
                 self.cache.remove(residency);
@@ -227,6 +232,18 @@ impl Tick {
             if !namespace.is_moving {
                 self.moving_bytes += namespace.moving_bytes();
             }
+        }
+    }
+
+    fn offer_to_larger_node(&self, owned: &Arc<Owned>) {
+        let mut record = owned.record.lock();
+        let may_leave = !record.is_leaving && self.now >= record.next_try;
+        if may_leave && self.registry.passed_on.may_pass(owned.name(), self.now) {
+            record.is_leaving = true;
+            let (registry, owned) = (self.registry.clone(), owned.clone());
+            self.registry.context.host.detach(async move {
+                note_attempt_to_leave(&registry, &owned, pass_on(&registry, &owned).await);
+            });
         }
     }
 
@@ -341,6 +358,10 @@ async fn leave(
         let now = registry.context.host.now();
         registry.sweep_order.lock().note_release(owned.name(), marker, next_work, now);
     }
+    note_attempt_to_leave(&registry, &owned, left);
+}
+
+fn note_attempt_to_leave(registry: &Registry, owned: &Owned, left: Result<(), Error>) {
     let mut record = owned.record.lock();
     record.is_leaving = false;
     if let Err(error) = left {
@@ -379,6 +400,7 @@ pub(crate) fn obey(registry: &Arc<Registry>, Orders { follow, unfollow }: Orders
     let mut room = Room {
         cache: context.cache.load(),
         tail_bytes,
+        backlog_bytes: context.settings.backlog_memory_bytes,
         is_busy: load.is_busy(),
         is_closed,
         warming_bytes: 0,

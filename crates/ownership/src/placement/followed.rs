@@ -53,6 +53,8 @@ pub(crate) struct Room {
     pub cache: Load,
     /// The memory for followers' tails. `None` while the node's memory is tight.
     pub tail_bytes: Option<u64>,
+    /// The memory for all the node's backlogs.
+    pub backlog_bytes: u64,
     pub is_busy: bool,
     /// The node is stopping, unhealthy, or only routes.
     pub is_closed: bool,
@@ -76,7 +78,7 @@ impl Room {
         // An heir's tail is about to be a backlog, which has a pool of its own.
         let lacks_memory = match offer.duty {
             Duty::Load | Duty::Standby => tail_bytes.is_none(),
-            Duty::Heir => self.tail_bytes.is_none(),
+            Duty::Heir => self.tail_bytes.is_none() || offer.tail_bytes > self.backlog_bytes,
             Duty::LastResort => false,
         };
         let fits = !self.is_closed && !lacks_cores && !lacks_room && !lacks_memory;
@@ -279,7 +281,14 @@ mod tests {
         let mut cache = Load::default();
         cache.disk.capacity_bytes = 100;
         cache.disk.demand_bytes = used_bytes;
-        Room { cache, tail_bytes: Some(100), is_busy: false, is_closed: false, warming_bytes: 0 }
+        Room {
+            cache,
+            tail_bytes: Some(100),
+            backlog_bytes: 200,
+            is_busy: false,
+            is_closed: false,
+            warming_bytes: 0,
+        }
     }
 
     #[test]
@@ -309,6 +318,7 @@ mod tests {
         assert_eq!(accepted(Some(10)), [true, true, true]);
         assert_eq!(accepted(Some(9)), [false, true, true]);
         assert_eq!(accepted(None), [false, false, true]);
+        assert!(!Room { backlog_bytes: 9, ..room(0) }.take(&offer(Duty::Heir, 1, 0.0)));
     }
 
     #[test]

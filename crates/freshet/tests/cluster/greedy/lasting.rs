@@ -160,7 +160,6 @@ async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug small_node_keeps_backlog")]
 async fn a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node() {
     let site = left_with_a_backlog("200MiB").await;
     let (small, large) = (site.cluster.node(0), site.cluster.define_node(&[]).unwrap());
@@ -175,14 +174,24 @@ async fn a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node() {
     };
     until_true("it is set aside", is_set_aside).await;
     large.start().await.unwrap();
-    for _ in 0..15 {
-        if site.client.metadata(NAME).await.is_ok_and(|reply| reply.status == 200) {
-            return;
-        }
+    let is_served = async || site.client.metadata(NAME).await.is_ok_and(|it| it.status == 200);
+    let mut refusals = 0;
+    while !is_served().await {
+        refusals += 1;
+        assert!(refusals < 15, "the small node keeps it");
         pause(1_000).await;
     }
-    until_true("it is still set aside", is_set_aside).await;
-    panic!("known bug small_node_keeps_backlog");
+    // The small node does not take it back before it is indexed.
+    for _ in 0..5 {
+        pause(1_000).await;
+        assert!(is_served().await);
+    }
+    site.load(NAME, &json!({"upsert_rows": [{"id": 24}]})).await;
+    site.start_indexer().await;
+    site.await_index(NAME).await;
+    let count = json!({"aggregate_by": {"rows": ["Count"]}});
+    let answer = settled(async || site.client.query(NAME, &count).await).await;
+    assert_eq!(answer.ok().unwrap()["aggregations"]["rows"], 25);
 }
 
 #[tokio::test]
