@@ -215,6 +215,9 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | A merge can be begun again when a smaller indexer joins | [job_outgrows_a_late_indexer](bugs/job_outgrows_a_late_indexer.md) |
 | Requests | A commit or an opening reads uncached ids a window at a time, in more round trips, and large ones take turns | [scattered_ids_fill_memory](bugs/scattered_ids_fill_memory.md) |
 | Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
+| Time | A purge on request waits for long queries that read the deleted rows, for up to 225 s by default | [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md) |
+| Availability | An outage of just over 3 s fails the reads that are under way | [reads_wait_into_an_outage](bugs/reads_wait_into_an_outage.md) |
+| Requests | Up to eight nodes are told that a resend was served, where four were, and one that misses it is told again | [witness_misses_acquittal](bugs/witness_misses_acquittal.md) |
 | Availability | A job that keeps being lost waits until some indexer has lived as long as its pause, and one restart no longer ends a long pause | [two_deadly_jobs](bugs/two_deadly_jobs.md) |
 | Availability | A process that keeps receiving segments but cannot read the roster is evicted up to 8 s later. Reads that are cut off on a narrow link start again | [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md) |
 | Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 207: 12 open, 12 partly fixed, 181 fixed, 2 refuted.
+There are 208: 11 open, 11 partly fixed, 185 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -22,8 +22,6 @@ There are 207: 12 open, 12 partly fixed, 181 fixed, 2 refuted.
 | [listing_takes_too_long](listing_takes_too_long.md) | open | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
-| [small_node_keeps_backlog](small_node_keeps_backlog.md) | open | lost service | A node that is too small for a backlog keeps its namespace from a larger node |
-| [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | open | broken promise | Options and constants with many digits are read slightly wrong |
@@ -177,12 +175,14 @@ There are 207: 12 open, 12 partly fixed, 181 fixed, 2 refuted.
 | [shares_for_every_row](shares_for_every_row.md) | fixed | lost service | One huge row split the merge for a first text index into a job for each of its neighbours |
 | [short_of_memory_sticks](short_of_memory_sticks.md) | fixed | lost service | A node stayed short of memory for minutes after the memory had been freed |
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
-| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | refuted | lost service | With no grace period and a full link to the bucket, a query got a 503 during an orderly stop |
+| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
+| [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
+| [witness_misses_acquittal](witness_misses_acquittal.md) | fixed | lost service | A witness that was away holds a request's old note against it |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
@@ -207,6 +207,7 @@ There are 207: 12 open, 12 partly fixed, 181 fixed, 2 refuted.
 | [pins_pass_their_limit](pins_pass_their_limit.md) | fixed | broken promise | Pins that came together all passed a key's limit |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
+| [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |

@@ -26,4 +26,4 @@ On a link so narrow that no read of the roster ends for 3 s, requests are refuse
 The first 100 s of the run that showed it, which include the outage, were dealt again to a debug build. L10 held in all of 713 checks.
 
 Someone else cut two real nodes off from the bucket, twice, on an idle link. Queries that were being held got a 503 after 3.0 to 3.4 s of the outage, and later ones got it at once, just as on `f357e41`.
-In another run, a query that was sent at the cut, soon after a node's restart, waited 5.0 s for its 503. That was not traced. No bytes trickled in during any of these.
+In another run, a query that was sent at the cut, soon after a node's restart, waited 5.0 s for its 503. That was [another bug](reads_wait_into_an_outage.md). No bytes trickled in during any of these.

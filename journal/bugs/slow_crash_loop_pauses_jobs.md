@@ -33,6 +33,18 @@ A job that was on the indexer at each of many deaths looks deadly. Any rule that
 In a trial, once a lone indexer had died within 40 s of its start without the job, the job's next four losses brought no pause of over 40 s. But another deadly job brings such deaths too.
 In the simulation, three deadly jobs then killed seven indexers in their second five minutes, where they kill four or five and their test allows six. Doubting only two losses, or three, still let them kill seven. It was dropped.
 
+Eleven more variants were tried on the rule alone. They asked for two or three like runs in a row before a pause grows, or cut the pause after a run of unusual length. All gave shorter waits, and all sheltered deadly jobs whose time to kill varies.
+None kept every wait under a minute. The waits are of 1,000 stories, and the deaths are those of the fifth hour, on average over ten:
+
+| Rule | Waits of over 60 s, after lives of 4-600 s | Deaths by one job that kills after 5-60 s | After 10-300 s |
+|---|--:|--:|--:|
+| As it is | 794 | 1 | 2 |
+| Cut the pause after a run that is unusual, and longer than the pause and 45 s | 33 | 1 | 17 |
+| That, and two like runs in a row if they last over 40 s | 5 | 1 | 21 |
+| Three like runs in a row, and cut the pause after a longer one | 5 | 46 | 20 |
+
+The last passes this bug's test, but only by the luck of its hundred seeds. A job that kills an indexer every three minutes for ever is the worse harm, so the rule was left alone.
+
 ## What was considered
 
 Stricter evidence left several deadly jobs killing an indexer every minute for ever, which is worse. An indexer that ran such a job in a process of its own would know the cause of death, but that was not built.

@@ -1,25 +1,13 @@
-# With no grace period and a full link to the bucket, a query got a 503 during an orderly stop
+# A long query got a 503 when a merge took its segments, or its node stopped
 
-- **Status:** refuted
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_query_that_outlasts_its_segments_loses_no_row` in `testing/simulation/tests/scenarios/traps.rs`
+- **Test:** `a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it`, `a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again`, `a_long_query_is_answered_though_its_owner_stops_and_the_successor_replaces_its_segments` and `a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another` in `testing/simulation/tests/scenarios/long_queries.rs`
 
 ## How it showed
 
 In [the check from outside](../promise-checks.md), at `2ccaaba`, in the profile `starved`: `--grace 0s`, `--drain-limit 1s`, 8 MiB of cache and a bucket that gives 12 MB/s in all.
 One search was refused after 11.4 s with "this node cannot prove that it is fresh", while another node stopped. The check counts that against promise L7.
-
-## Cause
-
-By reading, the search outlasted its segments, which nothing keeps when there is no grace period. The node then takes a new snapshot, and the proof for that fails at once if the request's 10 s have passed.
-The message is misleading, but the refusal is safe.
-
-## Why it is not a broken promise
-
-L7 holds if the other nodes have capacity to spare, and these had none. Of the 879 searches of that namespace whose clients waited for an answer, 82 got a 429 because too many were waiting to read,
-and 13 ended as this one did. Only this one fell in an orderly stop. The check's rule was left as it is, so `starved` can report this again.
-
-## Attempts to break it
 
 Someone else ran `starved` for four minutes on `f0e6a48`, in three ways at once, and counted the searches of that namespace whose clients waited for an answer.
 
@@ -30,3 +18,28 @@ Someone else ran `starved` for four minutes on `f0e6a48`, in three ways at once,
 | Orderly stops | 30 s, the default | 476 | 0 |
 
 So the refusals come from having no grace period, and not from the stop. Each came after more than 10 s. All but one said "the query outlasted its snapshot", since a long query now gets time for its new proof.
+It was at first taken for a lack of capacity, and filed as refuted.
+
+## Cause
+
+Nothing kept a running query's segments past the grace period. The router tried a query again that had lost them, but only in its first 10 s.
+The same held for a query that was still running when its stopping node had waited 15 s for it, and left.
+
+## Fix
+
+A node's collector [spares a segment](../../crates/namespace/src/collect/collector.rs) while a query on that node has it in its snapshot. That lasts for at most 20 s past the grace period, or a sixteenth of `--purge-within`
+(counted up to an hour) if that is more: 225 s by default. No deadline for purging was lengthened, and a purge on request is still done only when a listing shows the objects gone.
+
+That cannot help on a follower, after a handover, or for longer queries. So a query that has lost its snapshot, or whose node has left in good order, [gets its 10 s anew](../../crates/server/src/routing/progress.rs),
+up to three times. The limit of five minutes still counts from its arrival.
+
+The four tests fail without the fix and pass with it.
+
+## Cost
+
+Each query takes one lock twice more. Deleted rows may stay in the bucket, and a purge on request may last, for that much longer while a long query reads them.
+A query that needs longer than the grace period and the spared time together still gets a 503, if a merge takes its segments in each of four attempts.
+
+## Attempts to break it
+
+None yet by someone else.

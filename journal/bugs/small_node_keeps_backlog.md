@@ -1,20 +1,30 @@
-# A node that is too small for a backlog keeps its namespace from a larger node
+# A node that was too small for a backlog kept its namespace from a larger node
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If nodes differ in memory, one that takes over more unindexed writes than it can hold sets the namespace aside, though a larger node could serve it. Requests get a 503 that names `--memory`, until that node is stopped, or has more memory or no weight. Nothing is lost. `a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node` is expected to fail.
+- **Test:** `a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_namespace_that_keeps_coming_back_is_passed_on_ever_more_seldom` in `crates/ownership/src/larger_node.rs`
 
 ## How it showed
 
 It is a cost of the fix of [takeover_of_many_backlogs](takeover_of_many_backlogs.md). Before that, such a node passed its memory. It breaks promise L4 of [the list](../../docs/promises.md).
-In the test a node of 200 MiB inherits a backlog of 192 MiB. A node of 4 GiB, with a far lower weight, then joins, and the namespace is still set aside 15 s later.
+In the test a node of 200 MiB inherits a backlog of 192 MiB. A node of 4 GiB, with a far lower weight, then joins, and the namespace was still set aside 15 s later.
 
 ## Cause
 
-Placement chooses an owner without regard to the size of the backlog. A node that sets a namespace aside goes on owning it, so that it can be deleted, and offers it to nobody.
+Placement chooses an owner without regard to the size of the backlog. A node that set a namespace aside went on owning it, so that it could be deleted, and offered it to nobody.
 
 ## Fix
 
-None was tried. The node would have to hand the namespace to a peer with more memory, and placement would have to leave it there until it is indexed. That is a change to the rules of ownership, and is not small.
-Give all nodes the same memory to avoid it.
+The owner [asks its peers](../../crates/ownership/src/larger_node.rs) every few seconds how much memory they have. If the largest has more, the owner releases the namespace, asks that node to claim it, and sends requests there for 10 s.
+No rule of ownership changed: the model lets an owner leave at any time, and any node claim. A node also declines to be the heir of a tail that exceeds its memory for backlogs, so the namespace comes back only once it is indexed.
+
+The test, which is the case that first showed the bug, failed without the fix and passes with it. It now also writes, indexes and counts the rows.
+
+## Cost
+
+Peers have a new message, which a node of an older build declines, so it is not chosen. Requests get a 503 until the move, and again if the larger node releases the namespace before it is indexed.
+A namespace that comes back with nobody having opened it may have killed the larger node. So each further move waits twice as long, from 10 s up to an hour.
+
+## Attempts to break it
+
+None yet by someone else.

@@ -1,9 +1,8 @@
 # A witness that was away holds a request's old note against it
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `the_death_of_a_node_that_had_answered_is_not_held_against_a_request` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** If a node is paused or cut off while an SDK's resend is answered, and all the nodes that heard of that answer then end, a further resend of the same bytes within five minutes can be given up as deadly, with a final 503. Nothing is lost or applied twice. `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted` is expected to fail.
+- **Test:** `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/deadly_requests.rs`
 
 ## How it showed
 
@@ -20,16 +19,23 @@ The record does not show which notes the witnesses held, so the test stages this
 Witnesses remember for five minutes which nodes had a request before it was served. A router drops a note if any witness says so of its node. A new attempt at that node erases the memory, so the new note counts.
 No clocks are compared, since the witness that was away may have been frozen.
 
-The test fails without the fix and passes with it. The run that first showed the bug cannot be replayed.
+That was not enough once all who knew better had ended. A witness can miss the news in three ways, and each now has its remedy:
+
+- It is out of the roster, where nobody tells it anything. So its notes end with its incarnation.
+- The message fails. So the router repeats it for a minute, with its age, by which it leaves newer notes alone.
+- Nodes that joined have displaced it as a witness. So the eight best-ranked nodes are told, and not four.
+
+Each test fails without its part of the fix and passes with it. The run that first showed the bug cannot be replayed.
 
 ## Cost
 
-A witness keeps up to 10,000 such memories, and forgets some at random beyond that. An old note still counts if all the other witnesses have forgotten, or have been restarted.
+A witness keeps up to 10,000 such memories, and forgets some at random beyond that. If every witness is evicted between two resends of a deadly request, the deaths before that no longer count.
+A witness that stays a member keeps its note if the router cannot reach it for that minute, or dies first. If the other witnesses then all end, one death counts that should not, as in [innocent_resend_refused](innocent_resend_refused.md).
 If a node has served some bytes, the same bytes kill it within five minutes, and a witness misses the note of that attempt, then that death does not count.
 
 ## What failed
 
-Two other ways were weighed. A router that repeats its message may die first. A witness that drops its notes when it is evicted would let a deadly request kill more nodes.
+The first fix, by memories alone, left the case under "Attempts to break it". Dropping notes after every pause was weighed and not built: a request that exhausts a machine's memory can stall all its witnesses.
 
 ## Attempts to break it
 
@@ -37,5 +43,5 @@ Someone else read it, and found no way to shelter a deadly request beyond those 
 
 At `c0564387` the check broke W4 in the same way again, once in eight runs, in `starved` 311096. A resend of a branch reached a node 0.8 s after that node had evicted the three others, and 0.1 s after the first of them had joined again.
 It got a 200 while that one was paused for a second. The node that had answered was killed 4.6 s later, and its predecessor had been killed 23 s before the resend. A late resend, 22 s after the 200, was told that two nodes had died with it.
-By reading, only the witnesses of the attempt that was served are told so, and here those were at most the paused node and the one that was then killed. That is the case under "Cost": an old note outlived all who knew better.
-The record does not show the witnesses' notes. The expected failure stages that cause, by restarting the other witnesses. No fix for it has been tried.
+By reading, only the witnesses of the attempt that was served are told so, and here those were at most the paused node and the one that was then killed. An old note outlived all who knew better.
+The record does not show the witnesses' notes. The second test stages that cause, by restarting the other witnesses. The rest of the fix came after this.
