@@ -125,6 +125,9 @@ fn describe(test: &Filter) -> String {
     match test {
         Filter::IsNull(_) => "is null, from its column".into(),
         Filter::In(_, list) => format!("is one of {} values, from its column", list.len()),
+        Filter::Tokens(_, test) if test.is_of_marks() => {
+            "has doubtful initials, from its text index".into()
+        }
         Filter::Tokens(_, test) => format!("has {}, from its text index", describe_tokens(test)),
         Filter::Value(_, test) => {
             let what = match **test {
@@ -132,6 +135,7 @@ fn describe(test: &Filter) -> String {
                 ValueTest::Pattern(_) => "matches a pattern",
                 ValueTest::Fuzzy(_) => "nearly holds a text",
                 ValueTest::Phrases(_) => "has a word in the place of each dropped one",
+                ValueTest::Verbatim { .. } => "has those words with doubtful initials kept apart",
                 ValueTest::InFragment(..) => "has those in one sentence or paragraph",
             };
             format!("{what}, reading each row that the other tests leave")

@@ -107,7 +107,7 @@ pub enum Value {
 
 impl Value {
     /// Its elements that are strings.
-    pub fn texts(&self) -> impl Iterator<Item = &str> {
+    pub fn texts(&self) -> impl Iterator<Item = &str> + Clone {
         self.elements().iter().filter_map(Scalar::as_text)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_governor::within;
-use freshet_model::{Error, Filter};
+use freshet_model::{Error, Filter, Scalar, Value};
 
 use crate::fixture::{LIBRARY, Namespace, assert_refusals};
 
@@ -262,6 +262,94 @@ fn a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_in
     let phrase = |query, text| finds("ContainsTokenSequence", query, text);
     assert!(phrase("of N. Y courts", "of N.Y. courts") && phrase("J. P Morgan", "J.P. Morgan"));
     assert!(!phrase("Schedule D", "Schedule D.C. shall") && !phrase("A.I.", "§ 2(a)(i)"));
+}
+
+/// The places at which a phrase may be cut from `words`: all but those inside a name whose spaced
+/// initials each have their period.
+fn cuts(words: &[&str]) -> Vec<usize> {
+    let is_initial =
+        |word: &str| word.len() == 2 && word.ends_with('.') && !word.starts_with(['v', 'V']);
+    let is_inside =
+        |at: usize| is_initial(words[at - 1].trim_start_matches('(')) && is_initial(words[at]);
+    (0..=words.len()).filter(|at| [0, words.len()].contains(at) || !is_inside(*at)).collect()
+}
+
+#[test]
+fn a_legal_query_finds_the_random_text_that_it_was_copied_from() {
+    let pieces = "A A. a B B. C C. C, D. I I. N. S S. U U. Y v. V. V (B. U.S. U.S B.C. A.I. J.P \
+                  15 2d § the in Exhibit Roe ROE held court yet, (a) O'Brien B's";
+    let pieces = Vec::from_iter(pieces.split_whitespace());
+    let mut state = 1u64;
+    let mut below = |end: usize| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) as usize % end
+    };
+    for options in ["", r#", "remove_stopwords": true, "stemming": true"#] {
+        let namespace = Namespace::with(&format!(
+            r#"{{"schema": {{"text": {{"type": "string", "full_text_search":
+                {{"tokenizer": "legal"{options}}}}}}}, "upsert_rows": [{{"id": 1, "text": "a"}}]}}"#
+        ));
+        // Neither a prefix nor `A. S` finds a stop word such as `A. S.`.
+        let (mut document, keeps_all) = (namespace.documents[0].clone(), options.is_empty());
+        for _ in 0..3000 {
+            let words = Vec::from_iter((0..2 + below(7)).map(|_| pieces[below(pieces.len())]));
+            let (text, cuts) = (words.join([" ", "\u{a0}", "  "][below(3)]), cuts(&words));
+            document.attributes[0].1 = Value::Scalar(Scalar::String(text.as_str().into()));
+            let first = below(cuts.len() - 1);
+            let last = first + 1 + below(cuts.len() - 1 - first);
+            let middle = first + below(last - first);
+            let cut = |from: usize, to: usize| words[cuts[from]..cuts[to]].join(" ");
+            let (whole, left, right) = (cut(first, last), cut(first, middle), cut(middle, last));
+            let bare = if keeps_all { whole.trim_end_matches(['.', ',']) } else { &whole };
+            for test in [
+                format!(r#""ContainsTokenSequence", "{whole}""#),
+                format!(r#""ContainsTokenSequence", "{bare}""#),
+                format!(r#""ContainsAllTokens", "{bare}""#),
+                format!(r#""ContainsAllTokens", "{whole}", {{"last_as_prefix": {keeps_all}}}"#),
+                format!(r#""ContainsNear", ["{left}", "{right}"], {{"within": 0}}"#),
+                format!(
+                    r#""ContainsNear", [{{"any": ["x", "{right}"]}}, "{left}"], {{"same": "paragraph"}}"#
+                ),
+            ] {
+                // A text without tokens matches nothing, and `ContainsNear` refuses it.
+                let Ok(filter) = bind(&namespace, &format!(r#"["text", {test}]"#)) else {
+                    continue;
+                };
+                let is_found = filter.matches(&document) && !filter.locate(&text).is_empty();
+                assert!(is_found || filter == Filter::Or(Vec::new()), "{test} in {text}{options}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_phrase_of_stop_words_matches_by_the_reading_that_joins_its_letters() {
+    let schema = r#"{"full_text_search": {"tokenizer": "legal", "remove_stopwords": true}}"#;
+    let table = r#"AA cells | "ContainsTokenSequence", "A. A the"
+                            | "ContainsTokenSequence", "A the""#;
+    assert_matches(schema, "AA cells, AA, a a the", table);
+}
+
+#[test]
+fn letters_are_kept_apart_only_in_a_text_that_leaves_them_in_doubt() {
+    let table = r#"
+        the S. E. C. B sued | "ContainsTokenSequence", "B sued"
+        the S. E. C. B sued | "ContainsAllTokens", "sued B"
+        the S. E. C. B sued | "ContainsAnyToken", "B"
+        the S. E. C. B sued, the S. E. C. | "ContainsTokenSequence", "the S. E. C"
+        the S. E. C. | "ContainsTokenSequence", "the SEC"
+        | "ContainsTokenSequence", "the B"
+        | "ContainsTokenSequence", "S. E. C. sued"
+        Roe v. A. Smith | "ContainsTokenSequence", "V. A."
+        | "ContainsTokenSequence", "A. I."
+        | "ContainsTokenSequence", "U. S."
+        | "ContainsTokenSequence", "C. 78j""#;
+    let texts = "the S. E. C. B sued, the S. E. C., Roe v. A. Smith, 2(v)(a)(i), 15 U. S. C. 78j, SECB sued";
+    assert_matches(
+        r#"{"type": "string", "full_text_search": {"tokenizer": "legal"}}"#,
+        texts,
+        table,
+    );
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod score;
 mod table;
 mod text;
 mod vector;
+mod verbatim;
 mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest};

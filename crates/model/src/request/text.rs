@@ -65,7 +65,7 @@ pub enum Reach {
 type Tokens = Vec<(String, Position)>;
 
 /// A [`NearPhrase`] after analysis.
-enum Analysed {
+pub(super) enum Analysed {
     /// The tokens, and how many words there were with the dropped ones.
     Words(Tokens, Position),
     Prefix(String),
@@ -87,7 +87,7 @@ impl Analysed {
 
 /// Whether a phrase keeps the places of the words that were dropped at its ends.
 #[derive(Clone, Copy, PartialEq)]
-enum Ends {
+pub(super) enum Ends {
     Kept,
     Trimmed,
 }
@@ -99,6 +99,7 @@ pub(super) struct TextField<'a> {
     purpose: Purpose,
     pub attribute: AttributeId,
     pub options: TextOptions,
+    pub analysis: Analysis,
 }
 
 impl<'a> TextField<'a> {
@@ -107,7 +108,8 @@ impl<'a> TextField<'a> {
         let found = schema.attribute(binder.resolve(name)).map(|(id, it)| (id, it.text_options()));
         let problem = match found {
             Some((attribute, Some(options))) => {
-                return Ok(Self { name, context, purpose, attribute, options });
+                let analysis = options.analysis();
+                return Ok(Self { name, context, purpose, attribute, options, analysis });
             }
             None if name != "id" && schema.vector_named(name).is_none() => {
                 "attribute not found in schema"
@@ -131,7 +133,7 @@ impl<'a> TextField<'a> {
         tokens.into_iter().for_each(|(token, _)| *counts.entry(token).or_insert(0) += 1);
         let bm25 = Score::Bm25(Bm25 {
             attribute: self.attribute,
-            analysis: self.options.analysis(),
+            analysis: self.analysis,
             parameters: self.options.parameters,
             terms: counts.into_iter().collect(),
         });
@@ -143,6 +145,18 @@ impl<'a> TextField<'a> {
     }
 
     pub fn bind_filter(&self, request: &TokenRequest) -> Result<Filter, Error> {
+        let filter = self.bind_tokens(request)?;
+        if !self.analysis.is_legal() || filter == Filter::Or(Vec::new()) {
+            return Ok(filter);
+        }
+        Ok(only_or([filter].into_iter().chain(self.bind_verbatim(request)?).collect(), Filter::Or))
+    }
+
+    pub(super) fn with_analysis(&self, analysis: Analysis) -> Self {
+        Self { analysis, ..*self }
+    }
+
+    fn bind_tokens(&self, request: &TokenRequest) -> Result<Filter, Error> {
         let of_words = |Keywords { text, last_as_prefix }: &Keywords, rule: TokenRule| {
             self.check_nothing_lost(text, *last_as_prefix)?;
             let mut filters = Vec::new();
@@ -173,7 +187,7 @@ impl<'a> TextField<'a> {
                 refuse!("`within` may be at most {MAX_NEAR_WITHIN}")
             }
             Reach::Within(within) => Ok(self.within(operands, within as u32, ordered)),
-            Reach::Same(_) if self.options.analysis().is_pre_tokenized() => {
+            Reach::Same(_) if self.analysis.is_pre_tokenized() => {
                 refuse!("`same` cannot be used with `pre_tokenized_array`")
             }
             Reach::Same(fragmenting) => {
@@ -215,11 +229,11 @@ impl<'a> TextField<'a> {
         let mut analyse = |phrase: &NearPhrase| {
             let (count, analysed) = match phrase {
                 NearPhrase::Words(text) => {
-                    (self.tokens(text, self.options.analysis())?.len(), self.phrases(text)?)
+                    (self.tokens(text, self.analysis)?.len(), self.phrases(text)?)
                 }
                 NearPhrase::Prefix(word) => {
                     self.check_length(word)?;
-                    match &self.tokens(word, self.options.analysis().for_prefix())?[..] {
+                    match &self.tokens(word, self.analysis.for_prefix())?[..] {
                         [] => return Err(too_few()),
                         [(prefix, _)] => (1, vec![Analysed::Prefix(prefix.clone())]),
                         _ => refuse!("a `prefix` must be one word, not {word}"),
@@ -239,21 +253,25 @@ impl<'a> TextField<'a> {
         operands.iter().map(operand).collect()
     }
 
-    /// One for each reading.
+    /// One for each reading that has a token.
     fn phrases(&self, text: &Literal) -> Result<Vec<Analysed>, Error> {
         self.check_nothing_lost(text, false)?;
-        let analysis = self.options.analysis();
+        let analysis = self.analysis;
         let phrase = |text: &Cow<'_, Literal>| {
             let words = self.tokens(text, analysis.for_prefix())?.len();
             Ok(Analysed::Words(self.tokens(text, analysis)?, words as Position))
         };
-        self.readings(text)?.iter().map(phrase).collect()
+        let mut phrases =
+            self.readings(text)?.iter().map(phrase).collect::<Result<Vec<_>, Error>>()?;
+        // All the words of one reading may be dropped, and not those of another.
+        phrases.retain(|it| !matches!(it, Analysed::Words(tokens, _) if tokens.is_empty()));
+        Ok(phrases)
     }
 
     /// `text`, and its [other spellings](other_readings) if they have other tokens and drop no more
     /// words, since a dropped word would match any.
     fn readings<'t>(&self, text: &'t Literal) -> Result<Vec<Cow<'t, Literal>>, Error> {
-        let (analysis, mut readings) = (self.options.analysis(), vec![Cow::Borrowed(text)]);
+        let (analysis, mut readings) = (self.analysis, vec![Cow::Borrowed(text)]);
         let Some(query) = as_str(text).filter(|_| analysis.is_legal()) else { return Ok(readings) };
         let dropped = |text: &Literal, kept: &Tokens| {
             self.tokens(text, analysis.for_prefix()).map(|words| words.len() - kept.len())
@@ -276,7 +294,7 @@ impl<'a> TextField<'a> {
             return Ok(());
         }
         self.check_length(text)?;
-        let (name, analysis) = (self.name, self.options.analysis());
+        let (name, analysis) = (self.name, self.analysis);
         let tokens = self.tokens(text, analysis)?;
         if tokens.is_empty() {
             refuse!("a write cannot be filtered by `{name}`: {text} has no tokens");
@@ -292,7 +310,7 @@ impl<'a> TextField<'a> {
     }
 
     fn check_length(&self, text: &Literal) -> Result<(), Error> {
-        let analysis = self.options.analysis();
+        let analysis = self.analysis;
         let count = |analysis| self.tokens(text, analysis).map(|tokens| tokens.len());
         if self.purpose == Purpose::Write && count(analysis)? < count(analysis.with_any_length())? {
             refuse!(
@@ -304,7 +322,7 @@ impl<'a> TextField<'a> {
         Ok(())
     }
 
-    fn near(
+    pub(super) fn near(
         &self,
         operands: &[Vec<Analysed>],
         within: u32,
@@ -341,14 +359,14 @@ impl<'a> TextField<'a> {
         test
     }
 
-    fn test(
+    pub(super) fn test(
         &self,
         words: &[(String, Position)],
         prefixes: Vec<String>,
         rule: TokenRule,
     ) -> TokenTest {
         let terms = distinct(words.iter().map(|(token, _)| token.clone()).collect());
-        TokenTest { analysis: self.options.analysis(), terms, prefixes: distinct(prefixes), rule }
+        TokenTest { analysis: self.analysis, terms, prefixes: distinct(prefixes), rule }
     }
 
     /// A test that has nothing to look for matches nothing.
@@ -360,12 +378,12 @@ impl<'a> TextField<'a> {
     }
 
     /// The tokens of the finished words, and the unfinished last word if there is one.
-    fn split_prefix(
+    pub(super) fn split_prefix(
         &self,
         text: &Literal,
         last_as_prefix: bool,
     ) -> Result<(Tokens, Option<String>), Error> {
-        let analysis = self.options.analysis();
+        let analysis = self.analysis;
         let mut tokens = self.tokens(text, analysis)?;
         if last_as_prefix
             && let Some((prefix, last)) = self.tokens(text, analysis.for_prefix())?.pop()
@@ -376,7 +394,7 @@ impl<'a> TextField<'a> {
         Ok((tokens, None))
     }
 
-    fn tokens(&self, text: &Literal, analysis: Analysis) -> Result<Tokens, Error> {
+    pub(super) fn tokens(&self, text: &Literal, analysis: Analysis) -> Result<Tokens, Error> {
         let Self { name, context, .. } = self;
         let elements: Option<Vec<&str>> = match (text, analysis.is_pre_tokenized()) {
             (Literal::List(elements), true) => elements.iter().map(as_str).collect(),
@@ -408,11 +426,11 @@ impl<'a> TextField<'a> {
     }
 }
 
-fn only_or<T>(mut parts: Vec<T>, combine: fn(Vec<T>) -> T) -> T {
+pub(super) fn only_or<T>(mut parts: Vec<T>, combine: fn(Vec<T>) -> T) -> T {
     if parts.len() == 1 { parts.remove(0) } else { combine(parts) }
 }
 
-fn as_str(literal: &Literal) -> Option<&str> {
+pub(super) fn as_str(literal: &Literal) -> Option<&str> {
     if let Literal::String(text) = literal { Some(text) } else { None }
 }
 

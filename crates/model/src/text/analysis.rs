@@ -4,6 +4,7 @@
 //! its traps, so that no text and no options can cause a panic or make one call affect another.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use alyze::analyze::{
@@ -12,13 +13,15 @@ use alyze::analyze::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::legal::LegalText;
+use super::doubts::{Doubts, add_marks};
+use super::legal::{LegalText, with_plain_characters};
 
 /// Where a token is. The high half counts an array's elements, and the low half the words in one,
 /// dropped words included. So words of different elements are never near each other.
 pub type Position = u64;
 
 const ELEMENT_SHIFT: u32 = 32;
+const MARKED_BYTE_NANOS: u64 = 5;
 const GREEK_WORD_NANOS: u64 = 500;
 
 /// How text is split into words.
@@ -102,6 +105,9 @@ pub struct Analysis {
     pub(super) stop_words: Option<Language>,
     pub(super) stemming: Option<Language>,
     pub(super) ascii_folding: bool,
+    /// Whether doubtful letters stay apart. No index is built so.
+    #[serde(skip)]
+    pub(super) letters_apart: bool,
 }
 
 thread_local! {
@@ -116,8 +122,8 @@ impl Analysis {
     /// Raised whenever the same options would give other tokens, or an index's lists are laid out
     /// otherwise, so that indexes are rebuilt.
     const VERSION: u32 = 2;
-    /// The same for the `legal` tokenizer, whose rules have changed twice more.
-    const LEGAL_VERSION: u32 = Self::VERSION + 2;
+    /// The same for the `legal` tokenizer, whose rules have changed three times more.
+    const LEGAL_VERSION: u32 = Self::VERSION + 3;
 
     /// What an index stores to say how it was built. Equal names mean equal tokens.
     pub fn name(&self) -> String {
@@ -144,12 +150,39 @@ impl Analysis {
             stop_words: None,
             stemming: None,
             ascii_folding: false,
+            letters_apart: false,
         }
     }
 
     /// The same, except that no token is dropped for its length.
     pub(crate) fn with_any_length(self) -> Self {
         Self { max_token_length: None, ..self }
+    }
+
+    /// The same, except that no word is dropped.
+    pub(crate) fn with_every_word(self) -> Self {
+        Self { stop_words: None, ..self.with_any_length() }
+    }
+
+    /// The same, except that letters which are [in doubt](Doubts) are never joined.
+    pub(crate) fn with_letters_apart(self) -> Self {
+        Self { letters_apart: true, ..self }
+    }
+
+    /// What is in doubt about the letters of a `query` to the `legal` tokenizer.
+    pub(crate) fn doubts(&self, query: &str, is_phrase: bool) -> Doubts {
+        with_plain_characters(query, |query| Doubts::of(query, is_phrase))
+    }
+
+    /// The terms that an index has for a value's `elements` beside its tokens. They mark the letters
+    /// that the `legal` tokenizer joins or parts by a guess, and have no position.
+    pub fn marks<'a>(&self, elements: impl IntoIterator<Item = &'a str>) -> BTreeSet<String> {
+        let mut marks = BTreeSet::new();
+        for text in elements.into_iter().take_while(|_| self.is_legal()) {
+            freshet_governor::spend(MARKED_BYTE_NANOS * text.len() as u64);
+            with_plain_characters(text, |text| add_marks(text, &mut marks));
+        }
+        marks
     }
 
     /// The analysis of an unfinished word, which is only lowered and folded.
@@ -200,7 +233,8 @@ impl Analysis {
             }
             for (text, element) in elements {
                 let first = element << ELEMENT_SHIFT;
-                let legal = self.is_legal().then(|| LegalText::new(text, with_sources));
+                let legal =
+                    self.is_legal().then(|| LegalText::new(text, with_sources, self.letters_apart));
                 let legal = legal.as_ref();
                 analyzer.analyze(legal.map_or(text, LegalText::as_str), buffer, |token| {
                     let position = first + token.position as u64;

@@ -9,7 +9,7 @@
 use unicode_normalization::UnicodeNormalization;
 
 /// Bounds each look ahead and behind, so that no text takes more than linear time.
-const MAX_GAP: usize = 4;
+pub(super) const MAX_GAP: usize = 4;
 const MAX_CITED_LETTERS: usize = 8;
 const MAX_PARTY_CHARS: usize = 4;
 
@@ -43,7 +43,7 @@ pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a st
     if !is_lone_letter(text) {
         return None;
     }
-    let is_close = |end: usize| text[end..].strip_prefix('.').is_some_and(is_lone_letter);
+    let is_close = |end: usize| is_close(&text[end..]);
     let mut end = 1;
     if let Some(cited) = between_numbers(before, text) {
         end = cited;
@@ -57,6 +57,35 @@ pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a st
         }
     }
     (end > 1).then(|| &text[..end])
+}
+
+/// The lone letters that `text` starts with and that are one word whatever is around them. They are
+/// spaced alike, and if they have spaces, each has its period and none could stand between parties.
+pub(super) fn certain_initials(text: &str) -> Option<&str> {
+    if !is_lone_letter(text) {
+        return None;
+    }
+    let mut rest = &text[1..];
+    if is_close(rest) {
+        while is_close(rest) {
+            rest = &rest[".X".len()..];
+        }
+    } else if !text.starts_with(['v', 'V']) {
+        while let Some(letter) = rest.strip_prefix(". ").map(|gap| skip_gap(gap, b" "))
+            && is_lone_letter(letter)
+            && !letter.starts_with(['v', 'V'])
+            && letter[1..].starts_with('.')
+            && !is_close(&letter[1..])
+        {
+            rest = &letter[1..];
+        }
+    }
+    Some(&text[..text.len() - rest.len()])
+}
+
+/// Whether `rest`, which follows a letter, goes on with a period and another.
+fn is_close(rest: &str) -> bool {
+    rest.strip_prefix('.').is_some_and(is_lone_letter)
 }
 
 /// The end of the letters that stand between a volume and a section or page, as in `15 U.S. C. § 78j`.
@@ -204,7 +233,7 @@ fn skip_gap<'a>(text: &'a str, of: &[u8]) -> &'a str {
     &text[text.bytes().take(MAX_GAP).take_while(|byte| of.contains(byte)).count()..]
 }
 
-fn is_lone_letter(text: &str) -> bool {
+pub(super) fn is_lone_letter(text: &str) -> bool {
     text.starts_with(|first: char| first.is_ascii_alphabetic()) && ends_word(&text[1..])
 }
 

@@ -10,7 +10,7 @@ use freshet_governor::{Scratch, spend};
 use unicode_normalization::char::is_combining_mark;
 use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 
-use super::initials::{ends_word, leading_initials};
+use super::initials::{certain_initials, ends_word, leading_initials};
 
 /// The series of a law report, which some styles print with nothing before it, as in `NY2d`.
 const SERIES: [&str; 4] = ["2d", "3d", "4th", "5th"];
@@ -34,6 +34,14 @@ pub(crate) fn grows_by_more_than(text: &str, limit_bytes: usize) -> bool {
     })
 }
 
+/// What `read` makes of `text` after the first step of rewriting.
+pub(super) fn with_plain_characters<T>(text: &str, read: impl FnOnce(&str) -> T) -> T {
+    if text.is_ascii() {
+        return read(text);
+    }
+    read(&normalize_characters(text, Rewritten::blank(text, false)).text)
+}
+
 /// A text after both steps of rewriting.
 pub(super) struct LegalText {
     characters: Rewritten,
@@ -42,14 +50,11 @@ pub(super) struct LegalText {
 
 impl LegalText {
     /// [`Self::source_of`] works only `with_sources`, which can take ten times the text's memory.
-    pub fn new(text: &str, with_sources: bool) -> Self {
-        let blank = |bytes: usize| Rewritten {
-            with_sources,
-            memory: Scratch::of(bytes as u64),
-            ..Rewritten::default()
-        };
-        let characters = normalize_characters(text, blank(text.len()));
-        let citations = normalize_citations(&characters.text, blank(characters.text.len()));
+    /// With `letters_apart`, only those initials are joined that are one word for certain.
+    pub fn new(text: &str, with_sources: bool, letters_apart: bool) -> Self {
+        let characters = normalize_characters(text, Rewritten::blank(text, with_sources));
+        let blank = Rewritten::blank(&characters.text, with_sources);
+        let citations = normalize_citations(&characters.text, letters_apart, blank);
         Self { characters, citations }
     }
 
@@ -78,6 +83,10 @@ struct Edit {
 }
 
 impl Rewritten {
+    fn blank(source: &str, with_sources: bool) -> Self {
+        Self { with_sources, memory: Scratch::of(source.len() as u64), ..Self::default() }
+    }
+
     fn replace(&mut self, source: Range<usize>, with: impl IntoIterator<Item = char>) {
         let start = self.text.len();
         self.text.extend(with);
@@ -141,14 +150,18 @@ fn joins_previous(character: char) -> bool {
 }
 
 /// Joins initials into one word, makes every other period a break, and sets a series apart.
-fn normalize_citations(text: &str, mut out: Rewritten) -> Rewritten {
+fn normalize_citations(text: &str, letters_apart: bool, mut out: Rewritten) -> Rewritten {
     let mut offset = 0;
     let mut previous = ' ';
     while let Some(character) = text[offset..].chars().next() {
         let rest = &text[offset..];
         let starts_word = !previous.is_alphanumeric() && previous != '\'';
         let mut length = character.len_utf8();
-        if starts_word && let Some(initials) = leading_initials(&text[..offset], rest) {
+        let initials = || match letters_apart {
+            true => certain_initials(rest).filter(|letters| letters.len() > 1),
+            false => leading_initials(&text[..offset], rest),
+        };
+        if starts_word && let Some(initials) = initials() {
             length = initials.len();
             out.replace(
                 offset..offset + length,

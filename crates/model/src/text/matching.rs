@@ -7,6 +7,7 @@ use std::ops::Range;
 use freshet_governor::{Scratch, spend};
 
 use super::analysis::{Analysis, Position};
+use super::doubts::is_mark;
 use super::proximity::Proximity;
 
 /// A token's position and its bytes, in lists that are copied as they grow.
@@ -43,8 +44,22 @@ impl TokenTest {
         self.terms.len() + self.prefixes.len()
     }
 
+    /// Whether it asks for any or all of some [marks](Analysis::marks), and not for tokens.
+    pub fn is_of_marks(&self) -> bool {
+        self.analysis.is_legal() && self.terms.first().is_some_and(|term| is_mark(term))
+    }
+
     /// Whether the text made of `elements` passes.
     pub fn matches<'a>(&self, elements: impl IntoIterator<Item = &'a str>) -> bool {
+        if self.is_of_marks() {
+            let marks = self.analysis.marks(elements);
+            let mut found = self.terms.iter().map(|term| marks.contains(term));
+            return if self.rule == TokenRule::Any {
+                found.any(|it| it)
+            } else {
+                found.all(|it| it)
+            };
+        }
         let (elements, mut memory) = (Vec::from_iter(elements), Scratch::default());
         self.holds(&self.positions(&elements, &mut memory, |_, _| {}))
     }

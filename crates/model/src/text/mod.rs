@@ -6,6 +6,7 @@
 mod analysis;
 mod automaton;
 mod compiling;
+mod doubts;
 mod fragments;
 mod initials;
 mod legal;
@@ -15,6 +16,7 @@ mod pattern;
 mod proximity;
 
 pub use self::analysis::{Analysis, Language, Position, Tokenizer};
+pub(crate) use self::doubts::Doubts;
 pub use self::fragments::Fragmenting;
 pub use self::initials::other_readings;
 pub(crate) use self::legal::grows_by_more_than;

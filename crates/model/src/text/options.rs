@@ -129,6 +129,7 @@ impl TextOptions {
     /// How texts and queries become tokens. Options that make no difference to that are left out.
     pub fn analysis(&self) -> Analysis {
         Analysis {
+            letters_apart: false,
             tokenizer: match self.tokenizer {
                 Tokenizer::WordV3 => Tokenizer::WordV4,
                 other => other,

@@ -42,12 +42,15 @@ pub(crate) struct Inverted {
     pub lists: Extent,
     /// For each posting of each term, the distance of each position from the one before.
     pub positions: Extent,
+    /// The index of the texts' [marks](Analysis::marks), unless they have none.
+    pub marks: Option<Box<Inverted>>,
 }
 
 impl Inverted {
-    /// The size of its terms, lists and positions.
+    /// The size of its terms, lists and positions, with those of its marks.
     pub fn bytes(&self) -> u64 {
-        (term_bytes(&self.terms) + self.lists.len() + self.positions.len()) as u64
+        let marks = self.marks.as_ref().map_or(0, |it| it.bytes());
+        (term_bytes(&self.terms) + self.lists.len() + self.positions.len()) as u64 + marks
     }
 }
 
@@ -80,6 +83,7 @@ pub(super) struct Inverter {
     /// What the runs leave of its room. `None` once they have outgrown it.
     room_bytes: Option<u64>,
     table: HashMap<Box<str>, Sightings>,
+    marks: Option<Box<Inverter>>,
 }
 
 impl Sightings {
@@ -98,16 +102,17 @@ impl Inverter {
             runs: Vec::new(),
             room_bytes: Some(room_bytes),
             table: HashMap::default(),
+            marks: None,
         }
     }
 
-    pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str>) {
+    pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str> + Clone) {
         let mut length = 0;
         if self.room_bytes.is_none() {
             return;
         }
         let analysis = self.analysis;
-        analysis.tokenize(elements, |token, position| {
+        analysis.tokenize(elements.clone(), |token, position| {
             length += 1;
             // No query asks for a longer one, and every prefix that one can ask for is kept.
             let is_cut = token.len() > MAX_GIVEN_TOKEN_BYTES && self.analysis.is_pre_tokenized();
@@ -116,17 +121,31 @@ impl Inverter {
             } else {
                 token
             };
-            if let Some(sightings) = self.table.get_mut(token) {
-                return sightings.add(row, position);
-            }
-            if self.table.len() == MAX_TABLE_TERMS {
-                self.end_run();
-            }
-            if self.room_bytes.is_some() {
-                self.table.entry(token.into()).or_default().add(row, position);
-            }
+            self.add_term(token, row, position);
         });
         self.lengths[row as usize] = length.max(1);
+        let marks = analysis.marks(elements);
+        if !marks.is_empty() {
+            // There are few different marks, so the room for the tokens has enough to spare.
+            let rows = self.lengths.len() as u32;
+            let index =
+                self.marks.get_or_insert_with(|| Self::new(analysis, rows, u64::MAX).into());
+            marks.iter().for_each(|mark| index.add_term(mark, row, 0));
+            index.lengths[row as usize] = marks.len() as u32;
+        }
+    }
+
+    #[inline]
+    fn add_term(&mut self, term: &str, row: u32, position: Position) {
+        if let Some(sightings) = self.table.get_mut(term) {
+            return sightings.add(row, position);
+        }
+        if self.table.len() == MAX_TABLE_TERMS {
+            self.end_run();
+        }
+        if self.room_bytes.is_some() {
+            self.table.entry(term.into()).or_default().add(row, position);
+        }
     }
 
     fn end_run(&mut self) {
@@ -138,9 +157,10 @@ impl Inverter {
     /// `None` if the runs and the [`COPIES`] of the index do not fit its room.
     pub fn finish(mut self) -> Result<Option<Inverted>, Damaged> {
         self.end_run();
-        let Self { analysis, lengths, runs, table, room_bytes } = self;
+        let Self { analysis, lengths, runs, table, room_bytes, marks } = self;
         let Some(room_bytes) = room_bytes else { return Ok(None) };
         drop(table);
+        let marks = marks.map(|marks| marks.finish()).transpose()?.flatten().map(Box::new);
         let mut unread = Vec::from_iter(runs.iter().map(Vec::as_slice));
         let mut next = BinaryHeap::new();
         for (run, rest) in unread.iter_mut().enumerate() {
@@ -166,7 +186,9 @@ impl Inverter {
         let (lists, positions) = (lists.finish(), writer.positions.finish());
         let (rows, totals) = (lengths.len() as u32, Totals::of(lengths.iter().copied()));
         let lengths = Lengths::new(&lengths);
-        Ok(Some(Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions }))
+        let index =
+            Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions, marks };
+        Ok(Some(index))
     }
 }
 

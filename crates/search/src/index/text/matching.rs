@@ -25,6 +25,9 @@ const MOST_TESTED_WORDS: usize = 1024;
 
 /// The set of rows, hidden or not, that pass `test`.
 pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>, ReadError> {
+    let Some(index) = (if test.is_of_marks() { index.marks() } else { Some(index) }) else {
+        return Ok(vec![0; bitmap::words_for(index.rows())]);
+    };
     let mut round = Round::default();
     let whole = round.attempt(index.lists(test.terms.iter()))?.unwrap_or_default();
     let mut memory = Scratch::of(whole.iter().map(List::resident_bytes).sum());

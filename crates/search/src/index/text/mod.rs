@@ -193,7 +193,7 @@ impl Kind for Texts {
                 }
             }
             if let Some(index) = inverter.finish()? {
-                *room_bytes -= COPIES * index.bytes();
+                *room_bytes = room_bytes.saturating_sub(COPIES * index.bytes());
                 indexes.push((attribute, TailText::new(index)));
             }
         }
@@ -234,7 +234,7 @@ impl Builder for TextsBuilder<'_> {
                 }
             }
             let Some(index) = inverter.finish()? else { continue };
-            text_room_bytes -= COPIES * index.bytes();
+            text_room_bytes = text_room_bytes.saturating_sub(COPIES * index.bytes());
             // Growing a page at a time would copy this index too. The margin is for headers and lengths.
             writer.reserve(index.bytes() as usize / 32 * 33 + rows.len() * size_of::<u32>());
             let index = StoredText::write(&index, writer)?;

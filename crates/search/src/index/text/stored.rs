@@ -60,6 +60,9 @@ pub(crate) struct StoredText {
     has_wide_lengths: bool,
     pub(super) lists: Stream,
     pub(super) positions: Stream,
+    /// An index of its own, since a build that knows no marks would count them as tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) marks: Option<Box<StoredText>>,
     #[serde(skip)]
     pub(super) remembered: Remembered,
 }
@@ -75,6 +78,12 @@ impl StoredText {
             has_wide_lengths: index.lengths.are_wide,
             lists: Stream::write(index.lists.pages(), writer),
             positions: Stream::write(index.positions.pages(), writer),
+            marks: index
+                .marks
+                .as_ref()
+                .map(|it| Self::write(it, writer))
+                .transpose()?
+                .map(Box::new),
             remembered: Remembered::default(),
         })
     }
@@ -98,6 +107,10 @@ impl StoredText {
 
     pub(super) fn check(&self, rows: u32) -> Result<(), Damaged> {
         self.dictionary.check()?;
+        if let Some(marks) = &self.marks {
+            ensure(marks.marks.is_none(), "marks of marks")?;
+            marks.check(rows)?;
+        }
         for Stream { bytes, pages } in self.streams() {
             check_pages(pages, *bytes as usize, PAGE_BYTES, 1)?;
         }
@@ -109,8 +122,10 @@ impl StoredText {
 
     /// All its blocks, which lie end to end.
     pub(super) fn blocks(&self) -> impl Iterator<Item = BlockRef> {
-        let pages = self.streams().into_iter().flat_map(|stream| &stream.pages);
-        self.dictionary.pages.iter().chain(pages).copied()
+        std::iter::once(self).chain(self.marks.as_deref()).flat_map(|index| {
+            let pages = index.streams().into_iter().flat_map(|stream| &stream.pages);
+            index.dictionary.pages.iter().chain(pages).copied()
+        })
     }
 
     pub(super) fn stored_bytes(&self) -> u64 {

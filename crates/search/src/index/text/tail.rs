@@ -18,10 +18,12 @@ pub(crate) struct TailText {
     /// Each term's place in the index. It is never iterated, so its order cannot matter.
     places: HashTable<u32>,
     hasher: RandomState,
+    pub(super) marks: Option<Box<TailText>>,
 }
 
 impl TailText {
-    pub(super) fn new(index: Inverted) -> Self {
+    pub(super) fn new(mut index: Inverted) -> Self {
+        let marks = index.marks.take().map(|marks| Self::new(*marks).into());
         let (terms, hasher) = (index.terms.view(), RandomState::default());
         let hash = |place: &u32| match terms.get(*place as usize) {
             Ok(Key::Bytes(term)) => hasher.hash_one(term),
@@ -31,7 +33,7 @@ impl TailText {
         for place in 0..terms.len() as u32 {
             places.insert_unique(hash(&place), place, hash);
         }
-        Self { index, places, hasher }
+        Self { index, places, hasher, marks }
     }
 
     /// About the memory that it takes.
@@ -44,6 +46,7 @@ impl TailText {
         let tables = size_of_val(&starts[..]) + self.places.allocation_size();
         let lengths = *rows as usize * size_of::<u16>();
         (size_of::<Self>() + term_bytes + tables + lists.len() + positions.len() + lengths) as u64
+            + self.marks.as_ref().map_or(0, |marks| marks.resident_bytes())
     }
 
     pub(super) fn list(&self, term: &[u8]) -> Result<List, Damaged> {

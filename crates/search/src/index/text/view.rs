@@ -58,6 +58,14 @@ impl TextView<'_> {
         }
     }
 
+    /// The index of its texts' marks, unless they have none.
+    pub(super) fn marks(self) -> Option<Self> {
+        match self {
+            Self::Memory(index) => index.marks.as_deref().map(Self::Memory),
+            Self::Stored(index, blocks) => Some(Self::Stored(index.marks.as_deref()?, blocks)),
+        }
+    }
+
     /// All that scoring `terms` takes, when these rows are `hidden`.
     pub fn terms<'t>(
         self,
@@ -163,6 +171,7 @@ impl TextView<'_> {
 
     /// Decodes all of it, and checks that its parts agree.
     pub(super) fn check(index: &StoredText, blocks: Blocks<'_>) -> Result<(), ReadError> {
+        index.marks.iter().try_for_each(|marks| Self::check(marks, blocks))?;
         let view = TextView::Stored(index, blocks);
         let stored_lengths = index.lengths(blocks)?;
         let lengths = Vec::from_iter((0..view.rows()).map(|row| stored_lengths.get(row)));

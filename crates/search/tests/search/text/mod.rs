@@ -306,6 +306,37 @@ fn a_text_of_more_than_65535_tokens_has_its_exact_length() {
 }
 
 #[test]
+fn an_index_knows_which_rows_have_doubtful_initials_and_counts_no_word_for_that() {
+    let mut world = World::new(1, 4);
+    let setting = Some(r#"{"tokenizer": "legal"}"#.into());
+    Arc::make_mut(&mut world.table.schema).attributes[0].full_text_search = setting;
+    let texts = ["the S. E. C. B sued", "Roe v. A. Smith", "the SECB sued", "2(v)(a)"];
+    let documents = Vec::from_iter((0..).zip(texts).map(|(id, text)| {
+        let attributes = vec![(TEXTS[0], Value::Scalar(Scalar::String(text.into())))];
+        Document { id: Id(Scalar::Uint(id)), vectors: Vectors::NONE, attributes }
+    }));
+    world.table.write(documents.clone(), Vec::new());
+    let options = world.table.schema.attributes[0].text_options().unwrap();
+    let (attribute, analysis, parameters) = (TEXTS[0], options.analysis(), options.parameters);
+    for _ in ["in the tail", "in a segment"] {
+        for (text, document) in texts.iter().zip(&documents).take(2) {
+            let terms = Vec::from_iter(analysis.marks([*text]));
+            let test = TokenTest { analysis, terms, prefixes: Vec::new(), rule: TokenRule::All };
+            let by_id = Ranking::Field { field: Field::Id, descending: false };
+            let query = rows(Some(Filter::Tokens(attribute, Arc::new(test))), by_id, 9);
+            let found = world.table.query(&query).into_rows();
+            assert!(found.iter().map(|it| &it.document.id).eq([&document.id]));
+        }
+        let terms = vec![("sued".into(), 1)];
+        let score = Score::Bm25(Bm25 { attribute, analysis, parameters, terms });
+        let found = world.table.query(&rows(None, Ranking::Score(score), 9)).into_rows();
+        assert!(found.len() == 2 && found[0].distance == found[1].distance);
+        world.table.fold_all();
+    }
+    assert!(world.verify());
+}
+
+#[test]
 fn a_computed_keyword_score_is_never_judged_beside_entries_in_doubt() {
     let mut world = World::indexed(0, 10);
     let (attribute, options) = world.text_attribute();
