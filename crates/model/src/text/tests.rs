@@ -201,7 +201,8 @@ fn a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_init
 #[test]
 #[should_panic(expected = "known bug two_initials_before_a_word")]
 fn a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name() {
-    // These have the shape of `the N. L. R. B held`, where they must be joined.
+    // These have the shape of `the N. L. R. B held`, where they must be joined. A token filter finds
+    // the letter all the same, but BM25 knows only tokens.
     let is_found = tokens(LEGAL, "the S. E. C. B sued").ends_with(":b 3:sued");
     assert!(is_found, "known bug two_initials_before_a_word");
 }
@@ -209,7 +210,7 @@ fn a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name() {
 #[test]
 fn only_indexes_whose_tokens_have_changed_are_rebuilt() {
     let name = |setting| TextOptions::parse(setting, None).unwrap().analysis().name();
-    assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[4,"));
+    assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[5,"));
 }
 
 #[test]
