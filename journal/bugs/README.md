@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 208: 11 open, 11 partly fixed, 185 fixed, 1 refuted.
+There are 210: 11 open, 11 partly fixed, 187 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -79,6 +79,7 @@ There are 208: 11 open, 11 partly fixed, 185 fixed, 1 refuted.
 | [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
 | [other_receipts](other_receipts.md) | fixed | wrong answer | Receipts were accepted under another object's name, so a keyed write was applied twice |
 | [paging](paging.md) | fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
+| [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
@@ -160,6 +161,7 @@ There are 208: 11 open, 11 partly fixed, 185 fixed, 1 refuted.
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
 | [overtime_misjudged](overtime_misjudged.md) | fixed | lost service | A long query was cut off if it went through a third node, and one that stood still got its 503 late |
+| [phrase_of_stop_words](phrase_of_stop_words.md) | fixed | lost service | A legal phrase of stop words whose letters could be one name made the query panic |
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
 | [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |
 | [readings_uncharged](readings_uncharged.md) | fixed | lost service | The other readings of a legal query took memory that nothing counted |

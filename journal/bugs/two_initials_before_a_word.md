@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters`, `two_spaced_initials_of_a_jurisdiction_need_no_last_period`, `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` and `a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials` in `crates/model/src/text/tests.rs`; `a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_initials` in `crates/api/tests/wire/filters.rs`
-- **Left:** Letters that could as well end one sentence and begin the next stay two words, so the phrase `B.C. courts` does not find `B. C courts`, nor `J.P. Morgan` `J. P Morgan`. Joining them would hide the parties of `A sold to B. C sued`. Letters that are far likelier to be one name are joined, so the phrase `B sued` does not find `the S. E. C. B sued`, which has the shape of `the N. L. R. B held`. With `remove_stopwords`, a phrase that ends at such a letter `A` or `I` can miss its own words. `two_spaced_initials_without_the_last_period_are_one_word_before_any_other` and `a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name` are expected to fail.
+- **Left:** Letters that could as well end one sentence and begin the next stay two words, so the phrase `B.C. courts` does not find `B. C courts`, nor `J.P. Morgan` `J. P Morgan`. Joining them would hide the parties of `A sold to B. C sued`. Letters that are far likelier to be one name are joined. Token filters find them apart all the same, but BM25 gives nothing for the `B` of `the S. E. C. B sued`, which has the shape of `the N. L. R. B held`. `two_spaced_initials_without_the_last_period_are_one_word_before_any_other` and `a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name` are expected to fail.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ The tests fail without these two changes, and both cases now pass on a real node
 
 ## Cost
 
-`legal` indexes have version 4. Those of `2dae3d4` and of `f357e41` are rebuilt by themselves, [at the same cost as before](small_promises.md). A query with such letters has up to nine readings, and [is charged for them](readings_uncharged.md).
+`legal` indexes got version 4. Those of `2dae3d4` and of `f357e41` are rebuilt by themselves, [at the same cost as before](small_promises.md). A query with such letters has up to nine readings, and [is charged for them](readings_uncharged.md).
 While a node and an indexer differ in that version, the indexer rebuilds an index again and again in vain, and a 409 lasts until both have been upgraded.
 `N.Y. courts` does not find `of N. Y courts`, as at `2dae3d4`, though `f357e41` found it. To miss the very words of a text is worse than to miss another spelling of them.
 
@@ -48,7 +48,7 @@ The author of that miss's fix had `2dae3d4` and `f357e41` each index fifteen suc
 Every phrase found all that `2dae3d4` had found. Of what `f357e41` had found, only the spelling named under Cost was lost. The case of [small_promises](small_promises.md) still holds.
 
 Someone else cut 869 queries out of 1,500 random texts of letters, initials and short words, with and without stop words. All were run as phrases, and about 250 as tokens, prefixes, negations, `ContainsNear` and BM25. Each gave one answer on the segments
-of `f357e41`, unindexed, and after the rebuild. Many that begin or end inside joined letters miss their own text, as Left says: 293 did, against 324 at `f357e41` and 186 at `2dae3d4`. For five queries, a delete by each token filter or its negation took just
+of `f357e41`, unindexed, and after the rebuild. Many that begin or end inside joined letters miss their own text, which is [now fixed](phrase_misses_its_text.md): 293 did, against 324 at `f357e41` and 186 at `2dae3d4`. For five queries, a delete by each token filter or its negation took just
 the rows that the query gave. During a rebuild, 20,000 rows were answered rightly, and 120,000 got a 409 until a second after an indexer of the new build had started. The two later changes came after these runs.
 
 A third person read those two changes, and ran six texts such as `the U. S. B sued` as phrases on real processes. Each found its own row. No-break spaces were not run.
