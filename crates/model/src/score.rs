@@ -113,8 +113,13 @@ impl Curve {
     pub fn at(self, x: f64) -> f64 {
         let x = if x > 0.0 { x } else { 0.0 };
         // In this form an overflow gives 0 or 1, where the usual one would divide infinities.
-        let ratio = if self.decays { x / self.midpoint } else { self.midpoint / x };
-        let power = if self.exponent == 1.0 { ratio } else { ratio.powf(self.exponent) };
+        let (above, below) = if self.decays { (x, self.midpoint) } else { (self.midpoint, x) };
+        let power = match above / below {
+            ratio if self.exponent == 1.0 => ratio,
+            ratio if self.exponent > 1.0 || ratio.is_normal() => ratio.powf(self.exponent),
+            // A ratio that no float holds can still have a root near 1.
+            _ => above.powf(self.exponent) / below.powf(self.exponent),
+        };
         1.0 / (1.0 + power)
     }
 }

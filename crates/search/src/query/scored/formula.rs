@@ -3,22 +3,24 @@
 //! A leaf is one term of a keyword query, one filter, or one function of a single attribute. Usually
 //! no score exceeds the sum of its leaves, so that sum can rule a row out before its score is known.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use freshet_model::{Bm25, Curve, Field, Filter, Measure, Number, Score, Worth};
 
 use crate::index::text::{Ceiling, Terms};
 
-/// Far above the greatest score that a reply can hold, and far below any overflow.
-const MAX_WEIGHT: f64 = 1e200;
+/// The weights that a leaf can carry with no risk that its own arithmetic overflows or underflows.
+const LEAF_WEIGHTS: RangeInclusive<f64> = 1e-200..=1e200;
 
-/// How leaves combine. Weights have been multiplied into them.
+/// How leaves combine. Weights have been multiplied into them, where that changes no score.
 enum Node {
     Query(usize),
     Filter(usize),
     Function(usize),
     Sum(Vec<Node>),
     Max(Vec<Node>),
+    /// With an outer weight and an inner one, whose product may be no float.
+    Product(f64, f64, Box<Node>),
     /// With its weight, and the functions under it.
     Curve(Curve, f64, Range<usize>, Box<Node>),
 }
@@ -83,7 +85,12 @@ impl Formula {
             Score::Sum(parts) => Node::Sum(all(parts)),
             Score::Max(parts) => Node::Max(all(parts)),
             Score::Product(factor, part) => {
-                self.flatten(*part, (weight * factor).min(MAX_WEIGHT), filters)
+                let is_safe = LEAF_WEIGHTS.contains(&(weight * factor)) && !may_cancel(&part);
+                if is_safe || weight == 0.0 || factor == 0.0 {
+                    return self.flatten(*part, weight * factor, filters);
+                }
+                self.is_bounded = false;
+                Node::Product(weight, factor, Box::new(self.flatten(*part, 1.0, filters)))
             }
             Score::Constant(value) => {
                 let always = Box::new(Score::Filter(Filter::And(Vec::new())));
@@ -152,9 +159,21 @@ impl Formula {
             Node::Function(at) => worths[*at],
             Node::Sum(parts) => Worth::sum(parts.iter().map(value)),
             Node::Max(parts) => Worth::max(parts.iter().map(value)),
+            Node::Product(outer, inner, part) => value(part).times(*inner).times(*outer),
             Node::Curve(_, _, read, _) if worths[read.clone()].iter().any(is_null) => 0.0.into(),
             Node::Curve(curve, weight, _, part) => value(part).under(*curve).times(*weight),
         }
+    }
+}
+
+/// Whether `score` has a negative leaf. Once weighted, that and another could each overflow, though
+/// their sum would not.
+fn may_cancel(score: &Score) -> bool {
+    match score {
+        _ if score.sole_attribute().is_some() => score.may_be_negative(),
+        Score::Sum(parts) | Score::Max(parts) => parts.iter().any(may_cancel),
+        Score::Product(_, part) => may_cancel(part),
+        _ => false,
     }
 }
 

@@ -50,6 +50,39 @@ fn a_score_keeps_the_precision_of_its_attributes() {
 }
 
 #[test]
+fn a_weight_or_a_constant_counts_in_full_beside_several_attributes() {
+    let values = [(Some(1), Some(1)), (Some(4), Some(-3)), (Some(3), Some(-1))];
+    let [group, signed] = [(GROUP, false), (SIGNED, true)]
+        .map(|(id, signed)| Score::Attribute { field: Field::Attribute(id), signed });
+    let times = |weight, part: &Score| Score::Product(weight, Box::new(part.clone()));
+    let all_tie = vec![Score::Constant(1e250), times(1e220, &group), signed.clone()];
+    assert_order(&values, &Score::Max(all_tie), &[0, 1, 2]);
+    let larger = Score::Max(vec![group.clone(), signed.clone()]);
+    let outweighed = vec![times(1e250, &larger), times(1e220, &signed)];
+    assert_order(&values, &Score::Sum(outweighed), &[1, 2, 0]);
+    let there_and_back = times(1e-200, &times(1e-200, &times(1e300, &larger)));
+    assert_order(&values, &there_and_back, &[1, 2, 0]);
+    // Each part would overflow if it were weighted before they cancel.
+    let sum = Score::Sum(vec![times(1e307, &group), times(1e307, &signed)]);
+    let at_least_0 = Score::Max(vec![Score::Constant(0.0), sum]);
+    assert_order(&[values[1], values[2]], &times(8.0, &at_least_0), &[1, 0]);
+    assert_order(&[(Some(3), Some(-3)), values[2]], &times(100.0, &at_least_0), &[1, 0]);
+}
+
+#[test]
+fn a_flat_curve_orders_values_that_are_far_from_its_midpoint() {
+    let values = [(Some(3), None), (Some(1), None), (Some(2), None)];
+    let group = Score::Attribute { field: Field::Attribute(GROUP), signed: false };
+    for (decays, expected) in [(true, [1, 2, 0]), (false, [0, 2, 1])] {
+        for (midpoint, weight) in [(1e-310, 1.0), (1e300, 1e-30)] {
+            let part = Box::new(Score::Product(weight, Box::new(group.clone())));
+            let curve = Curve { decays, midpoint, exponent: 0.01 };
+            assert_order(&values, &Score::Curve(curve, part), &expected);
+        }
+    }
+}
+
+#[test]
 fn a_decay_that_reads_a_null_scores_nothing() {
     let values = [(None, None), (Some(5), None), (Some(8), Some(8)), (Some(6), Some(5))];
     let [group, signed] =
