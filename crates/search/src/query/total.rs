@@ -1,8 +1,9 @@
-//! One aggregate in progress. Integers add exactly; floats with compensation, so the order hardly shows.
+//! One aggregate in progress. Sums are exact until they are given out, so their order does not show.
 
 use freshet_format::Damaged;
 use freshet_governor::{hold, release, spend};
 use freshet_model::{Aggregate, Aggregated, Document, ScalarType, Schema};
+use smallvec::SmallVec;
 
 use super::scope::type_of_field;
 use crate::key::{Key, OwnedKey, float_of, signed_of};
@@ -92,9 +93,21 @@ impl Total {
 
     pub fn absorb(&mut self, other: &Self) {
         self.integer += other.integer;
-        self.ordinary.absorb(other.ordinary);
-        self.huge.absorb(other.huge);
+        self.ordinary.absorb(&other.ordinary, 1.0);
+        self.huge.absorb(&other.huge, 1.0);
         other.extreme.iter().for_each(|key| self.add(key.as_key()));
+    }
+
+    fn float_sum(&self) -> f64 {
+        // Both parts are brought to the scale at which neither overflows.
+        if self.huge.value().abs() * HUGE < f64::MAX / 4.0 {
+            let mut sum = self.ordinary.clone();
+            sum.absorb(&self.huge, HUGE);
+            return sum.value();
+        }
+        let mut sum = self.huge.clone();
+        sum.absorb(&self.ordinary, HUGE.recip());
+        sum.value() * HUGE
     }
 
     /// A sum of floats is infinite only if it is itself out of range.
@@ -104,40 +117,55 @@ impl Total {
                 let extreme = self.extreme.as_ref().map(|key| key.as_key().to_scalar(scalar_type));
                 Aggregated::Value(extreme.transpose()?)
             }
-            (Aggregate::Sum(_), Some(ScalarType::Float)) => {
-                Aggregated::Float(self.huge.value() * HUGE + self.ordinary.value())
-            }
+            (Aggregate::Sum(_), Some(ScalarType::Float)) => Aggregated::Float(self.float_sum()),
             _ => Aggregated::Integer(self.integer),
         })
     }
 }
 
-/// A sum of floats, by Neumaier's method.
-#[derive(Clone, Copy, Default)]
-struct FloatSum {
-    rounded: f64,
-    /// What rounding has lost.
-    lost: f64,
-}
+/// An exact sum of floats, by Shewchuk's method: floats of ascending size that share no binary place.
+/// There are usually one or two, and never more than a float has places.
+#[derive(Clone, Default)]
+struct FloatSum(SmallVec<[f64; 2]>);
 
 impl FloatSum {
-    fn add(&mut self, value: f64) {
-        let sum = self.rounded + value;
-        let (large, small) = if self.rounded.abs() >= value.abs() {
-            (self.rounded, value)
-        } else {
-            (value, self.rounded)
-        };
-        self.lost += (large - sum) + small;
-        self.rounded = sum;
+    fn add(&mut self, mut value: f64) {
+        let (parts, mut kept) = (&mut self.0, 0);
+        spend(parts.len() as u64);
+        for place in 0..parts.len() {
+            (value, parts[kept]) = two_sum(value, parts[place]);
+            kept += usize::from(parts[kept] != 0.0);
+        }
+        parts.truncate(kept);
+        if kept == parts.capacity() {
+            hold((2 * kept * size_of::<f64>()) as u64);
+        }
+        parts.extend((value != 0.0).then_some(value));
     }
 
-    fn absorb(&mut self, other: Self) {
-        self.add(other.rounded);
-        self.lost += other.lost;
+    /// Adds `other` times a power of two.
+    fn absorb(&mut self, other: &Self, scale: f64) {
+        other.0.iter().for_each(|part| self.add(part * scale));
     }
 
-    fn value(self) -> f64 {
-        self.rounded + self.lost
+    /// The nearest float.
+    fn value(&self) -> f64 {
+        let (mut parts, mut sum, mut lost) = (self.0.iter().rev(), 0.0, 0.0);
+        while lost == 0.0
+            && let Some(part) = parts.next()
+        {
+            (sum, lost) = two_sum(sum, *part);
+        }
+        // If just half of the last place was lost, the next part says which way to round.
+        let leans_further = parts.next().is_some_and(|next| (*next < 0.0) == (lost < 0.0));
+        let other = sum + 2.0 * lost;
+        if leans_further && other - sum == 2.0 * lost { other } else { sum }
     }
+}
+
+/// The rounded sum, and what rounding has lost.
+fn two_sum(left: f64, right: f64) -> (f64, f64) {
+    let sum = left + right;
+    let (large, small) = if left.abs() >= right.abs() { (left, right) } else { (right, left) };
+    (sum, (large - sum) + small)
 }

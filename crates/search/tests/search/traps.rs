@@ -175,14 +175,29 @@ fn merging_only_newer_segments_does_not_revive_older_rows() {
 
 #[test]
 fn a_sum_survives_partial_sums_beyond_the_range_of_floats() {
+    assert_sum(&[f64::MAX, f64::MAX, 2.5, f64::MIN, f64::MIN], 2.5);
+}
+
+#[test]
+fn a_sum_of_floats_is_rounded_only_once() {
+    assert_sum(&[1e100, 1e50, 1.0, -1e100, -1e50], 1.0);
+    assert_sum(&[1e300, 1e280, 1e260, 0.5, -1e300, -1e280, -1e260], 0.5);
+    // The least part decides which way a half is rounded.
+    assert_sum(&[1e16, 1.0, 1e-16], 1e16 + 2.0);
+    let huge = 2f64.powi(900);
+    assert_sum(&[huge, -huge / 2.0, 1.0, -huge / 2.0], 1.0);
+}
+
+/// Checks the sum of `values`, in the tail and in a segment.
+#[track_caller]
+fn assert_sum(values: &[f64], expected: f64) {
     let attributes = vec![attribute(ScalarType::Float, false, true)];
     let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes));
     let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(field(0)))]);
     let sum = Query { filter: None, output };
-    let expected = Answer::Aggregates(vec![("sum".into(), Aggregated::Float(2.5))]);
+    let expected = Answer::Aggregates(vec![("sum".into(), Aggregated::Float(expected))]);
 
-    let values = [f64::MAX, f64::MAX, 2.5, f64::MIN, f64::MIN];
-    let documents = values.into_iter().zip(0..).map(|(value, number)| {
+    let documents = values.iter().copied().zip(0..).map(|(value, number)| {
         let attributes = vec![(AttributeId(0), Value::Scalar(Scalar::Float(Float(value))))];
         Document { id: id(number), vectors: Vectors::NONE, attributes }
     });
