@@ -155,5 +155,12 @@ impl Fuzzy {
 }
 
 fn fold(character: char, case_sensitive: bool) -> char {
-    if case_sensitive { character } else { character.to_lowercase().next().unwrap_or(character) }
+    if case_sensitive || character.is_ascii() {
+        return if case_sensitive { character } else { character.to_ascii_lowercase() };
+    }
+    // Two small letters can have one capital, as `σ` and `ς` do. The dotless `ı` is no form of `i`.
+    let mut capitals = character.to_uppercase();
+    let has_capital = capitals.len() == 1 && character != 'ı';
+    let capital = capitals.next().filter(|_| has_capital).unwrap_or(character);
+    capital.to_lowercase().next().unwrap_or(character)
 }

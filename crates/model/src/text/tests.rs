@@ -312,6 +312,17 @@ fn eight_operands_need_eight_places() {
 }
 
 #[test]
+fn a_fuzzy_text_can_ignore_the_case_of_a_letter_that_has_two_small_forms() {
+    for (one, other) in [("ΟΔΟΣ", "οδος"), ("ſein", "Sein"), ("µm", "ΜM"), ("Maß", "MAẞ")]
+    {
+        assert!(
+            Fuzzy::new(one, 0, false).matches(other) && Fuzzy::new(other, 0, false).matches(one)
+        );
+    }
+    assert!(!Fuzzy::new("maß", 0, false).matches("mas") && !Fuzzy::new("ı", 0, false).matches("i"));
+}
+
+#[test]
 fn a_fuzzy_text_agrees_with_the_distance_of_every_substring() {
     fn distance(left: &[u8], right: &[u8]) -> usize {
         let mut row = Vec::from_iter(0..=right.len());
