@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 213: 11 open, 11 partly fixed, 190 fixed, 1 refuted.
+There are 214: 11 open, 11 partly fixed, 191 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -67,6 +67,7 @@ There are 213: 11 open, 11 partly fixed, 190 fixed, 1 refuted.
 | [foreign_head_over_one_entry](foreign_head_over_one_entry.md) | fixed | wrong answer | Another cluster's head and floor over a log of one entry were never noticed |
 | [frozen_clock](frozen_clock.md) | fixed | wrong answer | A node that was frozen with its clock answered from old state, with default settings |
 | [frozen_owner_reports_damage](frozen_owner_reports_damage.md) | fixed | wrong answer | An owner that woke from a long freeze reported a sound namespace as damaged |
+| [fused_name_twice](fused_name_twice.md) | fixed | wrong answer | A fused row could have one name twice, for an attribute and for a computed value |
 | [fusion_rounding](fusion_rounding.md) | fixed | wrong answer | A fusion's sums were rounded to 32 bits, so with a large constant its rows came in the order of their ids |
 | [fuzzy_final_sigma](fuzzy_final_sigma.md) | fixed | wrong answer | A `Fuzzy` that ignored case took a final sigma for an edit |
 | [hang_up_unseen](hang_up_unseen.md) | fixed | wrong answer | A hang-up went unseen if any byte followed the write, and a deleted row came back |

@@ -197,6 +197,16 @@ fn top_k_cuts_a_fusion_as_limit_does() {
 }
 
 #[test]
+fn a_fusion_cannot_give_one_name_to_an_attribute_and_to_a_computed_value() {
+    let namespace = Namespace::with(r#"{"upsert_rows": [{"id": 1, "a": 5}]}"#);
+    let queries = r#""queries": [{"top_k": 1, "compute_attributes": {"a": ["id", "Eq", 1]}},
+        {"top_k": 1, "include_attributes": true}]"#;
+    let ask = |more: &str| namespace.query(format!("{{{queries}{more}}}"));
+    assert!(ask("").is_ok());
+    assert_refusals(r#"400 | which is a returned attribute | , "rerank_by": ["RRF"]"#, ask);
+}
+
+#[test]
 fn a_given_token_may_be_stored_at_any_length_but_searched_for_only_up_to_the_limit() {
     let schema =
         r#"{"type": "[]string", "full_text_search": {"tokenizer": "pre_tokenized_array"}}"#;

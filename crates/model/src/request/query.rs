@@ -111,7 +111,12 @@ impl QueryRequest {
     /// Checks every query against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Vec<Query>, Error> {
         let binder = Binder::new(schema, Purpose::Query);
-        self.0.iter().map(|subquery| subquery.bind_with(&binder)).collect()
+        let queries = self.0.iter().map(|subquery| subquery.bind_with(&binder));
+        let queries = queries.collect::<Result<Vec<_>, _>>()?;
+        if self.0.iter().any(|subquery| subquery.is_fused) {
+            check_fused_names(&queries, schema)?;
+        }
+        Ok(queries)
     }
 }
 
@@ -214,6 +219,18 @@ impl PerGroup {
         let fields = self.attributes.iter().map(field).collect::<Result<_, _>>()?;
         Ok(Ranking::PerGroup { ranking: Box::new(ranking), fields, limit: self.limit })
     }
+}
+
+/// A fused row has what any of the `queries` returns, so none may compute a name that another reads.
+fn check_fused_names(queries: &[Query], schema: &Schema) -> Result<(), Error> {
+    let projections = queries.iter().filter_map(|query| match &query.output {
+        Output::Rows { projection, .. } => Some(projection),
+        _ => None,
+    });
+    for (name, _) in projections.clone().flat_map(|projection| &projection.computed) {
+        projections.clone().try_for_each(|other| check_computed_name(name, other, schema))?;
+    }
+    Ok(())
 }
 
 fn check_computed_name(name: &str, projection: &Projection, schema: &Schema) -> Result<(), Error> {
