@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_namespace_that_keeps_coming_back_is_passed_on_ever_more_seldom` in `crates/ownership/src/larger_node.rs`
+- **Test:** `a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_namespace_that_keeps_coming_back_is_passed_on_ever_more_seldom` in `crates/ownership/src/passed_on.rs`
 
 ## How it showed
 

@@ -25,6 +25,7 @@ mod intent;
 mod larger_node;
 mod namespaces;
 mod owned;
+mod passed_on;
 mod peer;
 mod placement;
 mod planted;

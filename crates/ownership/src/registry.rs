@@ -29,8 +29,8 @@ use tokio::sync::oneshot;
 
 use crate::claim::{self, Facts};
 use crate::intent::{Creation, Intent};
-use crate::larger_node::PassedOn;
 use crate::owned::Owned;
+use crate::passed_on::PassedOn;
 use crate::placement::{Assignment, Followed};
 use crate::prepared::Prepared;
 use crate::successors::Successors;

@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 
 use self::peers::{Choice, Here, Peers};
 pub(crate) use self::progress::Arrival;
-use self::progress::{Next, Progress};
+use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::relay::Relay;
 pub(crate) use self::relay::Way;
 use self::routes::{Route, Routes};
@@ -46,10 +46,8 @@ use crate::forward::{Attempt, Outcome, Request};
 use crate::owner::Owner;
 use crate::reply::Reply;
 
-/// How long past its deadline a query may still be answered, if the owner has begun on it. One that
-/// advances then gets [overtime].
-const QUERY_OVERRUN: Duration = Duration::from_secs(2);
-/// The same for work that may be long, such as a copy. The sum stays under the SDKs' 60 s.
+/// How long past its deadline long work, such as a copy, may still be answered.
+/// The sum stays under the SDKs' 60 s.
 const LONG_OVERRUN: Duration = Duration::from_secs(30);
 /// An attempt that takes longer is watched, so often, in case the bucket and its node have fallen silent.
 const USUAL_WAIT: Duration = Duration::from_secs(2);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 
 use super::Router;
+use super::progress::MAX_QUERY_TIME;
 use super::relay::Way;
 
 /// How often it asks, and how long it waits to be told.
@@ -20,8 +21,6 @@ const MAX_STEP: Duration = Duration::from_secs(45);
 /// So many askings in a row may go unanswered once the query is known to advance. Its node's link may
 /// be full of the very blocks that it reads, or it may be sending the reply.
 const MAX_SILENCES: u32 = 4;
-/// From its arrival, however well it advances and however often it begins again.
-pub(super) const MAX_QUERY_TIME: Duration = Duration::from_secs(312);
 /// The bucket's client gives up a silent read after 5 s, so an attempt that has lasted longer than this
 /// has got some bytes. A younger one may be the repeat of one that got none.
 const MIN_ATTEMPT: Duration = Duration::from_secs(6);

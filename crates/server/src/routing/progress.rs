@@ -8,8 +8,6 @@ use freshet_host::{Backoff, Instant, planted};
 use freshet_model::Error;
 use parking_lot::Mutex;
 
-use super::QUERY_OVERRUN;
-use super::overtime::MAX_QUERY_TIME;
 use crate::forward::{Outcome, Request};
 use crate::reply::Reply;
 
@@ -17,6 +15,11 @@ use crate::reply::Reply;
 const READ_DEADLINE: Duration = Duration::from_secs(10);
 /// How often a query gets that time anew, after an attempt was cut short through no fault.
 const MAX_FRESH_STARTS: u32 = 3;
+/// How long past its deadline a query may still be answered, if the owner has begun on it. One that
+/// advances then gets overtime.
+pub(super) const QUERY_OVERRUN: Duration = Duration::from_secs(2);
+/// From its arrival, however well it advances and however often it begins again.
+pub(super) const MAX_QUERY_TIME: Duration = Duration::from_secs(312);
 /// No change starts later than this. SDKs give up and resend after 60 s.
 const CHANGE_DEADLINE: Duration = Duration::from_secs(25);
 /// Redirections followed without a pause: remembered owner, then preferred node, then true owner.
