@@ -185,7 +185,7 @@ pub struct Pinning {
 }
 
 /// A namespace's replicas, its owner included.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PinningStatus {
     /// Those that are ready or warming.
     pub replicas: usize,

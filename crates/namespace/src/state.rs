@@ -98,6 +98,8 @@ pub struct State {
     pub tail: VecDeque<TailEntry>,
     /// Those of the last head that it followed. They change only with the generation.
     pub properties: Properties,
+    /// Likewise, so that a reply shows both as of one head. Only an owner keeps it current.
+    pub(crate) pinned_replicas: u16,
     /// The first slot of the current epoch that is not applied.
     pub(crate) end: Position,
     /// The generation and the revision of the last head that it followed.
@@ -309,9 +311,17 @@ impl State {
 
     /// The state at the start of `head`'s epoch.
     pub(crate) fn under(head: &Head, documents: Documents, tail: VecDeque<TailEntry>) -> Self {
-        let Head { generation, revision, epoch, .. } = *head;
+        let Head { generation, revision, epoch, pinned_replicas, .. } = *head;
         let properties = head.properties.clone();
-        Self { documents, tail, properties, end: epoch.start(), generation, revision }
+        Self {
+            documents,
+            tail,
+            properties,
+            pinned_replicas,
+            end: epoch.start(),
+            generation,
+            revision,
+        }
     }
 
     /// About the memory that its tail takes.

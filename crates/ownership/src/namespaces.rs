@@ -287,11 +287,9 @@ impl Namespaces {
     /// Describes the namespace, schema included.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
         let owned = self.open(call).await?;
-        // Read first, so that the proof which follows covers it too.
-        let replicas = owned.owner.tenure().pinned_replicas();
         let metadata = owned.for_request().metadata(call).await?;
         let status = self.pinning_status(&owned);
-        Ok(Metadata { pinning: (replicas > 0).then_some(Pinning { replicas, status }), ..metadata })
+        Ok(Metadata { pinning: metadata.pinning.map(|it| Pinning { status, ..it }), ..metadata })
     }
 
     fn pinning_status(&self, owned: &Owned) -> PinningStatus {

@@ -197,6 +197,7 @@ impl Replica {
             if let Some(head) = head {
                 (state.generation, state.revision) = (head.generation, head.revision);
                 state.properties.clone_from(&head.properties);
+                state.pinned_replicas = head.pinned_replicas;
             }
             update.install(state, after)
         })?;

@@ -5,13 +5,13 @@
 //! of its last state, since a handover may stop it between the commit and the reply.
 
 use freshet_format::ObjectId;
-use freshet_model::{Error, Metadata};
+use freshet_model::{Error, Metadata, Pinning};
 
 use crate::state::{Live, State};
 
 #[derive(Clone)]
 pub(crate) struct Summary {
-    /// It says nothing of pinning or of recall, which the state does not hold.
+    /// It says nothing of recall or of the status of any pinning, which the state does not hold.
     pub metadata: Metadata,
     pub with_hidden_rows: Vec<ObjectId>,
 }
@@ -24,7 +24,7 @@ impl Summary {
         let Some(Live { snapshot, created_at, updated_at }) = state.documents.existing()? else {
             return Ok(None);
         };
-        let schema = snapshot.schema();
+        let (schema, replicas) = (snapshot.schema(), state.pinned_replicas.into());
         let metadata = Metadata {
             schema: schema.clone(),
             size: snapshot.size(),
@@ -32,7 +32,7 @@ impl Summary {
                 && !snapshot.segments().any(|(it, _)| it.needs_text_index(schema)),
             created_at: *created_at,
             updated_at: *updated_at,
-            pinning: None,
+            pinning: (replicas > 0).then_some(Pinning { replicas, status: Default::default() }),
             recall: Vec::new(),
             properties: state.properties.clone(),
         };

@@ -113,3 +113,22 @@ fn a_damaged_namespace_is_held_too_and_can_be_deleted_once_that_is_lifted() {
         },
     );
 }
+
+#[test]
+fn metadata_shows_all_of_an_update_or_none() {
+    tell(
+        |_| {},
+        async |client| {
+            let (path, body) = ("/v1/namespaces/held/metadata", serde_json::Value::Null);
+            client.insist(1_001, "held", &upsert(client, [0], 0)).await;
+            let both = serde_json::json!({"read_only": true, "pinning": {"replicas": 2}});
+            let look = async |step: u64| {
+                sleep(ms(step * 20)).await;
+                let metadata = client.manage("GET", path.into(), body.clone()).await;
+                let is_pinned = metadata["pinning"]["replicas"] == 2;
+                assert_eq!(metadata["read_only"] == true, is_pinned, "{metadata}");
+            };
+            tokio::join!(client.manage("PATCH", path.into(), both), join_all((0..50).map(look)));
+        },
+    );
+}
