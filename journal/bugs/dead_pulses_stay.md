@@ -23,3 +23,5 @@ A listing an hour, and a GET for each process. A process that wakes from a pause
 ## Attempts to break it
 
 Someone else read the fix, and found nothing: a live process whose pulse is deleted writes it again, unless its peers show that it is on another store. It was not run.
+
+A later reader found that it then needs a peer, and [staged the case in which none is left](sleeper_loses_its_pulse.md).

@@ -10,13 +10,15 @@
 //!
 //! A copy may also lack the pulses, and then looks like the original after somebody deleted them. So a
 //! process that misses its pulse serves nothing until it finds that again, or until a peer *vouches* for
-//! the store, by finding both its own pulse and a new object of ours there.
+//! the store, by finding both its own pulse and a new object of ours there. If none can tell, it is enough
+//! that the store has [recorded](super::retired_pulses) our latest count when it deleted the pulse.
 //!
 //! The object also shows which store the process runs on. See [`super::locality`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_bucket::{Bucket, Precondition, Tag, Unreachable};
 use freshet_format::envelope::{self, Stored};
 use freshet_host::Instant;
@@ -26,8 +28,8 @@ use serde::{Deserialize, Serialize};
 
 use super::challenge::{self, Verdict};
 use super::messages::Request;
-use super::reader;
 use super::state::Shared;
+use super::{reader, retired_pulses};
 use crate::{Member, PULSES_PREFIX};
 
 /// Google Cloud Storage takes one write a second to a key.
@@ -116,6 +118,7 @@ impl Pulse {
                     match ask_peers(shared).await {
                         Some(Verdict::SameStore { .. }) => saved,
                         Some(Verdict::OtherStore) => continue,
+                        None if retired_pulses::has(&shared.bucket, &key, saved).await => saved,
                         None => {
                             reader::report(MISSING);
                             return Ok(());
@@ -188,6 +191,16 @@ pub(super) async fn delete(shared: &Shared) {
     if !matches!(shared.host.timeout(DELETE_LIMIT, shared.bucket.delete(&keys)).await, Ok(Ok(()))) {
         tracing::debug!("could not delete the pulse");
     }
+}
+
+/// Deletes the `pulses` of processes that seem dead, which are given by key and body. Their counts are
+/// recorded first, in case they are not.
+pub async fn retire_pulses(bucket: &Bucket, pulses: &[(String, Bytes)]) -> Result<(), Unreachable> {
+    let count = |(key, body): &(String, Bytes)| {
+        Some((key.clone(), envelope::decode::<Beat>(body).ok()?.count))
+    };
+    retired_pulses::add(bucket, pulses.iter().filter_map(count).collect()).await?;
+    bucket.delete(&Vec::from_iter(pulses.iter().map(|(key, _)| key.clone()))).await
 }
 
 /// The longest lease of any process that has not stopped in good order, and so may still be answering.

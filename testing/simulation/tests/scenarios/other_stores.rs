@@ -213,6 +213,45 @@ fn a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart() {
     told.unwrap();
 }
 
+/// The other node takes its pulse for a dead process's, and is then not there to vouch for the store.
+#[test]
+fn a_node_that_slept_for_hours_serves_again_though_its_last_peer_has_gone() {
+    for is_frozen in [false, true] {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            (plan.nodes, plan.indexers, plan.lease) = (2, 0, ms(0));
+            let client = Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            let (sleeper, _) = create(&client).await;
+            let computer = client.fleet.computer(sleeper).unwrap();
+            let asleep = if is_frozen { computer.freeze() } else { computer.pause() };
+            sleep(ms(7_300_000)).await;
+            assert_eq!(pulses(&client).len(), 1);
+            client.fleet.kill(1 - sleeper);
+            drop(asleep);
+            sleep(ms(20_000)).await;
+            succeed(&client, sleeper, remove(1)).await;
+        });
+        told.unwrap();
+    }
+}
+
+/// The store gives the same replies as in `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`.
+#[test]
+#[should_panic(expected = "known bug lost_pulses_stop_the_cluster")]
+fn a_cluster_whose_pulses_were_all_deleted_serves_again_by_itself() {
+    tell(
+        |_| {},
+        async |client| {
+            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+            pulses(client).iter().for_each(|key| storage.overwrite(key, None));
+            sleep(ms(60_000)).await;
+            let attempt = client.try_once(owner, NAME, READ, CALM_PATIENCE).await;
+            assert!(is_answered(&attempt), "known bug lost_pulses_stop_the_cluster");
+        },
+    );
+}
+
 /// With none left, the store cannot be told from a copy. A restart is the operator's word that it is not.
 #[test]
 fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {

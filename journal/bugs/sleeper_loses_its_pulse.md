@@ -1,0 +1,26 @@
+# A node that was away for hours never served again if no peer was left
+
+- **Status:** fixed
+- **Harm:** lost service
+- **Test:** `a_node_that_slept_for_hours_serves_again_though_its_last_peer_has_gone` in `testing/simulation/tests/scenarios/other_stores.rs`
+
+## How it showed
+
+By reading, and then in the simulation. One of two nodes was paused for two hours. The other then died, and the first woke. It refused every request, though the bucket was sound.
+
+## Cause
+
+The fix of [dead_pulses_stay](dead_pulses_stay.md) deleted its pulse. A process that misses its pulse may be [on a copy of the bucket](endpoint_leads_to_copy.md), and went on only if a peer vouched for the store.
+
+## Fix
+
+Before a pulse is deleted, its count is added to one object, `roster-retired`. If no peer can tell, a process that finds its latest count there goes on. That shows as much as the pulse itself did, and rests on no clock.
+The test was seen to fail without the fix, and to pass with it, both for a pause and for a frozen clock.
+
+## Cost
+
+One more object, of at most about 40 KB, and a read and a swap of it in each hour that has dead pulses. It holds the latest 1,024, and earlier builds add nothing to it. A process whose count is not there is [stopped as before](lost_pulses_stop_the_cluster.md).
+
+## Attempts to break it
+
+None yet by anyone else.
