@@ -237,6 +237,8 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | A copy whose source was deleted can begin again for at most half an hour | [abandoned_copies_keep_a_spare](bugs/abandoned_copies_keep_a_spare.md) |
 | Requests | The deletion of a namespace with unindexed writes takes one more round trip, to read the last entry of each epoch | [foreign_head_over_one_entry](bugs/foreign_head_over_one_entry.md) |
 | Requests | On Azure and Google, the batches of a large deletion follow one another, where up to four or ten ran at once. The time that this adds was not measured | [large_deletions_time_out](bugs/large_deletions_time_out.md) |
+| Availability | Deleting a namespace that is damaged or set aside takes a listing and a read of its backlog, and gets a 503 for up to five minutes if those fail | [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
+| Requests | A GET and a PUT in each hour that has dead pulses | [sleeper_loses_its_pulse](bugs/sleeper_loses_its_pulse.md) |
 | Requests | A claim makes one more GET, beside its swap | [wrong_head](bugs/wrong_head.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |
 

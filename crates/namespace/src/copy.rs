@@ -107,6 +107,7 @@ impl StagedCopy {
             hidden_since,
             documents: Documents::Live(live),
             outputs,
+            unloaded_receipts: Vec::new(),
             properties: properties.of_copy(request),
             outcome: outcome(request, size),
         });

@@ -68,6 +68,11 @@ impl FailedOpens {
         left.max(probation.and_then(|probation| probation.checked_sub(uptime)))
     }
 
+    /// Whether they have gone on for so long that no receipt in the log is still owed.
+    pub fn have_outlasted_receipts(&self) -> bool {
+        self.pause().is_some()
+    }
+
     /// Whether the namespace was set aside, and its pause is over.
     pub fn is_pause_over(&self, now: i64, uptime: Duration) -> bool {
         self.pause().is_some() && self.time_aside(now, uptime).is_none()

@@ -6,12 +6,15 @@ use freshet_format::ObjectId;
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share, planted};
 use freshet_model::Error;
+use freshet_storage::age::Age;
 use freshet_storage::head::ReceiptsInfo;
+use freshet_storage::log::read_unloaded_receipts;
 use freshet_storage::receipts::{Receipt, read_receipts};
 use futures::future::try_join_all;
 
 use super::receipt_table::{self, ReceiptTable};
 use crate::collect::Collector;
+use crate::context::Context;
 use crate::head_change::{HeadChange, change_head};
 use crate::replica::Update;
 use crate::tenure::Tenure;
@@ -55,6 +58,31 @@ pub(super) async fn load_receipts(
         table
     };
     Ok(context.host.compute(Lane::Write, fill).await)
+}
+
+/// The receipts that are still owed in the log of a namespace that is damaged or set aside. The
+/// tenure `began` at that age, and none was issued since.
+pub(super) async fn find_unloaded_receipts(
+    tenure: &Tenure,
+    began: Age,
+) -> Result<Vec<Receipt>, Error> {
+    let Context { host, memory, bucket, settings, .. } = &*tenure.context;
+    let window = settings.idempotency_window;
+    if tenure.replica.documents()?.existing().is_ok() || began + window <= tenure.age() {
+        return Ok(Vec::new());
+    }
+    let head = tenure.head.lock().await.head.clone();
+    // Reading that log may be what kills nodes.
+    if head.failed_opens.have_outlasted_receipts() {
+        return Ok(Vec::new());
+    }
+    let mut receipts = read_unloaded_receipts((host, memory), bucket, &tenure.name, &head).await?;
+    // Our age went on from the head's, which the log may have left far behind.
+    let now = tenure.age();
+    let latest = receipts.iter().map(|it| it.issued).fold(now, Ord::max);
+    receipts.retain(|it| it.issued + window > latest);
+    receipts.iter_mut().for_each(|it| it.issued = now);
+    Ok(receipts)
 }
 
 /// The head's objects of receipts that are missing or damaged.

@@ -27,7 +27,7 @@ use super::descriptions;
 use super::duplicates::{Verdict, ambiguous, issue};
 use super::group_commit::{GroupCommit, PausedWrites};
 use super::identity::Identity;
-use super::saved_receipts::find_lost_receipts;
+use super::saved_receipts::{find_lost_receipts, find_unloaded_receipts};
 use super::writer::Writer;
 use crate::call::Call;
 use crate::collect::Output;
@@ -51,6 +51,8 @@ pub(crate) struct Replacement {
     pub hidden_since: Vec<(ObjectId, i64)>,
     /// Their segments.
     pub outputs: Vec<Output>,
+    /// The receipts of the log that they replace, if the replica lacks those.
+    pub unloaded_receipts: Vec<Receipt>,
     /// What the client is told.
     pub outcome: WriteOutcome,
 }
@@ -65,8 +67,11 @@ impl Writer {
     /// Deletes the namespace. That is how a damaged one is repaired, so it also drops any receipts
     /// that cannot be read, which would fail every later write that has to be judged by them.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
-        let lost = self.tenure.context.host.until(call.deadline, find_lost_receipts(&self.tenure));
-        let lost = lost.await.map_err(|_| unavailable("the receipts could not be read"))??;
+        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure, self.began));
+        let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
+        let found = self.tenure.context.host.until(call.deadline, found).await;
+        let (lost, unloaded_receipts) =
+            found.map_err(|_| unavailable("the receipts could not be read"))??;
         let allowed = |state: &State| match state.documents {
             Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),
             _ => state.properties.check_writable().map(|()| true),
@@ -76,6 +81,7 @@ impl Writer {
             properties: Properties::default(),
             hidden_since: vec![],
             outputs: vec![],
+            unloaded_receipts,
             outcome: WriteOutcome::default(),
         };
         let change = || Change::Replace(Box::new(nothing));
@@ -238,7 +244,7 @@ async fn is_log_foreign(tenure: &Tenure) -> bool {
 async fn swap(
     mut paused: PausedWrites,
     change: Change,
-    issued: Vec<Receipt>,
+    mut issued: Vec<Receipt>,
     lost: &[ObjectId],
 ) -> Result<(), Error> {
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
@@ -255,6 +261,7 @@ async fn swap(
     let (update, mut outputs) = match change {
         Change::Replace(replacement) => {
             let Replacement { documents, properties, hidden_since, outputs, .. } = *replacement;
+            issued.extend(replacement.unloaded_receipts);
             // Receipts outlive the documents, or a late duplicate would create the namespace again.
             receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
             if planted("delete-drops-tail-receipts") {
@@ -271,7 +278,12 @@ async fn swap(
                 head.copies.keep_spare(|| describe().map(|it| it.into_spare(tenure.age())));
             }
             head.position = paused.end;
+            let own_settings = (head.pinned_replicas, head.purging.within);
             head.replace_contents(documents.existing()?.map(Live::contents));
+            // A copy only fills a namespace, so what was chosen for that stays.
+            if !is_deletion {
+                (head.pinned_replicas, head.purging.within) = own_settings;
+            }
             head.properties = properties;
             head.purging.tombstones_since = hidden_since.clone();
             head.purging.hidden_since = hidden_since;

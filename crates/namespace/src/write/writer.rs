@@ -11,6 +11,7 @@ use freshet_host::{Elapsed, Instant, Share, planted};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, WriteOutcome};
 use freshet_search::Snapshot;
+use freshet_storage::age::Age;
 use freshet_storage::errors::unavailable;
 use freshet_storage::receipts::Refusal;
 use tokio::sync::mpsc::error::TrySendError;
@@ -47,6 +48,7 @@ const RECEIPTS_GO_WITHIN: Duration = Duration::from_secs(3600);
 /// The only way to add to a namespace's log.
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
+    pub(super) began: Age,
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
@@ -63,6 +65,7 @@ impl Writer {
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);
         let writer = Self {
             tenure: tenure.clone(),
+            began: tenure.age(),
             queue,
             lookups: Lookups::default(),
             group_commit: group_commit.clone(),

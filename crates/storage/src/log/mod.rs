@@ -8,6 +8,7 @@ mod entry;
 mod onward;
 mod replay;
 mod room;
+mod unloaded;
 
 pub(crate) use entry::read_record_within;
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES, read_entries, read_record};
@@ -15,3 +16,4 @@ pub use onward::{Onward, Peeked, is_filled, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry, seal};
 pub use room::{Room, short_of_memory};
+pub use unloaded::read_unloaded_receipts;

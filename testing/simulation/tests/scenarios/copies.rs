@@ -105,6 +105,26 @@ impl<'a> Stalled<'a> {
     }
 }
 
+#[test]
+fn a_copy_leaves_its_destination_the_pinning_and_the_time_to_purge_that_it_was_given() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let path = |what: &str| format!("/v1/namespaces/prepared/{what}");
+            client.insist(KEY, "prepared", &upsert(client, [1], 0)).await;
+            client.insist(KEY + 1, "prepared", &remove(1)).await;
+            client.manage("PATCH", path("purge"), json!({"within_seconds": 3_600})).await;
+            client.manage("PATCH", path("metadata"), json!({"pinning": {"replicas": 2}})).await;
+            assert_eq!(client.insist(KEY + 2, "prepared", &copy()).await.0, Answer::Yes);
+            let get = async |what| client.manage("GET", path(what), Value::Null).await;
+            let (purge, metadata) = (get("purge").await, get("metadata").await);
+            let kept = json!([purge["within_seconds"], metadata["pinning"]["replicas"]]);
+            assert_eq!(kept, json!([3_600, 2]));
+        },
+    );
+}
+
 /// The objects under `prefix` that hold a row whose mark ends with `suffix`.
 pub(super) fn with_mark(client: &Client, prefix: &str, suffix: &[u8]) -> Vec<String> {
     let is_mark = |mark: &[u8]| mark.starts_with(b"<mark:") && mark.ends_with(suffix);

@@ -75,3 +75,56 @@ fn a_key_is_remembered_for_its_window_and_little_longer_however_owners_change() 
         });
     }
 }
+
+/// Makes a write that stays in the log, loses the last object that is under `folder`, and deletes the
+/// namespace. Says whether another attempt at the write, which has a key or a retry count, then creates it.
+async fn is_brought_back(client: &Client, folder: &str, is_numbered: bool) -> bool {
+    let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
+    let write = upsert(client, [20], 0);
+    let send = async |count| match is_numbered {
+        true => client.send_numbered(0, "broken", &write, count, CALM_PATIENCE).await,
+        false => client.attempt(0, "broken", &write, Some(1_001), CALM_PATIENCE).await,
+    };
+    client.insist(1_002, "broken", &upsert(client, 0..20, 0)).await;
+    client.await_index("broken").await;
+    let stall = world.hold_log_reads(INDEXER);
+    assert!(matches!(send(1).await, Attempt::Answered(_)));
+    let keys = storage.objects.contents().into_keys();
+    storage.overwrite(&keys.filter(|key| key.contains(folder)).max().unwrap(), None);
+    client.fleet.replace_all().await;
+    assert_eq!(client.insist(1_003, "broken", &Operation::Delete).await.0, Answer::Yes);
+    drop(stall);
+    // The second time, the receipt is read from the bucket.
+    for _ in 0..2 {
+        client.fleet.settle().await;
+        send(0).await;
+        if client.insist(0, "broken", &READ).await.0 != Answer::Absent {
+            return true;
+        }
+        client.fleet.replace_all().await;
+    }
+    false
+}
+
+/// The owner of a damaged namespace has not loaded the log, which is where the latest receipts are.
+#[test]
+fn a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted() {
+    for is_numbered in [false, true] {
+        tell(
+            |_| {},
+            async |client| assert!(!is_brought_back(client, "/segments/", is_numbered).await),
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug deletion_forgets_receipts")]
+fn nor_one_whose_own_entry_was_lost() {
+    tell(
+        |_| {},
+        async |client| {
+            let is_back = is_brought_back(client, "/log/", false).await;
+            assert!(!is_back, "known bug deletion_forgets_receipts");
+        },
+    );
+}

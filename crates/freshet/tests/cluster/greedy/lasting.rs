@@ -160,6 +160,24 @@ async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one()
 }
 
 #[tokio::test]
+async fn a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node() {
+    let site = left_with_a_backlog("4GiB").await;
+    let (node, keyed) =
+        (site.cluster.node(0), site.client.clone().with_header("idempotency-key", "1"));
+    let write = async || settled(async || keyed.write(NAME, &ballast(99, 0)).await).await;
+    node.start().await.unwrap();
+    write().await.ok().unwrap();
+    node.kill().await;
+    node.set_variable("FRESHET_MEMORY", "200MiB");
+    node.start().await.unwrap();
+    settled(async || site.client.delete(NAME).await).await.ok().unwrap();
+    write().await.ok().unwrap();
+    assert_eq!(settled(async || site.client.metadata(NAME).await).await.status, 404);
+    let peak = node.usage().unwrap().peak_resident_bytes;
+    assert!(peak <= 200 * MIB as u64, "it has taken {} MiB", peak >> 20);
+}
+
+#[tokio::test]
 async fn a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node() {
     let site = left_with_a_backlog("200MiB").await;
     let (small, large) = (site.cluster.node(0), site.cluster.define_node(&[]).unwrap());

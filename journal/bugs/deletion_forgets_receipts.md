@@ -1,0 +1,33 @@
+# A resend brought back a namespace that was deleted while it was damaged or set aside
+
+- **Status:** partly fixed
+- **Harm:** wrong answer
+- **Test:** `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
+- **Left:** If a write's own log entry is lost or damaged, or is by itself too large for the node, and the namespace is deleted within five minutes of that write, its resend creates the namespace again. `nor_one_whose_own_entry_was_lost` is expected to fail.
+
+## How it showed
+
+By reading, and then in the simulation and on real processes. A keyed write was acknowledged. Its node was replaced by one with too little memory for the backlog, which set the namespace aside, and the namespace
+was deleted. A resend of the write then created it again, with the deleted row. The bucket was sound. The same happened after the loss of a segment.
+
+## Cause
+
+A deletion moves the receipts of the unindexed log into an object of their own, and takes them from the replica. The replica of a namespace that is damaged or set aside has no log.
+That was harmless while a namespace was set aside only after five minutes, which is as long as receipts last. [A backlog that does not fit](small_node_keeps_backlog.md) is set aside at once.
+
+## Fix
+
+Such a deletion lists the log, and reads it 16 MiB at a time for its receipts alone. It need not once the owner has had the namespace for five minutes, or if nodes have been dying in it for as long.
+Both tests were seen to fail without the fix, and to pass with it.
+
+## Cost
+
+The deletion of such a namespace takes a listing, and a read of its backlog. If those fail or outlast the request, it gets a 503, for at most five minutes.
+
+## What failed
+
+A receipt that cannot be read could only be made up for by refusing, for five minutes, either the deletion or every write with a key or a retry count. The first is the repair, and the second is the load that follows it. Neither was built.
+
+## Attempts to break it
+
+None yet by anyone else.
