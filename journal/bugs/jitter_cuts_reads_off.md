@@ -26,7 +26,8 @@ A slow bucket still sends bytes.
 The late reads must have been sent over 350 ms, with no prompt answer between them. And some body must be trickling in: its bytes still come 250 ms after its first. A slow bucket delays only the first.
 Once nothing has trickled for 8 s, a limit is raised however slow the roster's reads are.
 
-Without the fix, the three cases of the simulation's test answered 186, 37 and 33-93 of 240 queries (the last on six other seeds). They now answer all. The two tests of the rule alone were run only with the fix.
+Without the fix, the three cases of the simulation's test answered 186, 37 and 33-93 of 240 queries (the last on six other seeds). They now answer all. The two tests of the rule alone were later run with each of its three parts taken out in turn. `neither_a_stall_nor_a_slow_bucket_cuts_reads_off` failed without the 350 ms, and again
+with any bytes counting as a trickle. `a_limit_does_not_outlast_the_narrow_link_because_the_bucket_has_become_slow` failed without the 8 s: 3 reads ran, and not 30. Both pass with all three.
 
 ## Cost
 
