@@ -176,7 +176,8 @@ impl Namespaces {
         set.followers.contains(&self.registry.context.cluster.view().me?).then_some(set)
     }
 
-    /// As [`Self::query`], on a follower. After [`Failure::Elsewhere`] the owner must be asked.
+    /// As [`Self::query`], on a follower. After [`Failure::Elsewhere`], or the loss of its snapshot, the
+    /// owner must be asked.
     pub async fn query_follower(
         &self,
         call: &Call,
