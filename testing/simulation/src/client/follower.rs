@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use freshet_api as api;
 use freshet_host::Host;
-use freshet_model::Name;
-use freshet_namespace::{Call, Failure};
+use freshet_model::{Error, Name};
+use freshet_namespace::{Call, Failure, SNAPSHOT_LOST};
 use freshet_server::Node;
 use futures::FutureExt;
 use serde_json::Value;
@@ -58,6 +58,10 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
         Ok(outcome) => {
             let timing = api::Timing { execution: Duration::ZERO, total: Duration::ZERO };
             (200, api::render_query(&outcome, options, timing))
+        }
+        // A router takes this to the owner too.
+        Err(Failure::Error(Error::Unavailable(reason))) if reason == SNAPSHOT_LOST => {
+            return Attempt::Refused(503);
         }
         Err(Failure::Error(error)) => (api::status(&error), api::render_error(&error)),
         Err(Failure::Elsewhere(_)) => return Attempt::Refused(503),
