@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 219: 12 open, 12 partly fixed, 194 fixed, 1 refuted.
+There are 220: 12 open, 12 partly fixed, 194 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -98,6 +98,7 @@ There are 219: 12 open, 12 partly fixed, 194 fixed, 1 refuted.
 | [stale_hint](stale_hint.md) | fixed | wrong answer | A low effort outlived the queries and the rows that it was learned from |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
+| [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | refuted | wrong answer | A keyword search lowers each letter by itself, so `ΝΌΜΟΣ` does not find `νόμος` |
 | [unlisted_head](unlisted_head.md) | fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |

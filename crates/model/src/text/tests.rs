@@ -88,6 +88,12 @@ fn random(seed: u64) -> impl FnMut(usize) -> usize {
     }
 }
 
+#[test]
+fn greek_stemming_gives_a_word_one_token_in_any_case() {
+    let token = |word| tokens(r#"{"language": "greek", "stemming": true}"#, word);
+    assert!(["ΝΟΜΟΣ", "ΝΌΜΟΣ", "Νόμος"].map(token).iter().all(|it| *it == token("νόμος")));
+}
+
 const LEGAL: &str = r#"{"tokenizer": "legal"}"#;
 
 #[test]
