@@ -29,6 +29,8 @@ A token filter with a lone letter reads the rows that have its marks and its oth
 
 At first the marks were terms of the index itself. `verify` counts a row's terms against its length, so that of an earlier build would have called a sound segment damaged. They are now an index of their own, in a field that earlier builds skip.
 
+A space with an accent after it can be a token, and was at first taken for a mark. `no_token_is_taken_for_a_mark` failed then, and passes now.
+
 ## Attempts to break it
 
 Its author ran the property test on 400,000 random texts, half of them with stop words and stemming. That found [phrase_of_stop_words](phrase_of_stop_words.md).

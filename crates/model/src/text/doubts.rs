@@ -8,10 +8,14 @@
 
 use std::collections::BTreeSet;
 
+use freshet_governor::spend;
+
 use super::initials::{MAX_GAP, certain_initials, is_lone_letter, leading_initials};
 
-/// No token has a space, which tells a test of marks from one of tokens.
+/// A token starts with a space only if accents follow it, which tells a mark from a token.
 const MARK: char = ' ';
+/// Roughly what it takes to mark some initials, of which a text may have millions.
+const MARKING_NANOS: u64 = 200;
 
 /// Lone letters that are one word for certain.
 pub(super) struct Initials {
@@ -67,6 +71,7 @@ fn letter(text: &str, at: usize) -> char {
 pub(super) fn add_marks(text: &str, marks: &mut BTreeSet<String>) {
     let mut joined_until = 0;
     for initials in all_initials(text) {
+        spend(MARKING_NANOS);
         let (start, end) = initials.bytes;
         if start < joined_until {
             marks.insert(initials.start_mark(text));
@@ -82,7 +87,7 @@ pub(super) fn add_marks(text: &str, marks: &mut BTreeSet<String>) {
 }
 
 pub(super) fn is_mark(term: &str) -> bool {
-    term.starts_with(MARK)
+    term.starts_with(MARK) && term.contains(|it: char| it.is_ascii_lowercase())
 }
 
 /// The marks by which to find the texts that have a query's very words, but not its tokens.

@@ -214,6 +214,17 @@ fn a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name() {
 }
 
 #[test]
+fn no_token_is_taken_for_a_mark() {
+    let setting = r#"{"tokenizer": "legal", "ascii_folding": true}"#;
+    let analysis = TextOptions::parse(setting, None).unwrap().analysis();
+    // An accent belongs to whatever is before it, even a space.
+    for character in '\u{80}'..='\u{1ffff}' {
+        let text = format!("x {character}{character}{character}");
+        analysis.tokenize([&*text], |token, _| assert!(!doubts::is_mark(token), "{text:?}"));
+    }
+}
+
+#[test]
 fn only_indexes_whose_tokens_have_changed_are_rebuilt() {
     let name = |setting| TextOptions::parse(setting, None).unwrap().analysis().name();
     assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[5,"));
