@@ -24,7 +24,7 @@ These waits looked for an outage only as they began. After that they ended by th
 ## Fix
 
 Each now looks at least twice a second. The router gives a read up if its node also fails a probe. The test allows 4.3 s, for the 3 s, the next read of the roster and that interval.
-It fails without the fix in all five cases, and passes with it. The case on real processes was not run again.
+It fails without the fix in all five cases, and passes with it. On two real nodes, queries of namespaces that were not open got their 503 after 5.0 s on `9fc89dfd`, and after 3.0 s with the fix.
 
 ## Cost
 

@@ -33,7 +33,13 @@ A node's collector [spares a segment](../../crates/namespace/src/collect/collect
 That cannot help on a follower, after a handover, or for longer queries. So a query that has lost its snapshot, or whose node has left in good order, [gets its 10 s anew](../../crates/server/src/routing/progress.rs),
 up to three times. The limit of five minutes still counts from its arrival.
 
-The four tests fail without the fix and pass with it.
+The four tests fail without the fix and pass with it. The check from outside was run in `starved` on a heavily loaded machine, with the fix in a debug build:
+
+| Build | Run | Searches of the large namespace | Lost their snapshot | Broken |
+|---|---|--:|--:|---|
+| `9fc89dfd` | 200 s of orderly stops, seed 334654 | 364 | 5 | L7 |
+| With the fix | The same | 401 | 0 | Nothing |
+| With the fix | All faults, seed 311096, which had shown it | 772 | 0 | Nothing |
 
 ## Cost
 

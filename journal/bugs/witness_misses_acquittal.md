@@ -25,7 +25,7 @@ That was not enough once all who knew better had ended. A witness can miss the n
 - The message fails. So the router repeats it for a minute, with its age, by which it leaves newer notes alone.
 - Nodes that joined have displaced it as a witness. So the eight best-ranked nodes are told, and not four.
 
-Each test fails without its part of the fix and passes with it. The run that first showed the bug cannot be replayed.
+Each test fails without the fix and passes with it. The run that first showed the bug cannot be replayed.
 
 ## Cost
 
@@ -44,4 +44,4 @@ Someone else read it, and found no way to shelter a deadly request beyond those 
 At `c0564387` the check broke W4 in the same way again, once in eight runs, in `starved` 311096. A resend of a branch reached a node 0.8 s after that node had evicted the three others, and 0.1 s after the first of them had joined again.
 It got a 200 while that one was paused for a second. The node that had answered was killed 4.6 s later, and its predecessor had been killed 23 s before the resend. A late resend, 22 s after the 200, was told that two nodes had died with it.
 By reading, only the witnesses of the attempt that was served are told so, and here those were at most the paused node and the one that was then killed. An old note outlived all who knew better.
-The record does not show the witnesses' notes. The second test stages that cause, by restarting the other witnesses. The rest of the fix came after this.
+The record does not show the witnesses' notes. The second test stages that cause, by restarting the other witnesses. The rest of the fix came after this. With it, a debug build held W4 under the same seed, though such a run does not repeat exactly.
