@@ -1,11 +1,8 @@
 //! The operands and options of `BM25` and of the token filters.
 
-use freshet_governor::hold;
-use freshet_model::request::limits::{
-    MAX_NEAR_ALTERNATIVES, MAX_NEAR_PHRASES, MAX_QUERY_TEXT_CHARS, RESIDENT_PER_QUERY_BYTE,
-};
-use freshet_model::request::{Keywords, Literal, NearPhrase, Reach, TokenRequest};
-use freshet_model::text::{Fragmenting, other_readings};
+use freshet_model::request::limits::{MAX_NEAR_ALTERNATIVES, MAX_NEAR_PHRASES};
+use freshet_model::request::{Keywords, NearPhrase, Reach, TokenRequest};
+use freshet_model::text::Fragmenting;
 use freshet_model::{Error, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -44,24 +41,6 @@ struct NearOptions {
     ordered: Option<bool>,
 }
 
-/// Parses a text to search for, and charges for its other readings. Only the schema says whether it
-/// will have those, but a write is bound where nothing can be charged.
-fn parse_text(field: &str, raw: &RawValue) -> Result<Literal, Error> {
-    /// What a reading takes however short it is, as a length of text.
-    const CLAUSE_BYTES: usize = 32;
-    /// A reading is bound and planned, but not parsed.
-    const RESIDENT_PER_BYTE: u64 = RESIDENT_PER_QUERY_BYTE / 2;
-    let parsed = literal(field, raw)?;
-    // A longer one will be refused.
-    if let Literal::String(text) = &parsed
-        && text.chars().count() <= MAX_QUERY_TEXT_CHARS
-    {
-        let bytes = other_readings(text).len() * (text.len() + CLAUSE_BYTES);
-        hold(bytes as u64 * RESIDENT_PER_BYTE);
-    }
-    Ok(parsed)
-}
-
 pub fn parse_keywords(
     field: &str,
     text: &RawValue,
@@ -70,7 +49,7 @@ pub fn parse_keywords(
     let options =
         options.map(|raw| parse_part::<Object<KeywordOptions>>(field, raw)).transpose()?;
     let last_as_prefix = options.is_some_and(|Object(given)| given.last_as_prefix == Some(true));
-    Ok(Keywords { text: parse_text(field, text)?, last_as_prefix })
+    Ok(Keywords { text: literal(field, text)?, last_as_prefix })
 }
 
 pub fn parse_token_filter(
@@ -86,9 +65,7 @@ pub fn parse_token_filter(
         TokenOperator::ContainsTokenSequence if options.is_some() => {
             refuse!("`ContainsTokenSequence` takes no options")
         }
-        TokenOperator::ContainsTokenSequence => {
-            parse_text(name, operand).map(TokenRequest::Sequence)
-        }
+        TokenOperator::ContainsTokenSequence => literal(name, operand).map(TokenRequest::Sequence),
         TokenOperator::ContainsNear => parse_near(name, operand, options),
     }
 }
@@ -123,7 +100,7 @@ fn parse_near(
 
 fn parse_phrase(name: &str, raw: &RawValue) -> Result<NearPhrase, Error> {
     if !is_object(raw) {
-        return parse_text(name, raw).map(NearPhrase::Words);
+        return literal(name, raw).map(NearPhrase::Words);
     }
     match parse_part(name, raw)? {
         NearForm::Prefix(word) => literal(name, word).map(NearPhrase::Prefix),

@@ -203,8 +203,7 @@ impl WriteBody<'_> {
     }
 }
 
-/// Parses a filter, and charges for all that it will become. A write may be bound several times, and
-/// by other tasks than its own, so nothing is charged then.
+/// Parses a filter, and charges for all that it will become under any schema.
 fn charged_filter(field: &str, raw: &RawValue) -> Result<Expression, Error> {
     // A longer one is refused unread.
     if raw.get().len() <= MAX_QUERY_BYTES {

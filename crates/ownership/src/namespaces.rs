@@ -232,8 +232,7 @@ impl Namespaces {
         request: Arc<WriteRequest>,
         identity: Identity,
     ) -> Result<(WriteOutcome, Option<Arc<Owned>>), Failure> {
-        let host = self.registry.context.host.clone();
-        let first = FirstBinding::new(host, call.name.clone(), request.clone());
+        let first = FirstBinding::new(&self.registry.context, call, request.clone());
         let purpose = if request.reads_rows() { Purpose::Query } else { Purpose::Write };
         let creation = creation_for(identity, Creation::ByWrite(first.clone()));
         let intent = Intent { may_claim: call.may_claim, creation, purpose, has_traces: false };

@@ -4,9 +4,12 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use freshet_governor::hold;
+
 use super::binder::{Binder, Purpose};
 use super::limits::{
-    MAX_GIVEN_TOKEN_BYTES, MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN, MAX_QUERY_TEXT_CHARS,
+    MAX_GIVEN_TOKEN_BYTES, MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN,
+    MAX_QUERY_TEXT_CHARS, RESIDENT_PER_QUERY_BYTE,
 };
 use super::{Literal, excerpt};
 use crate::text::{
@@ -14,6 +17,11 @@ use crate::text::{
     other_readings,
 };
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
+
+/// What a reading takes however short it is, as a length of text.
+const CLAUSE_BYTES: usize = 32;
+/// The parser has charged for a text's first reading. Each other is bound and planned, but not parsed.
+const RESIDENT_PER_READING_BYTE: u64 = RESIDENT_PER_QUERY_BYTE / 2;
 
 /// The operand of a keyword query or a token filter.
 #[derive(Clone, Debug, PartialEq)]
@@ -280,6 +288,7 @@ impl<'a> TextField<'a> {
         for other in other_readings(query).into_iter().map(|it| Literal::String(it.into())) {
             let tokens = self.tokens(&other, analysis)?;
             if !known.contains(&tokens) && dropped(&other, &tokens)? <= dropped(text, &known[0])? {
+                hold((query.len() + CLAUSE_BYTES) as u64 * RESIDENT_PER_READING_BYTE);
                 known.push(tokens);
                 readings.push(Cow::Owned(other));
             }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_governor::within;
+use freshet_governor::{UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Account, Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
@@ -175,13 +175,14 @@ impl Replica {
     }
 }
 
-/// Binds `request` where it is, unless that turns out to take long.
+/// Binds `request` where it is, unless that turns out to take long, or memory that must be charged.
 pub(crate) async fn bind(
     context: &Context,
     request: &QueryRequest,
     snapshot: &Snapshot,
 ) -> Result<Vec<Query>, Error> {
-    if let Some(bound) = within(BRIEF_PLANNING, u64::MAX, || request.bind(snapshot.schema())) {
+    let in_place = || request.bind(snapshot.schema());
+    if let Some(bound) = within(BRIEF_PLANNING, UNCHARGED_REQUEST_BYTES, in_place) {
         return bound;
     }
     let (request, schema) = (request.clone(), snapshot.schema().clone());

@@ -6,12 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_governor::within;
-use freshet_host::{Host, Lane};
+use freshet_governor::{Pool, Reservation, UNCHARGED_REQUEST_BYTES, within};
+use freshet_host::{Host, Lane, Share};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, Name, Schema};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+
+use crate::call::Call;
+use crate::context::Context;
 
 /// Binding less than this takes less time than handing it to another thread.
 const INLINE_BIND_BYTES: u64 = 256 << 10;
@@ -19,35 +22,65 @@ const INLINE_BIND_BYTES: u64 = 256 << 10;
 const INLINE_BIND_TIME: Duration = Duration::from_micros(800);
 
 /// `None` if the namespace does not exist, and the write would not create it.
-type Bound = Result<Option<Arc<Batch>>, Error>;
+type Outcome = Result<Option<Bound>, Error>;
 
+/// A write that is bound. Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Bound {
+    pub batch: Arc<Batch>,
+    /// Covers what the schema has made of its filters, if that is much.
+    _memory: Option<Arc<Reservation>>,
+}
+
+/// Its memory counts against the key of the current task, whose request has `held_bytes` already.
 pub(super) async fn bind(
+    context: &Context,
+    name: &Name,
+    request: &Arc<WriteRequest>,
+    schema: &Option<Arc<Schema>>,
+    held_bytes: u64,
+) -> Outcome {
+    let memory = context.memory.reserve(Pool::Requests, Share::current().tenant);
+    bind_within(&context.host, name, request, schema, memory.beside(held_bytes)).await
+}
+
+async fn bind_within(
     host: &Host,
     name: &Name,
     request: &Arc<WriteRequest>,
     schema: &Option<Arc<Schema>>,
-) -> Bound {
+    memory: Reservation,
+) -> Outcome {
+    // The parser has charged for all of a write that has no filter.
+    let may_grow = request.reads_rows();
+    let free_bytes = if may_grow { UNCHARGED_REQUEST_BYTES } else { u64::MAX };
     // The size leaves out filters, and a short one can take long to compile.
-    let inline = || within(INLINE_BIND_TIME, u64::MAX, || request.bind(name, schema.as_ref()));
-    let inline = (request.logical_bytes() < INLINE_BIND_BYTES).then(inline).flatten();
-    let batch = if let Some(batch) = inline {
-        batch
-    } else {
-        let (request, name, schema) = (request.clone(), name.clone(), schema.clone());
-        host.compute(Lane::Write, move || request.bind(&name, schema.as_ref())).await
+    let inline = || within(INLINE_BIND_TIME, free_bytes, || request.bind(name, schema.as_ref()));
+    if let Some(batch) = (request.logical_bytes() < INLINE_BIND_BYTES).then(inline).flatten() {
+        return Ok(batch?.map(|batch| Bound { batch: Arc::new(batch), _memory: None }));
+    }
+    let (request, name, schema) = (request.clone(), name.clone(), schema.clone());
+    let metered = move || {
+        let bind = || request.bind(&name, schema.as_ref());
+        let batch = if may_grow { memory.cover(bind)? } else { bind() }?;
+        Ok(batch.map(|batch| Bound { batch: Arc::new(batch), _memory: Some(Arc::new(memory)) }))
     };
-    Ok(batch?.map(Arc::new))
+    host.compute(Lane::Write, metered).await
 }
 
 /// A write bound as its namespace's first. That is done only if the namespace turns out not to
 /// exist, and then once, both to learn whether to claim it and to apply the write. Cheap to clone.
 #[derive(Clone)]
-pub struct FirstBinding(Shared<BoxFuture<'static, Bound>>);
+pub struct FirstBinding(Shared<BoxFuture<'static, Outcome>>);
 
 impl FirstBinding {
     /// Binds nothing yet.
-    pub fn new(host: Host, name: Name, request: Arc<WriteRequest>) -> Self {
-        Self(async move { bind(&host, &name, &request, &None).await }.boxed().shared())
+    pub fn new(context: &Context, call: &Call, request: Arc<WriteRequest>) -> Self {
+        let (host, name) = (context.host.clone(), call.name.clone());
+        let memory = context.memory.reserve(Pool::Requests, Share::current().tenant);
+        let memory = memory.beside(call.held_bytes);
+        let bound = async move { bind_within(&host, &name, &request, &None, memory).await };
+        Self(bound.boxed().shared())
     }
 
     /// Whether the write would create the namespace, or why it would be refused.
@@ -55,7 +88,7 @@ impl FirstBinding {
         Ok(self.0.clone().await?.is_some())
     }
 
-    pub(super) async fn into_batch(self) -> Bound {
+    pub(super) async fn into_batch(self) -> Outcome {
         self.0.await
     }
 }

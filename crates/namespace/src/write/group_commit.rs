@@ -271,10 +271,13 @@ impl GroupCommit {
         if !planted("write-while-read-only") {
             tenure.replica.read(|state| state.properties.check_writable())??;
         }
+        let bound_again;
         let batch = if sequencer.has_schema(bound_to.as_ref()) {
             Some(write.batch.clone())
         } else {
-            bind(&tenure.context.host, &tenure.name, request, sequencer.schema()).await?
+            let (name, schema) = (&tenure.name, sequencer.schema());
+            bound_again = bind(&tenure.context, name, request, schema, write.held_bytes).await?;
+            bound_again.as_ref().map(|bound| bound.batch.clone())
         };
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
         let is_ambiguous = matches!(verdict, Verdict::Ambiguous(_));

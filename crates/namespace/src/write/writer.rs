@@ -90,21 +90,21 @@ impl Writer {
         identity: Identity,
         first: Option<FirstBinding>,
     ) -> Result<WriteOutcome, Failure> {
-        let (tenure, host) = (&self.tenure, &self.tenure.context.host);
+        let tenure = &self.tenure;
         // A write that reaches the log need not wait for a silence to end, so this counts only below.
         let may_reply = tenure.check_not_silent();
         let committed = self.committed_snapshot(call.deadline).await?;
         let bound_to = committed.map(|snapshot| snapshot.schema().clone());
         let bound = match first.filter(|_| bound_to.is_none()) {
             Some(first) => first.into_batch().await,
-            None => bind(host, &tenure.name, &request, &bound_to).await,
+            None => bind(&tenure.context, &tenure.name, &request, &bound_to, call.held_bytes).await,
         };
         let answer = match bound {
-            Ok(Some(batch)) => match self.check_room(&batch, identity) {
+            Ok(Some(bound)) => match self.check_room(&bound.batch, identity) {
                 room @ (Ok(()) | Err(Error::Overloaded { .. })) => {
                     let write = Write {
                         request,
-                        batch,
+                        batch: bound.batch.clone(),
                         bound_to,
                         held_bytes: call.held_bytes,
                         reading: None,
