@@ -354,20 +354,26 @@ fn letters_are_kept_apart_only_in_a_text_that_leaves_them_in_doubt() {
 
 #[test]
 fn a_request_is_charged_for_every_reading_of_its_texts() {
-    let fits = |parse: &dyn Fn() -> bool| within(Duration::from_secs(60), 512 << 10, parse);
-    let padding = "1 ".repeat(4000);
-    for (text, expected) in
-        [(format!("NY {padding} DC"), Some(true)), (format!("N. Y {padding} D. C"), None)]
-    {
+    let fits = |bind: &dyn Fn() -> bool| within(Duration::from_secs(60), 384 << 10, bind);
+    let padding = ";".repeat(8000);
+    for (tokenizer, text, expected) in [
+        (r#"{"tokenizer": "legal"}"#, format!("NY {padding} DC"), Some(true)),
+        (r#"{"tokenizer": "legal"}"#, format!("N. Y {padding} D. C"), None),
+        ("true", format!("N. Y {padding} D. C"), Some(true)),
+    ] {
+        let namespace = Namespace::with(&format!(
+            r#"{{"schema": {{"text": {{"type": "string", "full_text_search": {tokenizer}}}}},
+                 "upsert_rows": [{{"id": 1}}]}}"#
+        ));
         for filter in [
             format!(r#"["text", "ContainsTokenSequence", "{text}"]"#),
             format!(r#"["text", "ContainsAllTokens", "{text}"]"#),
-            format!(r#"["text", "ContainsNear", ["a", "{text}"], {{"within": 1}}]"#),
+            format!(r#"["text", "ContainsNear", ["b", "{text}"], {{"within": 1}}]"#),
         ] {
             let query = format!(r#"{{"top_k": 1, "filters": {filter}}}"#);
-            assert_eq!(fits(&|| freshet_api::parse_query(query.as_bytes()).is_ok()), expected);
+            assert_eq!(fits(&|| namespace.query(&query).is_ok()), expected);
             let write = format!(r#"{{"delete_by_filter": {filter}}}"#);
-            assert_eq!(fits(&|| freshet_api::parse_write(write.as_bytes()).is_ok()), expected);
+            assert_eq!(fits(&|| namespace.bind(&write).is_ok()), expected);
         }
     }
 }
