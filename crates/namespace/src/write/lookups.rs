@@ -28,6 +28,8 @@ pub(super) struct Fetched {
     /// Covers the blocks.
     pub memory: Arc<Reservation>,
     pub tested: Arc<Tested>,
+    /// How often a partial write has had to make do with a quarter of its rows, for lack of memory.
+    pub cuts: u32,
 }
 
 /// The rows that a write's filters have tested, which may be far more than it could keep.

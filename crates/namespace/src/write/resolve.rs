@@ -9,7 +9,9 @@ use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
 use freshet_model::request::check_row_text;
-use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
+use freshet_model::{
+    Affected, Batch, Condition, Document, Error, Id, ScalarType, Selection, WriteOutcome,
+};
 use freshet_search::{IdLookups, Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
 use freshet_storage::indexer::write_limit_bytes;
@@ -29,6 +31,12 @@ const INLINE_BYTES: u64 = 1 << 20;
 
 /// What an entry of [`Writes`] takes beside its document's contents.
 const WRITE_BYTES: u64 = size_of::<(Id, Option<Document>)>() as u64;
+
+/// A row that a partial write selects takes up to this much while it is listed, with its share of the
+/// blocks of ids. One that it patches takes this many times its size, as read and as written.
+const SELECTED_ROW_BYTES: u64 = 256;
+const SELECTED_STRING_ID_BYTES: u64 = 768;
+const RESIDENT_PER_PATCHED_BYTE: u64 = 8;
 
 /// Each id's new document, or `None` for a delete.
 pub(super) type Writes = BTreeMap<Id, Option<Document>>;
@@ -68,6 +76,12 @@ pub(super) fn reads_documents(batch: &Batch) -> bool {
         || batch.delete_condition.is_some()
 }
 
+/// Whether the batch may leave out some of the rows that a filter of its matches.
+pub(super) fn may_be_partial(batch: &Batch) -> bool {
+    let patched = batch.patch_by_filter.iter().map(|(selection, _)| selection);
+    patched.chain(&batch.delete_by_filter).any(|it| it.allow_partial)
+}
+
 /// A batch, and the documents to resolve it against.
 pub(super) struct Resolution {
     batch: Arc<Batch>,
@@ -76,7 +90,9 @@ pub(super) struct Resolution {
     before: Sequenced,
     /// The size in the backlog past which a batch is refused.
     limit_bytes: u64,
-    /// The error beyond it, given the batch's size and the limit.
+    /// A partial write does no more rows than are likely to fit in this.
+    partial_memory_bytes: u64,
+    /// The error beyond the limit, given the batch's size and the limit.
     too_large: fn(u64, u64) -> Error,
     governor: Governor,
     tenant: Tenant,
@@ -111,6 +127,7 @@ impl Resolution {
             outcome,
             before,
             limit_bytes,
+            partial_memory_bytes: governor.largest_bytes(Pool::Requests),
             too_large: if foldable_bytes < backlog_bytes { too_large_to_fold } else { too_large },
             governor,
             tenant,
@@ -139,6 +156,7 @@ impl Resolution {
     ) -> Result<Option<Resolved>, Error> {
         let reader = Loader::new(&tenure.context, &tenure.name).reader();
         reader.pin(fetched.into_iter().flat_map(|fetched| fetched.blocks.iter().cloned()));
+        self.partial_memory_bytes >>= 2 * fetched.map_or(0, |fetched| fetched.cuts);
         self.tested = fetched.map(|fetched| fetched.tested.clone());
         self.blocks_memory = fetched.map(|fetched| fetched.memory.clone());
         let Batch { upserts, patches, deletes, .. } = &*self.batch;
@@ -168,6 +186,7 @@ impl Resolution {
         let mut loader = Loader::for_write(&tenure.context, &tenure.name, fetched.memory.clone());
         let (reader, committed) = (loader.reader(), self.before.committed.clone());
         reader.pin(std::mem::take(&mut fetched.blocks));
+        self.partial_memory_bytes >>= 2 * fetched.cuts;
         self.tested = Some(fetched.tested.clone());
         self.blocks_memory = Some(fetched.memory.clone());
         let step = move |reader: &Reader| Ok((keep(self.metered(reader)?), reader.pinned()));
@@ -202,6 +221,7 @@ impl Resolution {
             writes: Writes::new(),
             written_bytes: 0,
             limit_bytes: self.limit_bytes,
+            partial_memory_bytes: self.partial_memory_bytes,
             too_large: self.too_large,
             outcome: self.outcome.clone(),
         };
@@ -237,6 +257,7 @@ struct Resolver<'a> {
     /// What that comes to in the backlog, and the most that it may.
     written_bytes: u64,
     limit_bytes: u64,
+    partial_memory_bytes: u64,
     too_large: fn(u64, u64) -> Error,
     outcome: WriteOutcome,
 }
@@ -288,7 +309,9 @@ impl Resolver<'_> {
     fn rows_worth_reading(&self) -> usize {
         let size = self.before.committed.as_ref().map(Snapshot::size).unwrap_or_default();
         let row_bytes = size.logical_bytes / size.rows.max(1);
-        (self.limit_bytes / 2 / row_bytes.max(1)) as usize + 1
+        let room_bytes =
+            (self.limit_bytes / 2).min(self.partial_memory_bytes / RESIDENT_PER_PATCHED_BYTE);
+        (room_bytes / row_bytes.max(1)) as usize + 1
     }
 
     fn by_id(&mut self) -> Result<(), Unresolved> {
@@ -393,7 +416,13 @@ impl Resolver<'_> {
         let Selection { filter, row_limit, allow_partial } = selection;
         // No more than this can be written, so listing more would only take memory.
         let room_bytes = if *allow_partial { self.limit_bytes / 2 } else { self.limit_bytes };
-        let most_rows = (*row_limit).min((room_bytes / MIN_DELETE_BYTES).max(1) as usize);
+        let rows_in_memory = match self.batch.schema.id {
+            _ if !allow_partial => u64::MAX,
+            ScalarType::String => self.partial_memory_bytes / SELECTED_STRING_ID_BYTES,
+            _ => self.partial_memory_bytes / SELECTED_ROW_BYTES,
+        };
+        let most_rows = (room_bytes / MIN_DELETE_BYTES).min(rows_in_memory).max(1) as usize;
+        let most_rows = most_rows.min(*row_limit);
         let mut ids = Vec::new();
         if let Some(snapshot) = &self.before.committed {
             // The filter may name attributes that this batch or a pending one adds.

@@ -25,7 +25,7 @@ use super::identity::Identity;
 use super::lookups::{Fetched, Lookups};
 use super::queue::{Content, MAX_WAITING_BATCHES, Reading, Reply, Submission, Ticket, Write};
 use super::receipt_table::ReceiptTable;
-use super::resolve::{Resolution, Sequenced, reads_documents};
+use super::resolve::{Resolution, Sequenced, may_be_partial, reads_documents};
 use super::sequencer::Sequencer;
 use crate::call::Call;
 use crate::collect::Collector;
@@ -35,6 +35,9 @@ use crate::tenure::Tenure;
 
 /// A write whose rows keep moving to new segments must still get its turn.
 const MAX_HAND_BACKS: usize = 2;
+
+/// With so many [cuts](Fetched::cuts), a partial write is down to a few hundred rows on a small node.
+const MAX_CUTS: u32 = 5;
 
 /// A write that waits for room stops this long before its deadline, so that it gets a definite answer.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(5);
@@ -153,8 +156,7 @@ impl Writer {
     /// filter counts without a look, since it is meant to be repeated until no rows remain.
     async fn is_repeated(&self, identity: Identity, batch: &Batch) -> bool {
         let Identity::Numbered { request, .. } = identity else { return false };
-        let patched = batch.patch_by_filter.iter().map(|(selection, _)| selection);
-        if patched.chain(&batch.delete_by_filter).any(|it| it.allow_partial) {
+        if may_be_partial(batch) {
             return true;
         }
         let turn = self.tenure.context.host.timeout(MAX_REFUSAL_DELAY, self.group_commit.lock());
@@ -182,8 +184,12 @@ impl Writer {
         let place = Arc::new(self.lookups.join(host.now())?);
         let memory = tenure.context.memory.reserve(Pool::Requests, Share::current().tenant);
         let memory = memory.beside(call.held_bytes);
-        let mut fetched =
-            Fetched { blocks: Vec::new(), memory: Arc::new(memory), tested: Arc::default() };
+        let mut fetched = Fetched {
+            blocks: Vec::new(),
+            memory: Arc::new(memory),
+            tested: Arc::default(),
+            cuts: 0,
+        };
         for hand_backs in 0..=MAX_HAND_BACKS {
             let is_comparing = may_compare && (hand_backs > 0 || !reads_documents(&write.batch));
             let look_up = self.look_up(call, &write.batch, is_comparing, &mut fetched);
@@ -256,15 +262,25 @@ impl Writer {
         fetched: &mut Fetched,
     ) -> Result<bool, Error> {
         let tenure = &self.tenure;
-        let committed = tenure.replica.documents()?.snapshot().cloned();
-        let before = Sequenced { committed, pending: Vec::new() };
-        let dry_run = Resolution::new(tenure, batch.clone(), WriteOutcome::default(), before);
-        let dry_run = dry_run.comparing(is_comparing).fetching(tenure, fetched, Result::err);
-        match tenure.context.host.until(call.deadline, dry_run).await.map_err(|_| no_turn())? {
-            Ok(Some(error @ Error::Overloaded { .. })) => Err(error),
-            Ok(_) => Ok(true),
-            Err(error @ (Error::Overloaded { .. } | Error::Unavailable(_))) => Err(error),
-            Err(_) => Ok(false),
+        loop {
+            let committed = tenure.replica.documents()?.snapshot().cloned();
+            let before = Sequenced { committed, pending: Vec::new() };
+            let dry_run = Resolution::new(tenure, batch.clone(), WriteOutcome::default(), before);
+            let dry_run = dry_run.comparing(is_comparing).fetching(tenure, fetched, Result::err);
+            match tenure.context.host.until(call.deadline, dry_run).await.map_err(|_| no_turn())? {
+                // Rows that are far apart, or larger than most, take more than was forecast.
+                Ok(Some(Error::TooLarge(_))) | Err(Error::TooLarge(_))
+                    if may_be_partial(batch) && fetched.cuts < MAX_CUTS => {}
+                Ok(Some(error @ Error::Overloaded { .. })) => return Err(error),
+                Ok(_) => return Ok(true),
+                Err(error @ (Error::Overloaded { .. } | Error::Unavailable(_))) => {
+                    return Err(error);
+                }
+                Err(_) => return Ok(false),
+            }
+            fetched.cuts += 1;
+            fetched.blocks.clear();
+            fetched.memory.shrink(u64::MAX);
         }
     }
 
