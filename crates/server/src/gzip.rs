@@ -1,6 +1,6 @@
 //! Compressed bodies. Inflating stops at the size limit, however small the input.
 
-use std::io::{Read, Write};
+use std::io::{self, BufRead, Read, Write};
 
 use flate2::Compression;
 use flate2::bufread::MultiGzDecoder;
@@ -19,6 +19,31 @@ const STEP_BYTES: u64 = 1 << 20;
 const DEFLATE_STEP_BYTES: usize = 64 << 10;
 /// Inflating takes about one.
 const DEFLATED_BYTE_NANOS: u64 = 5;
+/// The decoder is given this much input at a time, and each byte of it counts for so long.
+const INPUT_STEP_BYTES: usize = 4 << 10;
+const INPUT_BYTE_NANOS: u64 = 10;
+
+/// Input that counts as work when it is taken, since any amount of it may inflate to nothing.
+struct Counted<'a>(&'a [u8]);
+
+impl BufRead for Counted<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        Ok(&self.0[..self.0.len().min(INPUT_STEP_BYTES)])
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        spend(bytes as u64 * INPUT_BYTE_NANOS);
+        self.0.consume(bytes);
+    }
+}
+
+impl Read for Counted<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.fill_buf()?.read(buffer)?;
+        self.consume(bytes);
+        Ok(bytes)
+    }
+}
 
 /// Whether the request's body is gzipped.
 pub(crate) fn is_used(headers: &HeaderMap) -> Result<bool, Error> {
@@ -45,7 +70,7 @@ pub(crate) fn is_accepted(headers: &HeaderMap) -> bool {
 }
 
 pub(crate) fn inflate(body: &[u8], memory: &mut BodyMemory) -> Result<Vec<u8>, Error> {
-    let mut decoder = MultiGzDecoder::new(body);
+    let mut decoder = MultiGzDecoder::new(Counted(body));
     let mut inflated = Vec::new();
     loop {
         spend(STEP_BYTES);
@@ -60,7 +85,7 @@ pub(crate) fn inflate(body: &[u8], memory: &mut BodyMemory) -> Result<Vec<u8>, E
 
 /// Shows what a body inflates to without holding it all. [`inflate`] must have accepted the body.
 pub(crate) fn inflate_in_pieces(body: &[u8], mut visit: impl FnMut(&[u8])) {
-    let (mut decoder, mut piece) = (MultiGzDecoder::new(body), [0; 32 << 10]);
+    let (mut decoder, mut piece) = (MultiGzDecoder::new(Counted(body)), [0; 32 << 10]);
     while let Ok(length @ 1..) = decoder.read(&mut piece) {
         spend(length as u64);
         visit(&piece[..length]);
@@ -92,6 +117,21 @@ mod tests {
         assert_eq!(inflate(&deflate(&largest)).unwrap(), largest);
         assert!(matches!(inflate(&deflate(&vec![0; (3 << 20) + 1])), Err(Error::TooLarge(_))));
         assert!(matches!(inflate(&deflate(&largest)[..100]), Err(Error::Invalid(_))));
+    }
+
+    #[test]
+    fn input_that_inflates_to_nothing_can_be_stopped() {
+        let governor = freshet_governor::Governor::new(1 << 30, 0);
+        let memory = || BodyMemory::new(&governor, Limits::default(), Tenant(0));
+        let (member, time) = (deflate(b""), std::time::Duration::from_millis(2));
+        let empty_blocks = [&member[..10], &[0, 0, 0, 255, 255].repeat(100_000), &member[10..]];
+        for body in [member.repeat(20_000), empty_blocks.concat()] {
+            assert_eq!(inflate(&body, &mut memory()).unwrap(), b"");
+            assert!(freshet_governor::within(time, 0, || inflate(&body, &mut memory())).is_none());
+            assert!(
+                freshet_governor::within(time, 0, || inflate_in_pieces(&body, |_| ())).is_none()
+            );
+        }
     }
 
     #[test]
