@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
-use freshet_governor::{Scratch, release};
+use freshet_governor::{Scratch, release, spend};
 use freshet_model::request::limits::{
     MAX_ARRAY_ELEMENTS, MAX_STRING_TEXT_BYTES, RESIDENT_PER_QUERY_BYTE,
 };
@@ -23,14 +23,19 @@ use serde_json::value::RawValue;
 const BROKEN_RULE: &str = "broken rule: ";
 /// serde quotes what it did not expect, which may be most of the body.
 const MAX_MESSAGE_BYTES: usize = 1024;
+/// An error about a string of up to this length takes a few megabytes at most, and only while a thread makes it.
+const UNCHARGED_STRING_BYTES: usize = 256 << 10;
+const PARSED_BYTE_NANOS: u64 = 2;
 
 /// An element's place in two lists, and the allocation for its text.
 const PARSED_ELEMENT_BYTES: u64 = 64;
 
 /// Parses a request's body, which must be an object.
 pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Error> {
-    check_string_lengths(body)?;
     let text = str::from_utf8(body).map_err(not_json)?;
+    if strings_over(MAX_STRING_TEXT_BYTES, text).next().is_some() {
+        refuse!("a string may be at most {MAX_STRING_TEXT_BYTES} bytes long");
+    }
     match parse_text::<Object<T>>(text) {
         Ok(Object(parsed)) => Ok(parsed),
         // The first fault may be one of shape, in a body that further on is not JSON at all.
@@ -42,6 +47,8 @@ pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Error> {
 
 /// Parses a part of the body that was put aside. `field` names it in errors.
 pub fn parse_part<'a, T: Deserialize<'a>>(field: &str, raw: &'a RawValue) -> Result<T, Error> {
+    // Each level of a nested expression reads all that lies below it again.
+    spend(raw.get().len() as u64 * PARSED_BYTE_NANOS);
     parse_text(raw.get()).map_err(|error| match error {
         Error::WrongShape(message) => Error::WrongShape(format!("{}: {message}", excerpt(field))),
         other => Error::Invalid(format!("{}: {other}", excerpt(field))),
@@ -49,6 +56,7 @@ pub fn parse_part<'a, T: Deserialize<'a>>(field: &str, raw: &'a RawValue) -> Res
 }
 
 fn parse_text<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, Error> {
+    let _error = Scratch::of(error_bytes(text));
     let message = match serde_json::from_str(text) {
         Ok(parsed) => return Ok(parsed),
         Err(error) if error.is_data() => shorten(error),
@@ -66,28 +74,47 @@ fn parse_text<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, Error> {
     })
 }
 
+/// The start of `message`, without a copy of all of it.
 fn shorten(message: impl fmt::Display) -> String {
-    let message = message.to_string();
-    message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into()
+    struct Start(String);
+    impl fmt::Write for Start {
+        fn write_str(&mut self, text: &str) -> fmt::Result {
+            let end = text.floor_char_boundary(MAX_MESSAGE_BYTES - self.0.len());
+            self.0.push_str(&text[..end]);
+            if end == text.len() { Ok(()) } else { Err(fmt::Error) }
+        }
+    }
+    let mut start = Start(String::new());
+    let _ = fmt::write(&mut start, format_args!("{message}"));
+    start.0
 }
 
-/// serde copies a string that it did not expect into its error, at up to six times the size.
-fn check_string_lengths(body: &[u8]) -> Result<(), Error> {
-    if body.len() <= MAX_STRING_TEXT_BYTES {
-        return Ok(());
-    }
+/// The strings in `text` that are over `bytes` long, as they are written.
+fn strings_over(bytes: usize, text: &str) -> impl Iterator<Item = &str> {
+    let text = if text.len() > bytes { text } else { "" };
     let (mut opened, mut escaped) = (None, None);
-    let marks = memchr::memchr2_iter(b'"', b'\\', body).map(|place| (place, body[place]));
-    for (place, mark) in marks {
-        match (mark, opened) {
+    let strings = memchr::memchr2_iter(b'"', b'\\', text.as_bytes()).filter_map(move |place| {
+        match (text.as_bytes()[place], opened) {
             _ if escaped == Some(place) => {}
             (b'\\', _) => escaped = Some(place + 1),
             (_, None) => opened = Some(place + 1),
-            (_, Some(start)) if place - start <= MAX_STRING_TEXT_BYTES => opened = None,
-            (_, Some(_)) => refuse!("a string may be at most {MAX_STRING_TEXT_BYTES} bytes long"),
+            (_, Some(_)) => return opened.take().map(|start| &text[start..place]),
         }
-    }
-    Ok(())
+        None
+    });
+    strings.filter(move |string| string.len() > bytes)
+}
+
+/// The most that an error about `text` can take. serde copies a string that it did not expect into its
+/// error, with escapes of up to six times the size, and then once more as that buffer grows.
+fn error_bytes(text: &str) -> u64 {
+    let escaped_bytes = |it: char| match it {
+        '\\' => 4,
+        ' '..='~' => 1,
+        _ => it.escape_debug().len().max(it.len_utf8()) as u64,
+    };
+    let quoted_bytes = |string: &str| string.chars().map(escaped_bytes).sum::<u64>();
+    2 * strings_over(UNCHARGED_STRING_BYTES, text).map(quoted_bytes).max().unwrap_or(0)
 }
 
 fn not_json(error: impl fmt::Display) -> Error {

@@ -31,7 +31,7 @@ pub use list::{ListRequest, parse_list};
 pub use metadata::parse_metadata_update;
 pub use openapi::openapi;
 pub use purge::{parse_purge_settings, render_purge};
-pub use query::{ReplyOptions, parse_query, parse_recall};
+pub use query::{ReplyOptions, check_length, parse_query, parse_recall};
 pub use reply::{
     Timing, describe_recall, render_branch, render_delete, render_error, render_list,
     render_metadata, render_purged_cache, render_query, render_recall, render_schema, render_warm,

@@ -110,13 +110,19 @@ struct RecallBody<'a> {
     include_ground_truth: Option<bool>,
 }
 
-/// Parses the body of a query or a multi-query.
-pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
+/// Refuses the body of a query, or of any other request but a write, if it is too long.
+pub fn check_length(body: &[u8]) -> Result<(), Error> {
     if body.len() > MAX_QUERY_BYTES {
         return Err(Error::TooLarge(format!(
-            "a query may be at most {MAX_QUERY_BYTES} bytes long"
+            "a query may be at most {MAX_QUERY_BYTES} bytes long, like any request but a write"
         )));
     }
+    Ok(())
+}
+
+/// Parses the body of a query or a multi-query.
+pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
+    check_length(body)?;
     let mut query: QueryBody = parse_body(body)?;
     if let Some(Object(Consistency { level, max_staleness_seconds })) = query.consistency.take()
         && max_staleness_seconds.is_some()

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use freshet_governor::spend;
 
+use crate::filter::comparing_nanos;
 use crate::{
     AttributeId, Document, Field, Filter, Id, Operator, Schema, Value, Vector, VectorId, Vectors,
 };
@@ -116,7 +117,10 @@ impl Condition {
             Self::Stored(filter) => filter.matches(stored),
             Self::Incoming { field, operator, source } => {
                 let operand = incoming.and_then(|row| row.field(*source)).unwrap_or_default();
-                spend(operand.len() as u64 * SORTED_VALUE_NANOS);
+                let passes = u64::from(operand.len().max(1).ilog2()) + 1;
+                spend(
+                    operand.len() as u64 * SORTED_VALUE_NANOS + passes * comparing_nanos(operand),
+                );
                 operator.filter(*field, operand.to_vec()).matches(stored)
             }
         }

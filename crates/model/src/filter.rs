@@ -12,6 +12,13 @@ use crate::{AttributeId, Document, Field, Scalar};
 
 /// Roughly what it takes to test one value.
 const TEST_NANOS: u64 = 10;
+/// Two strings that begin alike are compared at about this many bytes a nanosecond.
+const COMPARED_BYTES_PER_NANO: u64 = 8;
+
+/// The most that it takes, beyond a few steps, to compare each of `values` with some other.
+pub(crate) fn comparing_nanos(values: &[Scalar]) -> u64 {
+    values.iter().map(Scalar::logical_bytes).sum::<u64>() / COMPARED_BYTES_PER_NANO
+}
 
 /// A filter whose operands have their field's type.
 #[derive(Clone, Debug, PartialEq)]
@@ -64,7 +71,10 @@ impl ValueTest {
         spend(elements.len() as u64 * TEST_NANOS);
         let mut texts = elements.iter().filter_map(Scalar::as_text);
         match self {
-            Self::Equals(expected) => elements == expected,
+            Self::Equals(expected) => {
+                spend(comparing_nanos(expected));
+                elements == expected
+            }
             Self::Pattern(pattern) => texts.any(|text| pattern.matches(text)),
             Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
             Self::Phrases(test) => test.matches(texts),
@@ -114,6 +124,17 @@ impl Filter {
         }
     }
 
+    /// What a clone of it takes. Texts and tests are shared with the original.
+    pub(crate) fn cloned_bytes(&self) -> u64 {
+        size_of::<Self>() as u64
+            + match self {
+                Self::And(parts) | Self::Or(parts) => parts.iter().map(Self::cloned_bytes).sum(),
+                Self::Not(inner) => inner.cloned_bytes(),
+                Self::In(_, list) => size_of_val(&list[..]) as u64,
+                Self::IsNull(_) | Self::Range(..) | Self::Tokens(..) | Self::Value(..) => 0,
+            }
+    }
+
     /// Its tests under no `Not` whose matches have a place in a text: token tests and fuzzy ones.
     pub fn sought(&self) -> Vec<&Self> {
         match self {
@@ -159,7 +180,7 @@ impl Filter {
         spend(TEST_NANOS);
         let elements = |field: &Field| {
             let elements = document.field(*field).unwrap_or_default();
-            spend(elements.len() as u64 * TEST_NANOS);
+            spend(elements.len() as u64 * TEST_NANOS + comparing_nanos(elements));
             elements.iter()
         };
         match self {

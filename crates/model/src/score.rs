@@ -200,6 +200,20 @@ impl Score {
         Some(score.clamped())
     }
 
+    /// Roughly what a clone of it takes.
+    pub(crate) fn cloned_bytes(&self) -> u64 {
+        let term_bytes =
+            |term: &(String, u32)| size_of_val(term) + term.0.len().next_multiple_of(8);
+        size_of::<Self>() as u64
+            + match self {
+                Self::Sum(parts) | Self::Max(parts) => parts.iter().map(Self::cloned_bytes).sum(),
+                Self::Product(_, part) | Self::Curve(_, part) => part.cloned_bytes(),
+                Self::Bm25(query) => query.terms.iter().map(term_bytes).sum::<usize>() as u64,
+                Self::Filter(filter) => filter.cloned_bytes(),
+                Self::Constant(_) | Self::Attribute { .. } | Self::Distance(..) => 0,
+            }
+    }
+
     /// Only what it makes of the text of `attribute`, unless that is nothing.
     pub fn about_text(&self, attribute: AttributeId) -> Option<Self> {
         let kept = |parts: &[Self]| {

@@ -10,7 +10,7 @@ use freshet_cluster::{Cluster, Standing};
 use freshet_governor::{Pool, Reservation, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::request::QueryRequest;
-use freshet_model::request::limits::{MAX_QUERY_BYTES, RESIDENT_PER_QUERY_BYTE};
+use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
 use freshet_model::{CopyRequest, Error, Name, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
@@ -363,11 +363,10 @@ impl Owner {
         let metered = move |body: &[u8], inflated_bytes: u64| {
             let memory = memory.beside(body_bytes + inflated_bytes);
             let parse = || {
-                // A write's parser counts for itself. That of a query refuses a longer one, and says why.
-                match body.len() {
-                    _ if is_write => {}
-                    length @ ..=MAX_QUERY_BYTES => hold(length as u64 * RESIDENT_PER_QUERY_BYTE),
-                    length => hold(length as u64),
+                // A write's parser counts for itself.
+                if !is_write {
+                    api::check_length(body)?;
+                    hold(body.len() as u64 * RESIDENT_PER_QUERY_BYTE);
                 }
                 parser(body)
             };

@@ -1,5 +1,6 @@
 //! Requests and the replies they should get, from JSON through binding and back to JSON.
 
+mod charges;
 mod filters;
 mod fixture;
 mod fuzz;

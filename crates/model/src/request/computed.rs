@@ -1,5 +1,7 @@
 //! `compute_attributes` as clients write it, and its binding.
 
+use freshet_governor::hold;
+
 use super::binder::Binder;
 use super::text::TextField;
 use super::{ScoreRequest, excerpt};
@@ -7,6 +9,9 @@ use crate::text::{Analysis, TextOptions};
 use crate::{
     AttributeId, Computation, Error, Highlight, HighlightOptions, Ranking, Score, Vector, refuse,
 };
+
+/// A highlight's score is kept as it was bound, in its scorer, and as that scorer's statistics.
+const HIGHLIGHT_SCORE_COPIES: u64 = 4;
 
 /// A [`Computation`] that names its attributes.
 #[derive(Clone, Debug)]
@@ -50,6 +55,10 @@ impl ComputeRequest {
                          `rank_fragments_by` that of \"$fragment\""
                     );
                 };
+                // The parser has charged for the query's own score only once.
+                if own.is_none() {
+                    hold(HIGHLIGHT_SCORE_COPIES * score.cloned_bytes());
+                }
                 Ok(Computation::Highlight(Highlight {
                     attribute,
                     analysis,

@@ -71,3 +71,69 @@ fn a_small_filter_is_charged_for_the_blocks_that_it_pins() {
         },
     );
 }
+
+#[test]
+fn only_the_legal_tokenizer_charges_for_the_other_readings_of_initials() {
+    tell(
+        |plan| (plan.nodes, plan.settings.request_memory_bytes) = (1, 8 << 20),
+        async |client| {
+            let send = async |end: &str, body| {
+                client.status_of(0, "POST", format!("/v2/namespaces/texts{end}"), body).await
+            };
+            let text = |search| json!({"type": "string", "full_text_search": search});
+            let schema =
+                json!({"plain": text(json!(true)), "legal": text(json!({"tokenizer": "legal"}))});
+            assert_eq!(send("", json!({"schema": schema, "upsert_rows": [{"id": 1}]})).await, 200);
+            let phrase = format!("N. Y {} D. C", ";".repeat(8000));
+            for (name, status) in [("plain", 200), ("legal", 413)] {
+                let filter =
+                    json!(["Or", vec![json!([name, "ContainsTokenSequence", phrase]); 16]]);
+                assert_eq!(send("/query", json!({"top_k": 1, "filters": filter})).await, status);
+                assert_eq!(send("", json!({"delete_by_filter": filter})).await, status);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_partial_write_by_filter_does_as_many_rows_as_its_memory_allows() {
+    const BATCH: usize = 3000;
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.cache_bytes, plan.settings.request_memory_bytes) = (1, 1, 4 << 20);
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let write = |body| client.manage("POST", "/v2/namespaces/long-ids".into(), body);
+        for batch in 0..20 {
+            let numbers = batch * BATCH..(batch + 1) * BATCH;
+            let ids = numbers.clone().map(|it| format!("{it:05}{}", "-".repeat(59)));
+            let kinds = Vec::from_iter(numbers.map(|it| it % 16));
+            write(json!({"upsert_columns": {"id": Vec::from_iter(ids), "kind": kinds}})).await;
+        }
+        // The second filter's rows are far apart, so that even a few lead to every block of ids.
+        for operator in ["Gt", "Eq"] {
+            client.await_index("long-ids").await;
+            let filter = json!(["kind", operator, 0]);
+            let body = json!({"delete_by_filter": filter, "delete_by_filter_allow_partial": true});
+            let reply = write(body).await;
+            assert!(
+                reply["rows_affected"].as_u64() > Some(50) && reply["rows_remaining"] == true,
+                "{reply}"
+            );
+        }
+    });
+    told.unwrap();
+}
+
+#[test]
+fn no_request_but_a_write_may_be_longer_than_a_query() {
+    let told = world::run(0, async |world| {
+        let client = Client::new(Fleet::launch(&world, Plan::default()));
+        client.fleet.settle().await;
+        create(&client).await;
+        let body = json!({"filters": ["id", "Eq", "x".repeat(17 << 20)]});
+        let path = format!("/v1/namespaces/{NAME}/_debug/recall");
+        assert_eq!(client.status_of(0, "POST", path, body).await, 413);
+    });
+    told.unwrap();
+}
