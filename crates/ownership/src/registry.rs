@@ -19,6 +19,7 @@ use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::list::list_all;
+use freshet_storage::log::Room;
 use freshet_storage::newer_objects::check_none_is_newer;
 use freshet_storage::paths;
 use freshet_storage::position::Position;
@@ -407,7 +408,9 @@ impl Registry {
         let Context { host, bucket, .. } = &*self.context;
         let listed = list_all(bucket, &paths::prefix(name)).await?;
         let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
-        let checked = check_none_is_newer(host, bucket, name, (head, &listed), is_replayed).await;
+        let room = &Room::new(host, &self.context.memory);
+        let checked =
+            check_none_is_newer(host, bucket, name, (head, &listed), is_replayed, room).await;
         checked.inspect_err(|error| report_damage(name, error))
     }
 

@@ -29,17 +29,18 @@ use crate::position::{Epoch, Position, Slot};
 
 /// Fails if any of the namespace's `listed` objects cannot have been made under `head`, under an earlier
 /// one, or under one that has been saved since. An entry that `is_replayed` is checked when it is read,
-/// and if it is wrong, it is the entry that is damaged.
+/// and if it is wrong, it is the entry that is damaged. Others are read whole, within `room`.
 pub async fn check_none_is_newer(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
     (head, listed): (&Head, &[Listed]),
     is_replayed: impl Fn(Position) -> bool,
+    room: &Room,
 ) -> Result<(), Error> {
     let mut parts = parse_listing(name, listed);
     parts.retain(|part, _| !matches!(*part, Part::Log(position) if is_replayed(position)));
-    let newer = find_newer(host, bucket, name, head, &parts).await?;
+    let newer = find_newer(host, bucket, name, head, &parts, room).await?;
     newer.map_or(Ok(()), |part| Err(rules_out(name, part)))
 }
 
@@ -88,6 +89,7 @@ pub(crate) async fn find_newer(
     name: &Name,
     head: &Head,
     parts: &BTreeMap<Part, u64>,
+    room: &Room,
 ) -> Result<Option<Part>, Error> {
     // The furthest of each epoch speaks for the others.
     let mut suspects = BTreeMap::<Epoch, (Position, Part)>::new();
@@ -121,7 +123,7 @@ pub(crate) async fn find_newer(
     for (end, part) in suspects.into_values() {
         if let Some(slot) = end.slot.0.checked_sub(1) {
             let last = Position { slot: Slot(slot), ..end };
-            match read_record(host, bucket, name, last).await {
+            match read_record_within(host, bucket, name, last, room).await {
                 Ok(Some(Record::Entry(_))) | Err(Error::Damaged(_)) => continue,
                 Ok(Some(Record::Seal(_)) | None) => {}
                 Err(error) => return Err(error),
@@ -133,7 +135,7 @@ pub(crate) async fn find_newer(
             return Ok(Some(part));
         }
     }
-    judge_entries(host, bucket, name, head, &entries).await
+    judge_entries(host, bucket, name, head, &entries, room).await
 }
 
 /// Holds the last of each epoch's `entries`, which are in order, against the claims of `head`.
@@ -143,9 +145,9 @@ async fn judge_entries(
     name: &Name,
     head: &Head,
     entries: &[Position],
+    room: &Room,
 ) -> Result<Option<Part>, Error> {
-    let room = Room::default();
-    let is_foreign = |position| is_foreign(host, bucket, name, (position, &head.claims), &room);
+    let is_foreign = |position| is_foreign(host, bucket, name, (position, &head.claims), room);
     for epoch in entries.chunk_by(|earlier, later| earlier.epoch == later.epoch) {
         let (first, last) = (epoch[0], epoch[epoch.len() - 1]);
         if !is_foreign(last).await? {

@@ -17,7 +17,7 @@ use freshet_storage::errors::{missing, report_damage, unavailable, unreachable};
 use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
-use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
+use freshet_storage::log::{Record, Room, SEAL_BYTES, lost_entry, read_record};
 use freshet_storage::newer_objects::check_none_is_newer;
 use freshet_storage::paths::{self, Part};
 use freshet_storage::position::{Epoch, Position};
@@ -86,7 +86,8 @@ impl Collector {
         let saved = read_current_head(bucket, name).await?;
         let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
         let is_replayed = |position| head.has_filled(position);
-        match check_none_is_newer(host, bucket, name, (&head, &listed), is_replayed).await {
+        let room = &Room::new(host, &context.memory);
+        match check_none_is_newer(host, bucket, name, (&head, &listed), is_replayed, room).await {
             Ok(()) => self.is_history_checked.store(true, Ordering::SeqCst),
             Err(error) => {
                 // Otherwise our marker leads a sweep to the successor.
@@ -122,7 +123,9 @@ impl Collector {
         let ours = epoch.start()..head.confirmed_end();
         let is_replayed = |position| tail.contains(&position) || ours.contains(&position);
         let (host, bucket) = (&context.host, &context.bucket);
-        let checked = check_none_is_newer(host, bucket, name, (&head, listed), is_replayed).await;
+        let room = &Room::new(host, &context.memory);
+        let checked =
+            check_none_is_newer(host, bucket, name, (&head, listed), is_replayed, room).await;
         if let Err(error @ Error::Damaged(_)) = &checked {
             // An owner that has been replaced cannot judge what its successors have made.
             self.check_seals().await?;

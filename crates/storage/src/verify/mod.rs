@@ -20,6 +20,7 @@ use crate::errors::{missing, not_found, read_twice_if_damaged, unavailable, unre
 use crate::floor::Floor;
 use crate::head::{Head, ReceiptsInfo};
 use crate::list::list_all;
+use crate::log::Room;
 use crate::log::SEAL_BYTES;
 use crate::newer_objects::{find_newer, parse_listing, rules_out};
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
@@ -188,7 +189,8 @@ impl Round<'_> {
         parts.retain(|part, _| !self.sound.contains(part));
         let mut latest = latest.clone();
         while self.faults.len() < MAX_RULED_OUT
-            && let Some(part) = find_newer(host, bucket, name, &latest, &parts).await?
+            && let Some(part) =
+                find_newer(host, bucket, name, &latest, &parts, &Room::default()).await?
         {
             // Another history has been here, so no foreign entry is to be excused.
             latest.stored = None;
