@@ -131,6 +131,12 @@ impl Bucket {
         &self.link.queue
     }
 
+    /// Lowers the limits on reads of segments, so that their bodies and their connections' buffers take
+    /// about `memory_bytes` at most.
+    pub fn limit_reads(&self, memory_bytes: u64) {
+        self.link.limit_reads(memory_bytes);
+    }
+
     /// How well this process reaches the bucket. While there is trouble, asking also tries the path
     /// once a second, so that a process which has been relieved of all work is seen to recover.
     pub fn health(&self) -> Health {

@@ -19,6 +19,12 @@ use crate::window::{self, Window};
 const MIB: u64 = 1 << 20;
 /// A request costs both ends about as much as receiving this does, so no read counts for less.
 const MIN_READ_BYTES: u64 = 32 << 10;
+/// A connection that has carried a large body keeps a buffer of up to 400 KB, and 200 KB on average.
+/// With this much memory for reads, those that the usual limits allow for blocks and records take a third.
+const ALL_CONNECTIONS_FROM_BYTES: u64 = 1536 * MIB;
+const MIN_CONNECTIONS: u64 = 4;
+/// The reads of one priority may hold one part in this many of that memory.
+const PRIORITY_ONE_IN: u64 = 4;
 /// A call fails if the queue has not moved for this long.
 const MAX_QUEUEING: Duration = Duration::from_secs(10);
 
@@ -66,6 +72,18 @@ impl Link {
             transfers: Transfers::new(),
             window: Mutex::new(Window::new()),
             last_read: Mutex::default(),
+        }
+    }
+
+    /// See [`Bucket::limit_reads`](crate::Bucket::limit_reads).
+    pub(crate) fn limit_reads(&self, memory_bytes: u64) {
+        use Priority::{AwaitedFill, Blocks, Deferrable, Fill, Range, Records};
+        // Replays are left out, since each of their steps waits until the process has room.
+        for priority in [AwaitedFill, Range, Blocks, Records, Fill, Deferrable] {
+            let usual = limits(priority).most.requests;
+            let requests = usual.saturating_mul(memory_bytes) / ALL_CONNECTIONS_FROM_BYTES;
+            self.queue.limit_requests(priority, requests.max(MIN_CONNECTIONS));
+            self.queue.limit_bytes(priority, memory_bytes / PRIORITY_ONE_IN);
         }
     }
 
@@ -122,5 +140,27 @@ impl Link {
             gauge!("freshet_bucket_window_bytes").set(window.bytes() as f64);
             window.bytes()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn little_memory_allows_few_connections_for_blocks_and_records() {
+        let under_way = |memory_bytes| {
+            let link = Link::new();
+            link.limit_reads(memory_bytes);
+            link.queue.resize(|_| u64::MAX / 2);
+            [Priority::Blocks, Priority::Records].map(|priority| {
+                let enter = || link.queue.try_enter(priority, read_cost(1));
+                Vec::from_iter(std::iter::from_fn(enter)).len()
+            })
+        };
+        assert_eq!(
+            [48 * MIB, 192 * MIB, u64::MAX].map(under_way),
+            [[32, 56], [128, 224], [1024, 1792]]
+        );
     }
 }

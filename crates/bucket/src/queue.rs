@@ -213,6 +213,13 @@ impl Queue {
         most.requests = most.requests.min(requests);
     }
 
+    /// Lowers the bytes that one priority may hold, if they are more than `bytes`.
+    pub(crate) fn limit_bytes(&self, priority: Priority, bytes: u64) {
+        let mut state = self.0.state.lock();
+        let most = &mut state.classes[priority as usize].limits.most;
+        most.bytes = most.bytes.min(bytes);
+    }
+
     /// Whether over half of the window is in use.
     pub(crate) fn is_busy(&self) -> bool {
         let state = self.0.state.lock();

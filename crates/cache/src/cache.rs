@@ -148,6 +148,11 @@ impl Cache {
         self.0.tiers.memory.used_bytes()
     }
 
+    /// What more blocks could still add to that.
+    pub fn unfilled_bytes(&self) -> u64 {
+        self.0.tiers.memory.unfilled_bytes()
+    }
+
     /// How much is asked of each tier, as of the last pass.
     pub fn load(&self) -> Load {
         *self.0.load.lock()

@@ -105,6 +105,10 @@ impl Memory {
         self.reserved_bytes() + self.blocks.weight()
     }
 
+    pub(crate) fn unfilled_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.used_bytes())
+    }
+
     fn reserved_bytes(&self) -> u64 {
         ((self.resident.used_bytes() + self.young.used_bytes()) as f64 * ROUNDING) as u64
     }

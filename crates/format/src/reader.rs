@@ -109,6 +109,7 @@ pub struct Reader {
     missing: RefCell<Vec<(ObjectId, BlockRef)>>,
     missing_records: RefCell<Vec<(ObjectId, RecordRef)>>,
     missing_cost: Cell<u64>,
+    window_divisor: u32,
 }
 
 impl Reader {
@@ -121,7 +122,18 @@ impl Reader {
             missing: RefCell::default(),
             missing_records: RefCell::default(),
             missing_cost: Cell::default(),
+            window_divisor: 1,
         }
+    }
+
+    /// For a process with little memory: makes each [window](Self::window) so many times smaller.
+    pub fn with_windows_divided_by(self, window_divisor: u32) -> Self {
+        Self { window_divisor, ..self }
+    }
+
+    /// What one round may [cost](Self::missing_cost), for work that takes `usual_bytes` where memory is ample.
+    pub fn window(&self, usual_bytes: u64) -> u64 {
+        usual_bytes / u64::from(self.window_divisor)
     }
 
     /// The block, or else a note that it is missing.

@@ -63,13 +63,8 @@ fn limit_files(groups: &str) -> Vec<PathBuf> {
     files
 }
 
-/// What this process has in memory, apart from files that the kernel can drop. Only Linux says.
+/// What this process has in memory, with the pages of the program itself. Only Linux says.
 pub fn resident_bytes() -> Option<u64> {
-    number_in(Path::new("/proc/self/status"), "RssAnon:").map(|kib| kib * 1024)
-}
-
-/// The same, with the pages of the program itself.
-pub fn all_resident_bytes() -> Option<u64> {
     number_in(Path::new("/proc/self/status"), "VmRSS:").map(|kib| kib * 1024)
 }
 

@@ -65,8 +65,8 @@ impl Context {
         let grace = settings.grace.max(cluster.view().roster.grace);
         let settings = Settings { grace, ..settings };
         let memory = Governor::new(settings.request_memory_bytes, settings.backlog_memory_bytes);
-        let pins = Pins::new(cache.memory_bytes());
-        let id_pins = Pins::within(settings.request_memory_bytes / 4);
+        let pins = Pins::new(cache.memory_bytes(), settings.read_memory_bytes);
+        let id_pins = Pins::within(settings.request_memory_bytes / 4, settings.read_memory_bytes);
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),

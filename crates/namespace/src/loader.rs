@@ -31,6 +31,8 @@ const MEMORY_PATIENCE: Duration = Duration::from_secs(4);
 const UNCHARGED_TURNS: u64 = 2;
 /// What each block or record takes while it is being fetched, in the lists that it passes through.
 const LISTED_PIECE_BYTES: u64 = 256;
+/// With this much memory for reads, which a node of 2 GiB has, the usual windows hardly pass those turns.
+const FULL_WINDOWS_FROM_BYTES: u64 = 384 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
@@ -90,7 +92,8 @@ impl<'a> Loader<'a> {
 
     /// A reader over what is in memory, for [`Self::run_rounds`].
     pub fn reader(&self) -> Reader {
-        self.cache.reader()
+        let divisor = FULL_WINDOWS_FROM_BYTES.div_ceil(self.context.settings.read_memory_bytes);
+        self.cache.reader().with_windows_divided_by(divisor as u32)
     }
 
     /// Runs `step` until it lacks no block: on `lane`, or with `None` on this thread.
@@ -162,7 +165,7 @@ impl<'a> Loader<'a> {
         round: impl Fn(W, Reader) -> F,
     ) -> Result<T, Error> {
         let pins = if self.task == Task::Ids { &self.context.id_pins } else { &self.context.pins };
-        let (mut charge, mut excess) = (pins.charge(), None);
+        let (mut charge, mut excess) = (pins.charge(Share::current().tenant), None);
         for _ in 0..MAX_ROUNDS {
             let result;
             (result, work, reader) = round(work, reader).await;
@@ -242,7 +245,7 @@ impl<'a> Loader<'a> {
         let beyond = |allowed_bytes| listed_bytes + pinned_bytes.saturating_sub(allowed_bytes);
         let usual_bytes = beyond(UNCHARGED_TURNS * self.context.pins.turn_bytes());
         // Turns come out of the node's slack, which is nearly gone once memory is tight.
-        let is_tight = self.context.memory.is_tight();
+        let is_tight = self.context.memory.is_tight() || self.context.pins.is_overdrawn();
         let bytes = if is_tight { beyond(MAX_UNCHARGED_BYTES) } else { usual_bytes };
         if self.task != Task::Ids && bytes > UNCHARGED_REQUEST_BYTES {
             let held_bytes = Account::current().map_or(0, |query| query.memory.request_bytes());

@@ -17,6 +17,9 @@ pub struct Settings {
     pub backlog_memory_bytes: u64,
     /// The memory for all the requests in progress.
     pub request_memory_bytes: u64,
+    /// The memory for reads that no key is charged for. What they pin, and how much they ask for in
+    /// one round, is cut down to suit a small amount.
+    pub read_memory_bytes: u64,
     /// How long replaced objects stay in the bucket, for queries and jobs that still read them.
     pub grace: Duration,
     /// Deleted rows leave the bucket within this time, or sooner in a namespace that asks for that.
@@ -54,6 +57,7 @@ impl Default for Settings {
             backlog_limit_bytes: 256 << 20,
             backlog_memory_bytes: 4 << 30,
             request_memory_bytes: 4 << 30,
+            read_memory_bytes: u64::MAX,
             grace: Duration::from_secs(30),
             purge_within: Duration::from_secs(24 * 3600),
             idle_release: Duration::from_secs(900),

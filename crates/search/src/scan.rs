@@ -59,7 +59,7 @@ impl Window {
     /// Whether scans may ask for more than they need to go on. Each has a share for every segment, and
     /// a query may have hundreds of scans.
     fn has_room(&self, reader: &Reader) -> bool {
-        !self.is_bounded() || reader.missing_cost() < 2 * Self::MAX_BYTES
+        !self.is_bounded() || reader.missing_cost() < reader.window(2 * Self::MAX_BYTES)
     }
 
     /// Charges `bytes` until the search ends. It does not return if there is no room.
@@ -93,7 +93,7 @@ impl Window {
     pub fn slide(&mut self, reader: &Reader) {
         let row_bytes =
             if std::mem::take(&mut self.has_read_rows) { reader.pinned_bytes() } else { 0 };
-        if self.consumed_bytes.max(row_bytes) >= self.share_bytes / 2 {
+        if self.consumed_bytes.max(row_bytes) >= reader.window(self.share_bytes) / 2 {
             self.consumed_bytes = 0;
             reader.unpin_all();
         }
@@ -170,7 +170,8 @@ fn visit_rows(
         });
         if Round::default().attempt(visited)?.is_none() {
             let has_room = |_: &_| {
-                reader.missing_cost() - cost_before < window.share_bytes && window.has_room(reader)
+                reader.missing_cost() - cost_before < reader.window(window.share_bytes)
+                    && window.has_room(reader)
             };
             for run in runs.take_while(has_room) {
                 // Only for the note of what is missing; damage shows again when it is read.

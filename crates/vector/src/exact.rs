@@ -49,7 +49,8 @@ impl ExactScan {
             self.offer(segment, segments[segment].0, &rows, best, reader)?;
         }
         let is_window_over = self.waiting_rows() < waited_rows
-            && (self.waiting.is_empty() || reader.pinned_bytes() > MAX_WINDOW_BYTES / 4);
+            && (self.waiting.is_empty()
+                || reader.pinned_bytes() > reader.window(MAX_WINDOW_BYTES) / 4);
         if is_window_over && (self.next_segment < segments.len() || !self.waiting.is_empty()) {
             reader.unpin_all();
         }
@@ -78,7 +79,7 @@ impl ExactScan {
     }
 
     fn is_window_full(&self, reader: &Reader) -> bool {
-        !self.waiting.is_empty() && reader.missing_cost() >= MAX_WINDOW_BYTES
+        !self.waiting.is_empty() && reader.missing_cost() >= reader.window(MAX_WINDOW_BYTES)
     }
 
     /// Offers those of `rows` that are in memory. The others wait.
@@ -91,7 +92,13 @@ impl ExactScan {
         reader: &Reader,
     ) -> Result<(), ReadError> {
         let (mut widened, mut missing) = (Vec::new(), Vec::new());
+        let window_bytes = reader.window(MAX_WINDOW_BYTES);
         for run in index.rows.runs(rows) {
+            // One step of long vectors can be larger than the whole window.
+            if !missing.is_empty() && reader.missing_cost() >= window_bytes {
+                missing.extend_from_slice(run);
+                continue;
+            }
             let visited = index.rows.visit_run(run, RowRecord::Vector, reader, |row, record| {
                 best.offer(Part::Segment(segment as u32), row, index.floats(record, &mut widened))
             });

@@ -82,7 +82,7 @@ impl Rerank {
     ) -> Result<(), ReadError> {
         let Self { entries, next, waiting, rest } = self;
         let extra = if rest.is_empty() { MAX_BYTES_PER_ROW * best.count as u64 } else { 0 };
-        let window = MAX_WINDOW_BYTES + extra.min(MAX_WINDOW_BYTES);
+        let window = reader.window(MAX_WINDOW_BYTES + extra.min(MAX_WINDOW_BYTES));
         let has_room = |waiting: &[Pending]| {
             waiting.is_empty() || reader.missing_cost() < window && waiting.len() < MAX_WINDOW_ROWS
         };
@@ -151,17 +151,17 @@ fn sort_by_row<'a>(
     if rest.iter().any(|it| it.row.is_none()) {
         rest.sort_by_key(|it| (it.entry(entries).segment, it.entry(entries).row));
     }
-    let mut round = Round::default();
+    let (mut round, window) = (Round::default(), reader.window(MAX_WINDOW_BYTES));
     for pending in rest.iter_mut().filter(|it| it.row.is_none()) {
         let (entry, was_complete) = (pending.entry(entries), round.is_complete());
         pending.row = round.attempt(index_of(entry.segment).row_at(entry.row, reader))?;
         // The pages that the last round fetched come before the first that is missing.
-        if was_complete && pending.row.is_none() && reader.pinned_bytes() > MAX_WINDOW_BYTES / 2 {
+        if was_complete && pending.row.is_none() && reader.pinned_bytes() > window / 2 {
             reader.unpin_all();
         }
-        if !round.is_complete() && reader.missing_cost() >= MAX_WINDOW_BYTES {
+        if !round.is_complete() && reader.missing_cost() >= window {
             reader.forget_repeated_blocks();
-            if reader.missing_cost() >= MAX_WINDOW_BYTES / 2 {
+            if reader.missing_cost() >= window / 2 {
                 break;
             }
         }

@@ -12,7 +12,7 @@ use freshet_namespace::Settings;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
 
-use super::budget::{Budget, default_cache_bytes};
+use super::budget::{Budget, check_size, default_cache_bytes};
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
 
@@ -130,8 +130,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
 impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
-        let threads = NetworkThreads::start(self.network_threads())?;
         let memory_bytes = self.memory.unwrap_or_else(process::memory_bytes);
+        check_size(memory_bytes)?;
+        let threads = NetworkThreads::start(self.network_threads())?;
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, memory_bytes, threads).await?;
         let nodes = self.nodes_on_machine.map_or(1, u64::from);
@@ -140,6 +141,8 @@ impl NodeArguments {
         allocator::suit(cache_bytes);
         freshet_server::limit_arriving_messages(budget.request_bytes);
         let cache = Cache::start(host.clone(), bucket.clone(), cache_bytes, self.open_disk()).await;
+        // After the cache has set its own limits, which go by its size alone.
+        bucket.limit_reads(budget.read_bytes);
         cache.preload().await;
         let transport = Arc::new(Peers::new(host.clone(), threads.clone()));
         let limits = Limits {
@@ -150,7 +153,7 @@ impl NodeArguments {
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
         let node = Node::start(parts, settings).await?;
-        host.detach(budget.watch(host.clone(), node.namespaces().memory().clone()));
+        host.detach(budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()));
         Ok((server, node, cache))
     }
 
@@ -186,6 +189,7 @@ impl NodeArguments {
             backlog_limit_bytes: self.backlog_limit,
             backlog_memory_bytes: budget.backlog_bytes,
             request_memory_bytes: budget.request_bytes,
+            read_memory_bytes: budget.read_bytes,
             grace: self.grace,
             purge_within: self.purge_within,
             idle_release: self.idle_release,

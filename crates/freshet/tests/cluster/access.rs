@@ -342,6 +342,7 @@ fn a_node_refuses_to_start_unsafely_or_misconfigured() {
     assert!(refusal("listen = '127.0.0.1:0'").contains("--allow-keyless"));
     assert!(refusal("listen = '0.0.0.0:0'\napi-key = ''").contains("is empty"));
     assert!(refusal("listen = '0.0.0.0:0'\napi-key = 'k'").contains("--advertise"));
+    assert!(refusal("memory = '128MiB'").contains("needs at least 200 MiB"));
     assert!(refusal("lisen = '0.0.0.0:0'").contains("unknown setting `lisen`"));
 }
 

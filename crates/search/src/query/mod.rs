@@ -285,7 +285,7 @@ impl Search {
                 return Ok(rows);
             }
             // The next search mostly reads other rows.
-            if reader.pinned_bytes() > Window::MAX_BYTES {
+            if reader.pinned_bytes() > reader.window(Window::MAX_BYTES) {
                 reader.unpin_all();
             }
             *search = Self::new(scope.snapshot.clone(), staged.query());

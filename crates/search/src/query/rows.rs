@@ -138,7 +138,7 @@ impl Documents {
         let Scope { snapshot, window, .. } = scope;
         let mut round = Round::default();
         for (place, index) in std::mem::take(&mut self.pending) {
-            if !round.is_complete() && reader.missing_cost() >= Window::MAX_BYTES {
+            if !round.is_complete() && reader.missing_cost() >= reader.window(Window::MAX_BYTES) {
                 self.pending.push((place, index));
             } else if let Some(document) =
                 round.attempt(place.document(snapshot, projection, reader))?

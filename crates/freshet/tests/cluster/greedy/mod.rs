@@ -8,6 +8,7 @@ mod lasting;
 mod ordinary;
 mod peers;
 mod site;
+mod small;
 
 use std::time::Duration;
 
