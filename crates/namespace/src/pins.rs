@@ -231,7 +231,7 @@ mod tests {
         let mut scans = fill(&pins, 1 << 40);
         assert_eq!(scans.len() as u64, MAX_CHARGE_FRACTION);
         let (mut small, mut large) = (pins.charge(KEY), pins.charge(KEY));
-        let mut waiting = Box::pin(large.wait_for_turn(MAX_UNCHARGED_BYTES + 1));
+        let mut waiting = Box::pin(large.wait_for_turn(1 << 40));
         assert!((&mut waiting).now_or_never().is_none());
         assert!(small.try_raise(SMALL, SMALL, || true));
         assert!(scans[0].try_raise(1 << 41, 0, || true), "who has a turn never waits");
