@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 220: 12 open, 12 partly fixed, 194 fixed, 2 refuted.
+There are 228: 12 open, 12 partly fixed, 202 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -111,22 +111,26 @@ There are 220: 12 open, 12 partly fixed, 194 fixed, 2 refuted.
 | [arriving_messages_fill_memory](arriving_messages_fill_memory.md) | fixed | crash or hang | Bodies that several routers forwarded at once killed their owner |
 | [azure_branches_fill_memory](azure_branches_fill_memory.md) | fixed | crash or hang | On Azure, one key's branches took the node past its memory |
 | [backlog_outgrows_memory](backlog_outgrows_memory.md) | fixed | crash or hang | A backlog of deletes took four times its charge, and stopped the queries of other namespaces |
+| [cache_fills_a_full_node](cache_fills_a_full_node.md) | fixed | crash or hang | Open namespaces took the room of an empty cache, which then filled and killed the node |
 | [copy_folds_null_vectors](copy_folds_null_vectors.md) | fixed | crash or hang | A copy or a branch just after a nullable vector was added killed an indexer, or the node |
 | [costly_pattern](costly_pattern.md) | fixed | crash or hang | One request of 1.5 KB with a regular expression or a glob hung nodes |
 | [deadly_job](deadly_job.md) | fixed | crash or hang | Acknowledged writes made jobs that killed each indexer in turn |
 | [deadly_request](deadly_request.md) | fixed | crash or hang | The router resent a deadly request until every node was dead |
 | [dev_overcommits_memory](dev_overcommits_memory.md) | fixed | crash or hang | Each node of `freshet dev` took all of the machine's memory for its own limit |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | fixed | crash or hang | A write of words that never repeat killed the indexer that folded it |
+| [errors_quote_long_strings](errors_quote_long_strings.md) | fixed | crash or hang | The error about a long string took twelve times its size, and killed a node |
 | [filter_sets_fill_memory](filter_sets_fill_memory.md) | fixed | crash or hang | A filter of many parts killed a node, with a set of rows for each part |
 | [first_write_never_set_aside](first_write_never_set_aside.md) | fixed | crash or hang | A namespace whose first write killed nodes was never set aside, and could not be deleted |
 | [forwarded_crowd_fills_memory](forwarded_crowd_fills_memory.md) | fixed | crash or hang | Thousands of small writes that other nodes passed on killed their owner |
 | [greedy_body](greedy_body.md) | fixed | crash or hang | One write of 140 KB killed a node while it was parsed |
 | [greedy_query](greedy_query.md) | fixed | crash or hang | One query of about 100 bytes from a read-only key killed a node |
+| [highlights_copy_the_score](highlights_copy_the_score.md) | fixed | crash or hang | Each highlight copied its query's score, and one query killed a node |
 | [inherited_receipts_fill_memory](inherited_receipts_fill_memory.md) | fixed | crash or hang | Inherited receipts took a node past its memory |
 | [job_outgrows_a_late_indexer](job_outgrows_a_late_indexer.md) | fixed | crash or hang | A merge that was planned before a small indexer joined took all of that indexer's memory |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
 | [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |
+| [old_entry_fills_a_small_node](old_entry_fills_a_small_node.md) | fixed | crash or hang | The check of a head read an old log entry whole, however large |
 | [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
 | [pinned_blocks_fill_memory](pinned_blocks_fill_memory.md) | fixed | crash or hang | Cold vector searches killed a node with the blocks and records that they fetched |
@@ -134,12 +138,14 @@ There are 220: 12 open, 12 partly fixed, 194 fixed, 2 refuted.
 | [scattered_reads_fill_memory](scattered_reads_fill_memory.md) | fixed | crash or hang | Several keys that read long vectors from the bucket killed a small node |
 | [scoring_cannot_be_stopped](scoring_cannot_be_stopped.md) | fixed | crash or hang | Some scores and prefixes kept a thread long after their client had gone |
 | [selected_ids_fill_memory](selected_ids_fill_memory.md) | fixed | crash or hang | A delete by filter that matched millions of rows killed a node |
+| [small_nodes_pass_their_limit](small_nodes_pass_their_limit.md) | fixed | crash or hang | Nodes of 256 and 512 MiB passed their limit, even in ordinary use |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
 | [small_write_cleared_early](small_write_cleared_early.md) | fixed | crash or hang | A small write was cleared of suspicion before it was sent, and its resends killed five nodes |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
 | [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
 | [two_deadly_jobs](two_deadly_jobs.md) | fixed | crash or hang | Two jobs that killed indexers were never set aside for long |
 | [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
+| [work_that_counted_nothing](work_that_counted_nothing.md) | fixed | crash or hang | Empty gzip blocks, long comparisons and nested scores could not be stopped |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
@@ -169,6 +175,8 @@ There are 220: 12 open, 12 partly fixed, 194 fixed, 2 refuted.
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
 | [overtime_misjudged](overtime_misjudged.md) | fixed | lost service | A long query was cut off if it went through a third node, and one that stood still got its 503 late |
+| [padded_requests_uncharged](padded_requests_uncharged.md) | fixed | lost service | A long request other than a query or a write was charged for its length alone |
+| [partial_write_too_large](partial_write_too_large.md) | fixed | lost service | A partial delete by filter got a 413 however often it was sent |
 | [phrase_of_stop_words](phrase_of_stop_words.md) | fixed | lost service | A legal phrase of stop words whose letters could be one name made the query panic |
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
 | [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |

@@ -22,6 +22,6 @@ On a small machine, `freshet dev` refuses large requests sooner.
 
 ## Attempts to break it
 
-Several indexers still take a quarter each.
+With the division undone, the test fails. Several indexers still take a quarter each.
 
 Someone else read it, and sent cold vector searches to one node with what each of three gets on a machine of 8 GiB. All were answered alone, and all but two of 40 when sent four at once. `freshet dev` itself was not run on such a machine.

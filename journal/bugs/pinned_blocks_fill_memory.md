@@ -32,3 +32,6 @@ That one query then peaked at 353 MiB, gave the same nearest row, and took 17 s 
 Someone else [killed a node with six keys and long vectors](scattered_reads_fill_memory.md). They also sent cold `kNN` and `ANN` queries to 300,000 vectors of 768 dimensions and 20,000 of 4,096. Alone, each was answered rightly.
 Of four cold `kNN` queries at once over all the longer vectors, on 1 GiB, one or two got a 429 for their key's memory, where `f357e41` answered all four. On 2 GiB all four were answered.
 With the exact scan's window cut to 40 KiB, the search crate's tests still gave the right answers.
+
+Those 429s came of windows of 64 MiB and more, which passed the 32 MiB that a turn allows. [Windows now shrink with the node](small_nodes_pass_their_limit.md), and an exact scan keeps to its window within each step too.
+Four cold `kNN` queries at once were then all answered, over both lengths of vector, on 1 GiB and on 256 MiB. A query whose key has used up its share is still refused, and does not wait.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_request_is_charged_for_every_reading_of_its_texts` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_request_is_charged_for_every_reading_of_its_texts` in `crates/api/tests/wire/filters.rs`; `only_the_legal_tokenizer_charges_for_the_other_readings_of_initials` in `testing/simulation/tests/scenarios/bodies.rs`
 
 ## How it showed
 
@@ -15,13 +15,16 @@ A request is charged by its length, and such a text is bound nine times.
 
 ## Fix
 
-The parser charges for each other reading, in queries and in writes. The test fails without that, and the filter now gets a 413.
+Each other reading is charged when it is bound, in queries and in writes. At first the parser charged for them, whatever the tokenizer.
 
 ## Cost
 
-The parser has no schema, so a text with such initials is charged whatever its attribute's tokenizer. That is at most about 1 MiB for a text of 8,192 ASCII characters.
+Under the legal tokenizer, a text of 8,192 ASCII characters with such initials is charged up to about 1 MiB more. A write's filter is charged again if the schema changes while it waits.
 
 ## Attempts to break it
 
 Someone else sent filters with such initials to real nodes of 1 GiB, in queries and in deletes, for both the legal and the default tokenizer. A thousand short clauses passed, and so did a hundred of 8,000 characters.
-The cost shows only beyond that. With the default tokenizer, a query of 200 such long clauses passed. Those of 300 and 500, which are 2.4 and 4 MB, now get a 413, and `f357e41` answered them. Both builds refuse 800.
+The cost shows only beyond that. With the default tokenizer, a query of 200 such long clauses passed. Those of 300 and 500, which are 2.4 and 4 MB, got a 413, and `f357e41` answered them. Both builds refuse 800.
+
+That was a regression, and so the charge was moved to the binding. Both tests fail if every tokenizer is charged. On 1 GiB, queries and deletes of 300 and 500 such clauses now pass under the default tokenizer.
+Under the legal one, 300 pass at a peak of 251 MiB, and 500 get a 413.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `scattered_ids_are_looked_up_a_window_at_a_time` in `crates/search/tests/search/many_rows.rs`
+- **Test:** `scattered_ids_are_looked_up_a_window_at_a_time` in `crates/search/tests/search/many_rows.rs`; `a_key_that_has_every_turn_and_a_long_queue_keeps_no_other_key_waiting` in `crates/namespace/src/pins.rs`
 
 ## How it showed
 
@@ -21,7 +21,7 @@ Opening without a checkpoint, publishing, following a head and judging tombstone
 ## Cost
 
 Where the ids are not cached, a commit or an opening takes one or two more round trips for each window of them. A window is 16 MiB on a node of 1 GiB, and a sixteenth of the pool for requests on larger ones.
-Four full windows are read at once, in order of asking, so one tenant's large look-ups can make another's wait.
+Four full windows are read at once, or five for two keys.
 
 ## Attempts to break it
 
@@ -30,4 +30,7 @@ The test with an unlimited window stands for the old code. The random histories 
 
 Someone else read the look-ups and their callers, and found no wrong mark and no circle of waits. They added `one_set_of_lookups_serves_a_whole_history_through_any_window`, which checks every kind of change against a plain map,
 through windows from one byte up, with a cache that changes in each round. It passed 300 seeds. On real nodes, a follower that was stopped amid scattered deletes and overwrites caught up and counted rightly.
-One key's cold deletes in 16 namespaces of a million ids made another tenant's 100 cold deletes take 3.6 s, where they took 0.6 s alone. Turns are not shared out by key, so more namespaces would make that longer.
+One key's cold deletes in 16 namespaces of a million ids made another tenant's 100 cold deletes take 3.6 s, where they took 0.6 s alone.
+
+So turns are now shared among keys, those of queries too. The next goes to the key that holds least, and while one key has them all, one more is kept for the others. The test fails without that turn.
+In the same attack the other tenant's deletes then took 0.7 s, and 0.5 s alone.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `records_whose_gaps_exceed_the_limit_are_read_a_part_at_a_time` in `crates/cache/tests/cache/fetching.rs`; `a_small_filter_is_charged_for_the_blocks_that_it_pins` in `testing/simulation/tests/scenarios/bodies.rs`
+- **Test:** `records_whose_gaps_exceed_the_limit_are_read_a_part_at_a_time` in `crates/cache/tests/cache/fetching.rs`; `a_small_filter_is_charged_for_the_blocks_that_it_pins` in `testing/simulation/tests/scenarios/bodies.rs`; `little_memory_allows_few_connections_for_blocks_and_records` in `crates/bucket/src/link.rs`
 
 ## How it showed
 
@@ -32,9 +32,22 @@ A limit of 512 reads kept the node under 865 MiB, but was given up: `a_stalled_d
 
 Each of the three parts was undone in turn, and its test then failed.
 
-The attack was run again for 14 rounds on a release build and 18 on a development build, and killed nothing. **The margin is thin.** Five of those rounds passed nine tenths of the memory, and one reached 968 MiB.
-The buffers are still not counted, and the limit on connections for whole blocks does not depend on the memory. On 4 GiB, 100 such clients took the node to 2.7 GiB.
+The attack was run again for 14 rounds on a release build and 18 on a development build, and killed nothing. The margin was thin. Five of those rounds passed nine tenths of the memory, and one reached 968 MiB.
+The buffers were not counted, and the limit on connections for whole blocks did not depend on the memory. On 4 GiB, 100 such clients took the node to 2.7 GiB.
 
 Someone else ran cold searches over 370 MB of vectors on real nodes of 256 MiB, 512 MiB and 1 GiB, with no disk cache and 100 to 200 ms for each request to the bucket. None hung, and each that ran alone was answered.
 Of 24 heavy searches sent 8 or 24 at a time, about 20 got a 429, as on `f357e41`. The peak of the node of 1 GiB was 290 MiB, against 450 MiB on `f357e41`. That of the node of 256 MiB was 278 MiB, and only that node was seen to be short of memory.
 They found by reading that a query which fits at other times could get a 413 while memory was tight. It now gets a 429.
+
+## A real margin
+
+The 968 MiB was the mark for short memory, 928 MiB, with the program's own 36 MiB, which the watch left out. At the peak of a heap profile, about 650 connections held 123 MiB of buffers, and blocks and records 212 MiB.
+
+The watch now counts the program, and the mark is at 880 MiB. Every priority that reads segments has its connections and bytes limited by `--memory`: on 1 GiB, 224 reads of records, 128 of blocks, and 48 MiB for each.
+Queries that were given turns while they needed little are charged once they have together outgrown those turns. The test of the connections fails without their limit.
+[Smaller nodes](small_nodes_pass_their_limit.md) have a file of their own.
+
+On development builds, three rounds of the attack then peaked at 674 to 739 MiB. With TLS to the bucket and a disk cache, three on quiet cores peaked at 598 to 760 MiB.
+In three more on cores with seven times too many threads, the peak was 737 MiB, and for a minute most requests got a 503, the bystander's too. The relay that spoke TLS was starved as well, which may be why.
+
+The cost is that a node of under about 6 GiB reads fewer records a second from the bucket. On 1 GiB it has a third as many under way as before. The effect on its rate was not measured.

@@ -23,7 +23,7 @@ Requests with headers of between 64 and about 128 KiB, which could succeed by ch
 
 ## Attempts to break it
 
-The tests of the headers and of the key fail on a release build of `3ac7efde`.
+The tests of the headers and of the key fail on a release build of `3ac7efde`. That of the star fails once the star is no longer looked for.
 
 Someone else sent headers to a real node, whole, in pieces, and with a large body behind them. Those of 65,536 bytes were served, and those of 65,537 got a 431. Seven forms of `Accept-Encoding`, five of them with a star, each got the right coding
 from both nodes of a cluster. The change to `freshet key` was only read.

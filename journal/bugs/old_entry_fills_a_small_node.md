@@ -1,0 +1,25 @@
+# The check of a head read an old log entry whole, however large
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`
+
+## How it showed
+
+A node of 256 MiB reached 298 MiB under attack. A profile of its heap showed 52 MiB for one log entry, which a larger node had written, and which was indexed already.
+
+## Cause
+
+Before an owner first collects, it holds the last entry of each earlier epoch against its head. That read did not ask for room, as those of a replay do.
+
+## Fix
+
+It asks for room as they do, and the check fails for now if there is none.
+
+## Cost
+
+A node that can never hold such an entry collects nothing in that namespace, which waits for a larger owner.
+
+## Attempts to break it
+
+None yet.

@@ -1,0 +1,26 @@
+# Nodes of 256 and 512 MiB passed their limit, even in ordinary use
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `cold_searches_of_long_vectors_fit_a_small_node` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_program_and_the_reads_are_taken_off_the_pools_and_a_margin_is_left` in `crates/freshet/src/serve/budget.rs`; `a_node_refuses_to_start_unsafely_or_misconfigured` in `crates/freshet/tests/cluster/access.rs`
+
+## How it showed
+
+Cold searches took a node of 256 MiB to 278 MiB, and [six keys](scattered_reads_fill_memory.md) took one to 332 MiB. Four hybrid queries at once over 10,000 passages killed one, and twelve searches that returned long vectors killed one of 512 MiB.
+
+## Cause
+
+Nothing that is uncharged shrank with the node. Turns to pin blocks had 64 MiB, a search's window up to 96 MiB, reads of records 128 MiB and 682 connections, and the program itself about 50 MiB. The watch did not count the program's pages at all.
+
+## Fix
+
+[The budget](../../crates/freshet/src/serve/budget.rs) takes 64 MiB off for the program, and gives a quarter of what the cache leaves to reads. Turns, windows, reads in flight and their connections all follow from that quarter.
+The watch counts all resident pages, and a small node is tight and short further below its limit. A node of under 200 MiB refuses to start.
+
+## Cost
+
+A node of 256 MiB has pools of 40 MiB where it had 64, and one of 512 MiB has 112 where it had 128. A large cold search takes up to eight times as many round trips on the first, and twice as many on 1 GiB.
+
+## Attempts to break it
+
+The six keys took a node of 512 MiB to 455 MiB.
