@@ -11,7 +11,6 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::{Fault, Strike};
-use crate::fleet::Fleet;
 use crate::workload::Workload;
 use crate::world::{Obstruction, Phase, Step, Weather, ms};
 
@@ -58,46 +57,13 @@ enum Rhythm {
 
 /// Strikes with one or two faults for 2 to 20 minutes, and then checks the recovery.
 pub(crate) async fn run(workload: &Arc<Workload>) {
-    let dice = &workload.client.fleet.world.dice;
-    let strike = async |end| {
-        join_all((0..dice.pick(&[1, 1, 2])).map(|_| strike_until(workload, end))).await;
-    };
-    endure(workload, &[2, 4, 7, 7, 12, 20], strike).await;
-}
-
-/// No process dies, but no takeover can finish, and every node keeps being evicted. Each eviction
-/// leaves a claim that looks like a dead node's, and it takes five minutes of those to set a namespace aside.
-pub(crate) async fn fail_takeovers(workload: &Arc<Workload>) {
-    let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
-    let strike = async |end: Duration| {
-        let step = world.dice.pick(&[Step::Seal, Step::LogRead]);
-        let _obstructed = refuse_everyone(fleet, step, Phase::Before);
-        let evict_all = || fleet.node_addresses().into_iter().for_each(|node| world.evict(node));
-        while world.now() < end {
-            evict_all();
-            sleep(world.dice.millis(10_000..=25_000).min(end - world.now())).await;
-        }
-        // A node that finds its own claim in the head opens the namespace, whatever the head has counted.
-        evict_all();
-    };
-    endure(workload, &[12], strike).await;
-}
-
-fn refuse_everyone(fleet: &Fleet, step: Step, phase: Phase) -> impl Sized + use<> {
-    let obstruction =
-        |sender| Obstruction { sender, steps: vec![step], key: None, phase, fails: true };
-    Vec::from_iter(fleet.addresses().map(|it| fleet.world.obstruct(obstruction(it))))
-}
-
-/// Has `strike` last for one of these numbers of `minutes`, and then checks the recovery.
-async fn endure(workload: &Arc<Workload>, minutes: &[u32], strike: impl AsyncFnOnce(Duration)) {
     let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
     sleep(CALM_BEFORE).await;
     workload.read_each_namespace().await;
-    let end = world.now() + ms(60_000) * world.dice.pick(minutes);
+    let end = world.now() + ms(60_000) * world.dice.pick(&[2, 4, 7, 7, 12, 20]);
     let faults = async {
         fleet.expect_long_faults(true);
-        strike(end).await;
+        join_all((0..world.dice.pick(&[1, 1, 2])).map(|_| strike_until(workload, end))).await;
         fleet.expect_long_faults(false);
         tracing::info!("the long faults are over");
         world.now()
@@ -163,13 +129,16 @@ impl Strike {
 
     /// Takeovers or jobs then fail again and again, though no process dies.
     pub(super) async fn obstruct_all(&self) {
-        let dice = &self.world().dice;
+        let (world, dice) = (self.world(), &self.world().dice);
         let of_takeovers = dice.pick(&[Step::Seal, Step::LogRead]);
         let of_any =
             dice.pick(&[Step::Claim, Step::Publish, Step::Upload, Step::Download, Step::Floor]);
         let (step, phase) =
             (dice.pick(&[of_takeovers, of_any]), dice.pick(&[Phase::Before, Phase::After]));
-        let _obstructed = refuse_everyone(&self.fleet, step, phase);
+        let obstruction =
+            |sender| Obstruction { sender, steps: vec![step], key: None, phase, fails: true };
+        let _obstructed =
+            Vec::from_iter(self.fleet.addresses().map(|it| world.obstruct(obstruction(it))));
         self.at_owner().evict_victim();
         self.linger().await;
     }
