@@ -36,6 +36,21 @@ const MIN_VALUE_BYTES: u64 = 40;
 /// The least that a row counts for covers this many of them.
 const COVERED_VALUES: u64 = 4;
 
+/// About what an attribute of a schema takes in memory, beside its name and its options.
+const ATTRIBUTE_BYTES: u64 = 128;
+/// The limit on a backlog's entries covers schemas of up to this size.
+const COVERED_SCHEMA_BYTES: u64 = 4 << 10;
+
+/// What a change of the schema to `schema` adds to the backlog. However small the change is, its entry
+/// holds the whole schema, and a replay or a fold holds many entries at once.
+pub(crate) fn schema_backlog_bytes(schema: &Schema) -> u64 {
+    let texts =
+        schema.attributes.iter().flat_map(|it| [Some(&it.name), it.full_text_search.as_ref()]);
+    let text_bytes: usize = texts.flatten().map(String::len).sum();
+    let bytes = schema.attributes.len() as u64 * ATTRIBUTE_BYTES + text_bytes as u64;
+    bytes.saturating_sub(COVERED_SCHEMA_BYTES)
+}
+
 /// What an upsert of `document`, or with `None` a delete, adds to the backlog.
 pub(crate) fn backlog_bytes(id: &Id, document: Option<&Document>) -> u64 {
     match document {
@@ -285,7 +300,8 @@ impl TailEntry {
             changes.upserts.iter().map(|document| backlog_bytes(&document.id, Some(document)));
         let deletes = changes.deletes.iter().map(|id| backlog_bytes(id, None));
         let others = receipts.iter().map(Receipt::backlog_bytes).chain(null_bytes.map(u64::from));
-        let backlog_bytes = upserts.chain(deletes).chain(others).sum();
+        let schema_bytes = schema.as_deref().map(schema_backlog_bytes);
+        let backlog_bytes = upserts.chain(deletes).chain(others).chain(schema_bytes).sum();
         Self {
             position: *position,
             backlog_bytes,

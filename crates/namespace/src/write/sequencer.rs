@@ -22,7 +22,7 @@ use super::identity::Identity;
 use super::receipt_table::ReceiptTable;
 use super::resolve::{Resolved, Sequenced, Writes};
 use crate::backlog::Backlog;
-use crate::state::{Documents, State, backlog_bytes};
+use crate::state::{Documents, State, backlog_bytes, schema_backlog_bytes};
 
 /// An entry takes no more batches past this size, so that one PUT stays near one round trip.
 const FULL_ENTRY_BYTES: u64 = 4 << 20;
@@ -124,7 +124,8 @@ impl Sequencer {
         let bytes = writes.iter().map(|(id, document)| backlog_bytes(id, document.as_ref()));
         let description = descriptions::issue(identity, &outcome, age);
         let bytes = bytes.chain(description.as_ref().map(Receipt::backlog_bytes));
-        let bytes = bytes.sum::<u64>() + null_bytes;
+        let schema_bytes = if schema_changed { schema_backlog_bytes(&schema) } else { 0 };
+        let bytes = bytes.sum::<u64>() + null_bytes + schema_bytes;
         let is_change = !writes.is_empty() || schema_changed;
         if is_change || identity.may_be_resend() {
             backlog.reserve(bytes, now)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use freshet_storage::head::HeadSummary;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::*;
 
@@ -423,5 +423,35 @@ fn a_merge_that_has_waited_holds_up_the_next_for_only_two_round_trips() {
         let count = BTreeSet::from_iter(uploads.map(|it| it.key)).len();
         // There is time for 30 merges of two round trips, or 20 of three.
         assert!(count >= 27, "only {count} segments were built");
+    });
+}
+
+#[test]
+fn small_changes_of_a_wide_schema_fill_the_backlog_before_and_after_a_takeover() {
+    let adjust =
+        |plan: &mut Plan| (plan.indexers, plan.settings.backlog_limit_bytes) = (0, 1 << 20);
+    tell(adjust, async |client| {
+        let name = |number: usize| format!("{number:0128}");
+        let change = |node, schema: Value| {
+            client.status_of(node, "POST", "/v2/namespaces/wide".into(), json!({"schema": schema}))
+        };
+        let toggle =
+            |node, turn: usize| change(node, json!({name(0): {"filterable": turn % 2 == 1}}));
+        client.insist(client.unique(), "wide", &upsert(client, [0], 0)).await;
+        let owner = client.fleet.holders("wide")[0];
+        let other = (owner + 1) % 3;
+        let wide = Value::from_iter((0..500).map(|it| (name(it), json!("string"))));
+        assert_eq!(change(other, wide).await, 200);
+
+        // The names alone take 64 KB in each entry.
+        let mut turn = 0;
+        while toggle(other, turn).await == 200 {
+            turn += 1;
+            assert!(turn < 16, "the log holds more schemas than fit the backlog");
+        }
+        assert!(turn > 0);
+        client.fleet.kill(owner);
+        client.fleet.settle().await;
+        assert_eq!(toggle(other, turn).await, 429);
     });
 }
