@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::replica::Replica;
-use crate::state::State;
+use crate::state::{State, schema_backlog_bytes};
 
 /// A pull that finds no news is answered after this long, so that each side knows the other is there.
 pub(crate) const MAX_PULL_WAIT: Duration = Duration::from_millis(500);
@@ -101,7 +101,8 @@ pub(crate) enum Item {
 impl Item {
     fn bytes(&self) -> usize {
         match self {
-            Self::Entry { body, .. } => body.len(),
+            // The queue shares one schema among its entries, but the news has a copy for each.
+            Self::Entry { schema, body, .. } => body.len() + schema_backlog_bytes(schema) as usize,
             Self::Segment(_) => 0,
         }
     }
@@ -252,7 +253,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use freshet_cluster::RosterVersion;
-    use freshet_model::ScalarType;
+    use freshet_model::{Attribute, ScalarType, ValueType};
 
     use super::*;
 
@@ -265,6 +266,22 @@ mod tests {
         let follower = Incarnation { admitted: RosterVersion(1), token };
         queue.subscribe(&Pull { follower, cursor }, Instant::default());
         queue.news(cursor, Applied { generation: Generation(0), end: Epoch(0).start() })
+    }
+
+    #[test]
+    fn news_of_tiny_entries_is_bounded_though_each_carries_a_wide_schema() {
+        let (queue, now) = (&mut Queue::new(&Head::unwritten()), Instant::default());
+        let cursor = pull(queue, 1, None).cursor;
+        let text = ValueType { element: ScalarType::String, array: false };
+        let attribute = |number| Attribute::new(format!("{number:0128}"), text);
+        let attributes = Vec::from_iter((0..1000).map(attribute));
+        let schema = Arc::new(Schema::new(ScalarType::Uint, vec![], attributes));
+        for _ in 0..MAX_QUEUED_ITEMS {
+            let (position, schema) = (Epoch(0).start(), schema.clone());
+            queue.push(Item::Entry { position, schema, body: Bytes::new() }, now);
+        }
+        let name_bytes = pull(queue, 1, Some(cursor)).items.len() * 1000 * 128;
+        assert!((1..=MAX_QUEUED_BYTES).contains(&name_bytes), "{name_bytes}");
     }
 
     #[test]

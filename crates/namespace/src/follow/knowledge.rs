@@ -22,6 +22,7 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::feed::Applied;
 use crate::replica::{Committed, Replica};
+use crate::state::schema_backlog_bytes;
 use crate::warming::{audit_interval, load_built};
 
 /// Entries that wait to be confirmed. Beyond either bound the oldest are left to the bucket.
@@ -163,11 +164,13 @@ impl Knowledge {
     pub fn keep_entry(&self, committed: Committed) {
         self.waiting.send_modify(|waiting| {
             waiting.insert(committed.entry.position, committed);
-            let mut bytes: u64 = waiting.values().map(|it| it.entry.backlog_bytes).sum();
+            // Each entry that was fed has a copy of the schema to itself.
+            let size = |it: &Committed| it.entry.backlog_bytes + schema_backlog_bytes(&it.schema);
+            let mut bytes: u64 = waiting.values().map(size).sum();
             while waiting.len() > MAX_WAITING_ENTRIES
                 || waiting.len() > 1 && bytes > MAX_WAITING_BYTES
             {
-                bytes -= waiting.pop_first().map_or(0, |(_, oldest)| oldest.entry.backlog_bytes);
+                bytes -= waiting.pop_first().map_or(0, |(_, oldest)| size(&oldest));
             }
         });
     }
