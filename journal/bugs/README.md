@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 228: 12 open, 12 partly fixed, 202 fixed, 2 refuted.
+There are 229: 12 open, 12 partly fixed, 203 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -136,6 +136,7 @@ There are 228: 12 open, 12 partly fixed, 202 fixed, 2 refuted.
 | [pinned_blocks_fill_memory](pinned_blocks_fill_memory.md) | fixed | crash or hang | Cold vector searches killed a node with the blocks and records that they fetched |
 | [scattered_ids_fill_memory](scattered_ids_fill_memory.md) | fixed | crash or hang | A small write with scattered ids killed the owner of a large namespace, after it was logged |
 | [scattered_reads_fill_memory](scattered_reads_fill_memory.md) | fixed | crash or hang | Several keys that read long vectors from the bucket killed a small node |
+| [schemas_fill_the_log](schemas_fill_the_log.md) | fixed | crash or hang | Tiny changes of a wide schema made a log that no node could replay |
 | [scoring_cannot_be_stopped](scoring_cannot_be_stopped.md) | fixed | crash or hang | Some scores and prefixes kept a thread long after their client had gone |
 | [selected_ids_fill_memory](selected_ids_fill_memory.md) | fixed | crash or hang | A delete by filter that matched millions of rows killed a node |
 | [small_nodes_pass_their_limit](small_nodes_pass_their_limit.md) | fixed | crash or hang | Nodes of 256 and 512 MiB passed their limit, even in ordinary use |
