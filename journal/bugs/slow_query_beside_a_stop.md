@@ -40,6 +40,7 @@ The four tests fail without the fix and pass with it. The check from outside was
 | `9fc89dfd` | 200 s of orderly stops, seed 334654 | 364 | 5 | L7 |
 | With the fix | The same | 401 | 0 | Nothing |
 | With the fix | All faults, seed 311096, which had shown it | 772 | 0 | Nothing |
+| With the fix | 240 s of all faults under `--lease 1s`, seed 624160 | 444 | 0 | Nothing |
 
 ## Cost
 
