@@ -8,6 +8,7 @@ use freshet_cluster::Cluster;
 use freshet_governor::{Governor, Pool};
 use freshet_host::{Host, Instant};
 use freshet_model::Error;
+use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::scrub::Scrubber;
 
 use crate::Settings;
@@ -89,6 +90,12 @@ impl Context {
     /// The sum of the namespaces' backlogs.
     pub fn backlog_bytes(&self) -> u64 {
         self.memory.held_bytes(Pool::Backlogs) / RESIDENT_PER_BACKLOG_BYTE
+    }
+
+    /// Fails unless a read that is sent after the call shows that the endpoint leads to no old copy of the bucket.
+    pub(crate) async fn check_store(&self) -> Result<(), Error> {
+        let is_same = self.cluster.is_on_same_store().await.map_err(unreachable)?;
+        is_same.then_some(()).ok_or_else(|| unavailable("the bucket may be a copy"))
     }
 
     /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit.

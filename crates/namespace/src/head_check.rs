@@ -56,7 +56,9 @@ impl HeadCheck {
             return Ok(Owner::Us);
         }
         let before_read = context.cluster.blind_spots();
-        let saved = read_current_head(&context.bucket, name).await?;
+        // An old copy of the bucket would show our claim too.
+        let (saved, ()) =
+            futures::try_join!(read_current_head(&context.bucket, name), context.check_store())?;
         let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
         if head.claims.stamp_of(epoch) != claims.stamp() {
             return Ok(Owner::Stranger);

@@ -14,6 +14,7 @@ use freshet_host::{Instant, Task};
 use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::current_head::read_current_head;
+use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
 use freshet_storage::log::Entry;
 use freshet_storage::position::{Epoch, Position};
@@ -145,7 +146,8 @@ impl Knowledge {
     /// The head as the bucket holds it at some moment during the call.
     pub async fn read_head(&self) -> Result<Arc<Head>, Error> {
         let saved = read_current_head(&self.replica.context().bucket, self.replica.name()).await?;
-        let head = Arc::new(saved.map_or_else(Head::unwritten, |saved| saved.head));
+        // Whatever has had an owner has a head. Only a claim can find out whether it has been lost.
+        let head = Arc::new(saved.ok_or_else(|| unavailable("the namespace has no head"))?.head);
         self.hear_head(head.clone());
         Ok(head)
     }

@@ -4,6 +4,7 @@
 //!    acknowledged before then is confirmed, or is among the entries found, which are *in doubt*.
 //! 2. Read the head. An empty slot may also be one that was collected, and a deletion is not in the
 //!    log at all. So the head must have our generation, and must still need our *first* slot.
+//!    The process's pulse is read beside it, in case all this was read from a copy of the bucket.
 //!
 //! In that order it assumes nothing about clocks, and takes two round trips. Nothing is collected
 //! until a grace period after the head has passed it, so the reads may also go side by side, if
@@ -21,7 +22,7 @@ use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
-use freshet_storage::log::{Onward, Peeked, Record, is_filled, peek_onward, read_record};
+use freshet_storage::log::{Onward, Peeked, Record, confirmed_from, peek_onward, read_record};
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
@@ -125,9 +126,9 @@ impl Prober {
         let known = self.furthest.lock().clone().and_then(|furthest| furthest.after(from));
         let known =
             known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
-        let (log, head) = self.read(&known).await?;
+        let (mut log, head) = self.read(&known).await?;
         check_head(&head, from, log.end)?;
-        self.check_end(&head, log.end).await?;
+        self.check_end(&head, &mut log).await?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
         if known.entries.len() + log.entries.len() > MAX_ENTRIES_IN_DOUBT {
@@ -151,27 +152,59 @@ impl Prober {
         let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
         let log = peek_onward(&context.bucket, name, known.end, known.newly_found.max(fed));
         if limit.is_zero() {
-            return Ok((log.await?, self.knowledge.read_head().await?));
+            return Ok((log.await?, self.read_head().await?));
         }
         let began = host.now();
-        let (log, head) = futures::try_join!(log, self.knowledge.read_head())?;
+        let (log, head) = futures::try_join!(log, self.read_head())?;
         if host.now() - began < limit {
             return Ok((log, head));
         }
         metrics::counter!("freshet_follower_slow_probes_total").increment(1);
-        Ok((log, self.knowledge.read_head().await?))
+        Ok((log, self.read_head().await?))
     }
 
-    /// Fails if the slot at `end` is empty because the bucket has lost it. If `head` shows that it was
-    /// filled, that must have happened since we looked.
-    async fn check_end(&self, head: &Head, end: Position) -> Result<(), Error> {
+    /// The head, unless our endpoint has come to lead to a copy of the bucket, whose log ends too soon.
+    async fn read_head(&self) -> Result<Arc<Head>, Error> {
+        let store = self.knowledge.replica.context().check_store();
+        Ok(futures::try_join!(self.knowledge.read_head(), store)?.0)
+    }
+
+    /// Looks again at the slot that ends `log`, if `head` or a later slot suggests that it was filled. That
+    /// has probably happened since, but the reply may have been wrong, so what is found is in doubt too.
+    async fn check_end(&self, head: &Head, log: &mut Onward<Peeked>) -> Result<(), Error> {
         // An entry that was collected during a slow probe looks lost, so this would hide that bug.
         if planted("probe-no-grace") {
             return Ok(());
         }
+        // So does a seal that is taken for the end.
+        if planted("seal-is-the-end") {
+            return Ok(());
+        }
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
-        if end < head.stored_end() && !is_filled(&context.bucket, name, end).await? {
-            return Err(unavailable("the log ends before the head says that it does"));
+        let mut is_suspect = log.end < head.stored_end() || log.beyond.is_some();
+        while is_suspect {
+            let rest = peek_onward(&context.bucket, name, log.end, 0).await?;
+            if rest.end == log.end {
+                return self.check_not_lost(head, &rest).await;
+            }
+            log.entries.extend(rest.entries);
+            (log.end, is_suspect) = (rest.end, rest.end < head.stored_end());
+        }
+        Ok(())
+    }
+
+    /// Fails if the slot that ends `log` is empty because the bucket has lost it. The floor may have gone
+    /// back too, so later entries are asked as well. They also overtake each other, so a gap alone is no loss.
+    async fn check_not_lost(&self, head: &Head, log: &Onward<Peeked>) -> Result<(), Error> {
+        let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
+        let confirmed = match log.beyond {
+            Some(first) if log.end >= head.stored_end() => {
+                confirmed_from(&context.host, &context.bucket, name, first).await?
+            }
+            _ => Some(head.stored_end()),
+        };
+        if Some(log.end) < confirmed {
+            return Err(unavailable("the log ends before a slot that was filled"));
         }
         Ok(())
     }

@@ -30,6 +30,8 @@ pub struct Onward<T> {
     pub entries: Vec<T>,
     /// The slot after them.
     pub end: Position,
+    /// If that was empty, the first later slot that was seen to be filled.
+    pub beyond: Option<Position>,
 }
 
 /// An entry that is known to be in the bucket.
@@ -92,10 +94,16 @@ pub async fn peek_onward(
     walk(from, None, expected, peek).await
 }
 
-/// Whether the slot holds anything.
-pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    let start = bucket.get_range(&Part::Log(position).key(name), 0..SEAL_BYTES).await;
-    Ok(start.map_err(unreachable)?.is_some())
+/// How far the log is shown to have been filled by the last of the records that follow on from `first`.
+pub async fn confirmed_from(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    first: Position,
+) -> Result<Option<Position>, Error> {
+    let log = peek_onward(bucket, name, first, 0).await?;
+    let last = log.entries.last().map_or(first, |entry| entry.position);
+    Ok(read_record(host, bucket, name, last).await?.map(|record| record.confirms()))
 }
 
 async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
@@ -104,14 +112,15 @@ async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
     expected: usize,
     read: impl Fn(Position) -> Read,
 ) -> Result<Onward<T>, Error> {
-    let mut log = Onward { entries: Vec::new(), end: from };
+    let mut log = Onward { entries: Vec::new(), end: from, beyond: None };
     let mut window = MAX_WINDOW.min(MIN_WINDOW + expected + expected / 2);
     for _ in 0..MAX_ROUNDS {
         // The next epoch's first slot is read too, so that meeting a seal costs no round trip.
         let slots = (0..window as u64).map(|index| log.end.advance(index));
         let slots = slots.chain([log.end.epoch.next().start()]).filter(|slot| Some(*slot) != until);
         let reads = slots.map(|slot| read(slot).map_ok(move |found| (slot, found)));
-        for (slot, found) in try_join_all(reads).await? {
+        let mut window_read = try_join_all(reads).await?.into_iter();
+        while let Some((slot, found)) = window_read.next() {
             match found {
                 // It lies beyond a seal, or this epoch goes on beyond the window.
                 _ if slot != log.end => {}
@@ -121,7 +130,10 @@ async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
                 }
                 Found::Seal if planted("seal-is-the-end") && until.is_none() => return Ok(log),
                 Found::Seal => log.end = slot.epoch.next().start(),
-                Found::Nothing => return Ok(log),
+                Found::Nothing => {
+                    let filled = window_read.find(|(_, found)| !matches!(found, Found::Nothing));
+                    return Ok(Onward { beyond: filled.map(|(slot, _)| slot), ..log });
+                }
             }
         }
         if Some(log.end) == until {
