@@ -58,7 +58,7 @@ impl FloorKeeper {
     pub fn start(context: Arc<Context>, name: Name, epoch: Epoch) -> Self {
         let ((wanted, wishes), (report, progress)) =
             (watch::channel(Wanted::default()), watch::channel(Progress::default()));
-        context.host.clone().detach(run(context, name, wishes, report));
+        context.host.clone().detach(run(context, name, epoch, wishes, report));
         Self { wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
     }
 
@@ -134,10 +134,11 @@ impl FloorKeeper {
 async fn run(
     context: Arc<Context>,
     name: Name,
+    epoch: Epoch,
     mut wishes: watch::Receiver<Wanted>,
     report: watch::Sender<Progress>,
 ) {
-    let (Context { host, bucket, .. }, mut known) = (&*context, SavedFloor::default());
+    let (Context { host, bucket, .. }, mut known) = (&*context, SavedFloor::for_owner(epoch));
     loop {
         let progress = *report.borrow();
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);

@@ -55,6 +55,8 @@ pub struct SavedFloor {
     floor: Option<Floor>,
     tag: Option<Tag>,
     has_gone_back: bool,
+    /// The start of the epoch whose owner raises it, if one does.
+    own_start: Option<Position>,
 }
 
 impl Floor {
@@ -118,6 +120,11 @@ impl Floor {
 }
 
 impl SavedFloor {
+    /// For the owner of `epoch`.
+    pub fn for_owner(epoch: Epoch) -> Self {
+        Self { own_start: Some(epoch.start()), ..Self::default() }
+    }
+
     /// Whether the bucket was ever found to hold a lower floor than it did before. It is then a copy,
     /// or has been rolled back, and may lack more than the floor.
     pub fn has_gone_back(&self) -> bool {
@@ -140,7 +147,8 @@ impl SavedFloor {
             if self.floor.is_some_and(|floor| floor.covers(wanted)) {
                 return Ok(());
             }
-            let floor = self.floor.map_or(wanted, |floor| floor.merged(wanted));
+            let ours = self.floor.filter(|floor| !self.is_of_other_history(*floor, wanted));
+            let floor = ours.map_or(wanted, |floor| floor.merged(wanted));
             match bucket.swap(&key, self.tag.as_ref(), floor.encode(name)).await {
                 Swapped::Saved(tag) => {
                     (self.floor, self.tag) = (Some(floor), Some(tag));
@@ -154,6 +162,15 @@ impl SavedFloor {
             }
         }
         Err(unavailable("the floor keeps changing"))
+    }
+
+    /// Whether `found` passes for an earlier floor, but no earlier owner can have written it. Merging would
+    /// put our name to a log that never was. One that passes for a later floor keeps its own name.
+    fn is_of_other_history(&self, found: Floor, wanted: Floor) -> bool {
+        let is_in_our_epoch = self.own_start.is_some_and(|start| found.applied > start);
+        found.revision < wanted.revision
+            && (found.origin.zip(wanted.origin).is_some_and(|(its, ours)| its != ours)
+                || is_in_our_epoch && found.claim != wanted.claim)
     }
 
     async fn read(&mut self, bucket: &Bucket, name: &Name) -> Result<(), Error> {

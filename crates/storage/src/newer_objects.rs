@@ -185,14 +185,18 @@ async fn is_foreign(
     (position, claims): (Position, &Claims),
     room: &Room,
 ) -> Result<bool, Error> {
-    match read_record_within(host, bucket, name, position, room).await {
-        // A misplaced entry of an earlier build says nothing against the head.
-        Ok(Some(Record::Entry(entry))) => {
-            Ok(entry.check_claim(name, claims, &OldEntries::default()).is_err())
+    let read = || async move {
+        match read_record_within(host, bucket, name, position, room).await {
+            // A misplaced entry of an earlier build says nothing against the head.
+            Ok(Some(Record::Entry(entry))) => {
+                Ok(entry.check_claim(name, claims, &OldEntries::default()).is_err())
+            }
+            Ok(_) | Err(Error::Damaged(_)) => Ok(false),
+            Err(error) => Err(error),
         }
-        Ok(_) | Err(Error::Damaged(_)) => Ok(false),
-        Err(error) => Err(error),
-    }
+    };
+    // A head that is ruled out stays so, which one wrong reply must not bring about.
+    Ok(read().await? && read().await?)
 }
 
 /// Whether a log that ends at `end` has an entry that `head` does not confirm.
