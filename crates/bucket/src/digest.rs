@@ -129,6 +129,13 @@ impl Expected {
     }
 }
 
+/// Whether the reply to a GET names the digest of its own small `body`.
+pub(crate) fn names_own_digest(reply: &HeaderMap, body: &[u8]) -> bool {
+    let md5 = || Md5::digest(body).into();
+    body.len() <= MAX_INLINE_BYTES
+        && Expected { md5: md5(), other_checksum: None, evidence: None }.is_named_by(reply)
+}
+
 async fn md5_of(mut body: HttpRequestBody) -> Result<[u8; 16], Failure> {
     let is_small = body.content_length() <= MAX_INLINE_BYTES;
     let mut hash = move || {

@@ -141,7 +141,9 @@ impl HttpService for CheckedClient {
         if lists_uncommitted && let Ok(listing) = std::str::from_utf8(&body) {
             body = uncommitted::complete(listing).into();
         }
-        if self.dialect.accepts(call, status.as_u16(), has_tag, &body) {
+        let is_damaged =
+            call == Call::Get && status == 200 && is_damaged_object(&head.headers, &body);
+        if is_damaged || self.dialect.accepts(call, status.as_u16(), has_tag, &body) {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
         let quoted = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
@@ -211,6 +213,14 @@ fn is_envelope(body: &[u8]) -> bool {
     matches!(body, [b'F', b'R', _, _, _, 0, ..])
 }
 
+/// Whether it is what damage has left of an envelope: too short or too binary for a page, and with the
+/// digest that a store would give. To refuse it would turn the damage into an outage.
+fn is_damaged_object(reply: &http::HeaderMap, body: &[u8]) -> bool {
+    let is_cut = b"FR".starts_with(body) || body.starts_with(b"FR") && body.len() < 6;
+    let is_binary = body.contains(&0) && !reply.contains_key("content-encoding");
+    (is_cut || is_binary) && crate::digest::names_own_digest(reply, body)
+}
+
 /// Web frameworks put weak tags on their pages. A store's are strong, as `If-Match` requires.
 fn has_strong_tag(response: &HttpResponse) -> bool {
     header(response, "etag").is_some_and(|tag| !tag.starts_with("W/"))
@@ -248,6 +258,22 @@ mod tests {
         assert!(accepts(Call::Get, 404, "<Error><Code>BlobNotFound</Code></Error>"));
         assert!(!accepts(Call::Get, 404, "<Error><Code>ContainerNotFound</Code></Error>"));
         assert!(accepts(Call::List, 200, "<EnumerationResults><Blobs/></EnumerationResults>"));
+    }
+
+    #[test]
+    fn an_envelope_whose_start_is_damaged_is_not_taken_for_a_page() {
+        use md5::{Digest, Md5};
+        let passes = |body: &str, digest_of: &str| {
+            let tag = format!("\"{}\"", hex::encode(Md5::digest(digest_of))).parse().unwrap();
+            let reply = http::HeaderMap::from_iter([(http::header::ETAG, tag)]);
+            is_damaged_object(&reply, body.as_bytes())
+        };
+        for body in ["", "F", "FRHD", "BRHD\x04\0 and the rest"] {
+            assert!(passes(body, body) && !passes(body, "another"), "{body:?}");
+        }
+        for page in ["OK", "FRIDAY: back soon", "<html></html>"] {
+            assert!(!passes(page, page), "{page}");
+        }
     }
 
     #[test]
