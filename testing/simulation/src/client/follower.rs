@@ -28,24 +28,35 @@ impl Client {
         read: Operation,
         patience: Duration,
     ) -> Attempt<Answer> {
-        let (began, fleet) = (self.moment(), self.fleet.clone());
-        let name = Name::new(namespace).expect("the name is valid");
+        let began = self.moment();
         let body = wire::Call::of(namespace, &read).body.expect("only queries go to followers");
-        let accept = move || {
-            let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
-            Some((host.clone(), answer(host, node, name, body).boxed()))
-        };
-        let exchange = self.fleet.world.exchange(Place::Client, Place::Process(node), accept);
-        let reply = match timeout(patience, exchange).await {
-            Ok(Ok(reply)) => reply,
-            Ok(Err(_)) | Err(_) => Attempt::Unknown,
-        };
+        let reply = self.ask_follower(node, namespace, body, patience).await;
         let attempt = interpret(namespace, &read, reply);
         tracing::debug!(node, namespace, ?read, ?attempt, "client of a follower");
         if let Attempt::Answered(answer) = &attempt {
             self.record(namespace, read, began, Some(answer.clone()));
         }
         attempt
+    }
+
+    /// The status and the reply that the follower gives to any query, unrecorded.
+    pub async fn ask_follower(
+        &self,
+        node: usize,
+        namespace: &str,
+        body: Value,
+        patience: Duration,
+    ) -> Attempt<(u16, Value)> {
+        let (fleet, name) = (self.fleet.clone(), Name::new(namespace).expect("the name is valid"));
+        let accept = move || {
+            let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
+            Some((host.clone(), answer(host, node, name, body).boxed()))
+        };
+        let exchange = self.fleet.world.exchange(Place::Client, Place::Process(node), accept);
+        match timeout(patience, exchange).await {
+            Ok(Ok(reply)) => reply,
+            Ok(Err(_)) | Err(_) => Attempt::Unknown,
+        }
     }
 }
 

@@ -251,6 +251,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Likewise holds back the one entry at `key`.
+    pub fn hold_append(self: &Arc<Self>, sender: usize, key: String) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::Append], Some(key));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its requests for markers.
     pub fn hold_markers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Marker];

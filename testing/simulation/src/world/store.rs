@@ -255,10 +255,15 @@ impl Storage {
 
     /// The keys of the segments that the namespace's head names at this moment.
     pub fn named_segments(&self, namespace: &str) -> Vec<String> {
+        self.try_named_segments(namespace).expect("heads are sound")
+    }
+
+    /// `None` if a story has damaged the head.
+    fn try_named_segments(&self, namespace: &str) -> Option<Vec<String>> {
         let name = Name::new(namespace).expect("the name is valid");
-        let Some(body) = self.read(&paths::head(&name)) else { return Vec::new() };
-        let head = Head::decode(&body).expect("heads are sound");
-        head.segments().iter().map(|info| Part::Segment(info.object).key(&name)).collect()
+        let Some(body) = self.read(&paths::head(&name)) else { return Some(Vec::new()) };
+        let head = Head::decode(&body).ok()?;
+        Some(head.segments().iter().map(|info| Part::Segment(info.object).key(&name)).collect())
     }
 
     /// Whether a head has named the segment at `key` of `namespace`, at any time `since` then.
@@ -442,7 +447,8 @@ impl Store for Connection {
             if !world.storage.throttle.lock().admits(&key, world.now()) {
                 return Err(failed("429"));
             }
-            let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
+            let namespace = key.strip_prefix(paths::HEADS);
+            let named = namespace.and_then(|it| world.storage.try_named_segments(it));
             world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
             if key.contains("/segments/") {
                 world.storage.uploads.lock().insert(key.clone(), Upload::of(&body, world.now()));

@@ -578,3 +578,32 @@ fn a_floor_that_keeps_vanishing_raises_no_false_alarm_while_nodes_restart_in_tur
         );
     }
 }
+
+/// The copy's roster and head both still name it. Only its pulse shows that they are old.
+#[test]
+fn a_node_that_was_replaced_in_its_sleep_answers_nothing_when_it_wakes_on_an_old_copy() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| {
+                let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+                let storage = &fleet.world.storage;
+                client.await_index(NAME).await;
+                sleep(ms(30_000)).await;
+                let copy = storage.copy();
+                sleep(ms(3_000)).await;
+                let paused = fleet.computer(owner).unwrap().pause();
+                sleep(ms(5_000)).await;
+                succeed(client, other, remove(1)).await;
+                fleet.addresses().filter(|it| *it != owner).for_each(|it| fleet.kill(it));
+                storage.lead_to(owner, copy);
+                drop(paused);
+                let attempt = client.attempt(owner, NAME, &READ, None, ms(5_000)).await;
+                assert!(!is_every_row(&attempt), "the deleted row is returned");
+                fleet.kill(owner);
+                sleep(ms(1_000)).await;
+                storage.lead_to(owner, storage.objects.clone());
+            },
+        );
+    }
+}

@@ -8,12 +8,12 @@ use freshet_cluster::ROSTER_FLOOR_KEY;
 use super::*;
 
 /// Has the same history as `NAME`, so that its objects fit the same places.
-const TWIN: &str = "twin";
-const EXTRA: u64 = 999;
-const FIRST_IDS: std::ops::Range<u64> = 0..40;
+pub(super) const TWIN: &str = "twin";
+pub(super) const EXTRA: u64 = 999;
+pub(super) const FIRST_IDS: std::ops::Range<u64> = 0..40;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Shape {
+pub(super) enum Shape {
     /// Segments with hidden rows and receipts, and no tail.
     Folded,
     /// The same, and then a tail over two epochs.
@@ -26,13 +26,13 @@ enum Shape {
 }
 
 /// A bucket, the versions that its head and floor have had, and what its namespaces answer.
-struct Sound {
-    objects: Objects,
-    earlier: Vec<Objects>,
-    rows: [Rows; 2],
+pub(super) struct Sound {
+    pub objects: Objects,
+    pub earlier: Vec<Objects>,
+    pub rows: [Rows; 2],
 }
 
-async fn build(rig: &Rig, shape: Shape) -> Sound {
+pub(super) async fn build(rig: &Rig, shape: Shape) -> Sound {
     let mut earlier = Vec::new();
     let mut both = async |step: &dyn for<'a> Fn(&'a str) -> Step<'a>| {
         earlier.push(rig.objects());
@@ -94,18 +94,18 @@ impl Step<'_> {
 }
 
 /// It also deletes the row before its first.
-async fn write_with_key(rig: &Rig, name: &str, ids: std::ops::Range<u64>) -> u16 {
+pub(super) async fn write_with_key(rig: &Rig, name: &str, ids: std::ops::Range<u64>) -> u16 {
     let (key, deletes) = (ids.end.to_string(), Vec::from_iter(ids.start.checked_sub(1)));
     rig.try_write(name, &Vec::from_iter(ids), &deletes, Some(&key)).await
 }
 
 /// `heads`, `floors`, `names`, `chores`, `log`, `segments`, `receipts` or `checkpoints`.
-fn kind(key: &str) -> &str {
+pub(super) fn kind(key: &str) -> &str {
     key.split('/').nth(if key.starts_with("namespaces/") { 2 } else { 0 }).unwrap()
 }
 
 /// What may be found at `key` in place of what was written.
-fn harms(sound: &Sound, key: &str) -> Vec<(&'static str, Option<Bytes>)> {
+pub(super) fn harms(sound: &Sound, key: &str) -> Vec<(&'static str, Option<Bytes>)> {
     let body = &sound.objects[key];
     let like = |name: &str| {
         let is_like =

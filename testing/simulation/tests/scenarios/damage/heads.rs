@@ -391,3 +391,48 @@ fn verify_names_a_lost_floor_and_a_lost_or_corrupt_note_of_the_name() {
         });
     }
 }
+
+/// The other cluster's log is longer, and its head has been swapped less often.
+#[test]
+fn an_owner_takes_nothing_from_another_clusters_floor_into_its_own() {
+    let begin = async |rig: &Rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..1).await;
+        rig.kill_all_and_let_requests_land().await;
+        rig.objects()
+    };
+    let ours = tell_afresh(begin);
+    // One is a restored copy of this cluster, and the other has nothing in common with it.
+    for theirs in [ours.clone(), tell_from(7, &Objects::new(), begin).unwrap()] {
+        let other = tell_from(8, &theirs, async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 10..20).await;
+            rig.world.storage.read(FLOOR)
+        });
+        let told = tell_from(9, &ours, async |rig| {
+            rig.kill_indexer();
+            for read_only in [true, false, true, false] {
+                assert_eq!(rig.set_read_only(NAME, read_only).await, 200);
+            }
+            rig.replace(FLOOR, other.unwrap());
+            assert_eq!(rig.try_write(NAME, &[1], &[], Some("key")).await, 200);
+            rig.restart_node().await;
+            assert_eq!(rig.rows(NAME).await.map(|rows| rows.as_array().unwrap().len()), Ok(2));
+        });
+        told.unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug unlisted_head")]
+fn a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_short() {
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..1).await;
+        rig.index(NAME).await;
+        for key in [HEAD, FLOOR] {
+            let body = rig.world.storage.read(key).unwrap();
+            rig.replace(key, Some(body.slice(..body.len() - 1)));
+        }
+        assert!(rig.is_listed(NAME).await, "known bug unlisted_head: it is left out");
+    });
+}

@@ -2,9 +2,11 @@
 
 mod acknowledgments;
 mod every_object;
+mod followers;
 mod heads;
 mod leftovers;
 mod log;
+mod pairs;
 mod ruled_out;
 mod shown;
 mod spares;
@@ -41,12 +43,22 @@ fn tell_from<T>(
     objects: &Objects,
     story: impl AsyncFnOnce(&Rig) -> T,
 ) -> Result<T, String> {
+    tell_adjusted(seed, objects, |_| {}, story)
+}
+
+fn tell_adjusted<T>(
+    seed: u64,
+    objects: &Objects,
+    adjust: impl FnOnce(&mut Plan),
+    story: impl AsyncFnOnce(&Rig) -> T,
+) -> Result<T, String> {
     world::run(seed, async |world| {
         for (key, body) in objects {
             world.storage.overwrite(key, Some(body.clone()));
         }
         let mut plan = Plan::default();
         (plan.nodes, plan.settings.grace, plan.settings.checkpoint_lookups) = (1, ms(200), 1);
+        adjust(&mut plan);
         let fleet = Fleet::launch(&world, plan);
         fleet.settle().await;
         story(&Rig { world, fleet }).await
@@ -66,10 +78,11 @@ async fn create_with_follower(client: &Client) -> (usize, usize) {
 }
 
 impl Rig {
-    /// Resends for a while as long as the answer is a 503.
+    /// Through the first node that runs. Resends for a while as long as the answer is a 503.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
+        let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
         let (host, node) =
-            (self.fleet.computer(NODE).unwrap().host(), self.fleet.node(NODE).unwrap());
+            (self.fleet.computer(door).unwrap().host(), self.fleet.node(door).unwrap());
         for _ in 0..20 {
             let mut request = http::Request::builder().method(method).uri(path);
             if let Some(key) = key {
@@ -113,9 +126,7 @@ impl Rig {
     }
 
     async fn rows(&self, name: &str) -> Rows {
-        let query =
-            json!({"rank_by": ["id", "asc"], "top_k": 1000, "include_attributes": ["tenant"]});
-        match self.call("POST", &format!("/v2/namespaces/{name}/query"), query, None).await {
+        match self.call("POST", &format!("/v2/namespaces/{name}/query"), all_rows(), None).await {
             (200, reply) => Ok(reply["rows"].clone()),
             (status, _) => Err(status),
         }
@@ -206,6 +217,10 @@ impl Rig {
         assert_eq!(self.rows(NAME).await, expected);
         assert_eq!(self.damage().await, [""; 0]);
     }
+}
+
+fn all_rows() -> Value {
+    json!({"rank_by": ["id", "asc"], "top_k": 1000, "include_attributes": ["tenant"]})
 }
 
 fn slot(name: &str, epoch: u32, slot: u64) -> String {

@@ -224,6 +224,23 @@ fn deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_col
     }
 }
 
+#[test]
+fn one_reply_with_another_clusters_entry_rules_out_no_head() {
+    let key = slot(NAME, 1, 0);
+    let other = super::log::entry_of_another_cluster(&key);
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..1).await;
+        let (entry, expected) = (rig.world.storage.read(&key), rig.rows(NAME).await);
+        rig.index(NAME).await;
+        rig.kill_all_and_let_requests_land().await;
+        // It is as if the owner had died before it collected the entry.
+        rig.replace(&key, entry);
+        rig.world.storage.lie_once(&key, other);
+        rig.restart_node().await;
+        check_repaired(rig, expected).await;
+    });
+}
+
 /// No entry is left that fits the head. The owner that deletes may have inherited them.
 #[test]
 fn so_it_does_if_every_entry_is_another_clusters() {
