@@ -78,3 +78,37 @@ Each fix was read for another request, type or entry point that takes a differen
 | [Old heads](bugs/later_entries_collected.md), [bursts of branches](bugs/bursts_of_copies.md), [long queries](bugs/overtime_misjudged.md) and [a write that turns deadly](bugs/innocent_resend_refused.md) | Found [copy_of_unopened_source](bugs/copy_of_unopened_source.md), and showed [old_head_gets_objects_collected](bugs/old_head_gets_objects_collected.md) on real processes |
 
 The tools' readers, the key file and the rules for resends were read again, and not run again.
+
+## Two damages at once, and followers
+
+Someone who wrote none of the fixes for a store that goes wrong attacked them all. Until then, only heads, floors and the roster had met a second damage more than in passing, and few had met a follower.
+
+- **Pairs**, in the simulation ([`pairs.rs`](../testing/simulation/tests/scenarios/damage/pairs.rs)). A namespace is pinned to three nodes with cache disks. Two of 55 damages follow: a head, a floor, a name, an entry, a seal, a segment, receipts, a checkpoint, the roster or its floor
+  is lost, cut, flipped, old, another namespace's or another cluster's. The second may be only one wrong reply. Then the owner crashes or stops, or followers or all nodes restart. By chance, one follower hears no owner, memory holds nothing, or a tenth of the requests fail.
+  Every follower is asked directly. A resend, a copy, two writes, the list call, `verify` and one of the repairs follow. About 8,000 runs were made before the fixes below, or amid them, 1,100 of those with a wrong reply. Every pair was drawn, but a fifth of the draws found no two such objects. The 15,400 were not all run. CI runs about sixty.
+- **Wire**, on three real nodes of `9fc89dfd` with cache disks. Each of 266 pinned namespaces met one of 19 faults between node and store, and one of 14 second damages. Each node was then killed in turn. In five the fault found no request to strike.
+- **Roster**, likewise, in 27 cases. **Stories** are staged in the simulation, with two followers.
+
+| Bug | Second damage | Followers | Result |
+|---|---|---|---|
+| `lost_middle_entry` | Pairs; wire | Pairs; wire; stories | Found [probe_ends_too_soon](bugs/probe_ends_too_soon.md) |
+| `missing_head` | Pairs; wire | Pairs; wire | Found [follower_of_a_lost_head](bugs/follower_of_a_lost_head.md) |
+| `damaged_put` | Wire, for five kinds of object, and with the digest removed too | Wire | No wrong answer. A store that ignores digests keeps the damage, which gives a 500 |
+| `misread_seal` | Pairs; wire | Pairs; wire | Found [misread_entry_rules_out_head](bugs/misread_entry_rules_out_head.md) |
+| `wrong_head` | Pairs; wire | Pairs; wire | Wrong only beside a wrong floor, as was known. Found [foreign_floor_merged](bugs/foreign_floor_merged.md) |
+| `replicated_roster` | Stories: floor or pulses lost, or every object replicated | Stories | Held |
+| `endpoint_leads_to_copy` | Stories: a floor, the head or the pulses lost; an owner that slept | Stories | No write was lost. Found [stale_on_an_old_copy](bugs/stale_on_an_old_copy.md) |
+| `old_roster` | Pairs; roster; stories | Pairs; roster; stories | Held, but for a frozen clock, as was known |
+| `forged_200` | Wire, also with a reading back that fails or lies | Wire | Held |
+| `spurious_404` | Pairs; wire | Pairs; wire | Held for heads. Found [probe_ends_too_soon](bugs/probe_ends_too_soon.md) for entries |
+| `lost_last_entry` | Pairs | Pairs | Held, but for a wrong floor, as was known |
+| `lost_roster` | Pairs; roster: its floor, the pulses, a head or a floor | Pairs; roster | Held |
+| `verify_passes_damage` | Pairs; wire; roster | The same | Held |
+| `other_receipts` | Pairs | Pairs | Held |
+| `damaged_copy` | Pairs | Pairs, of the source | Held |
+| `short_segment` | Pairs; wire | Pairs; wire | Held |
+| `unlisted_head` | Pairs | Pairs | [Open](bugs/unlisted_head.md) if the floor is cut too |
+| `lost_receipts` | Pairs; wire | Pairs; wire | Held |
+| `restored_types` | Wire | Wire | Found [typed_damage_is_an_outage](bugs/typed_damage_is_an_outage.md) |
+
+On the wire, at a load average of over 100, six deletions had unknown outcomes and three other namespaces gave 503s. Those nine passed when they were run again with only one more.

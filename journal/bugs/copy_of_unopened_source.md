@@ -23,3 +23,5 @@ Peers have a new reply. An earlier build cannot read it, and answers 503 as befo
 ## Attempts to break it
 
 Someone else only read the fix, and found no way for a sound source to give that reply. Two runs of 100 s on real processes made 124 copies amid kills and late requests, and found no problem.
+
+Someone else sent a copy in each simulated case of [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). It got a 200 or a 500 unless the roster was damaged.

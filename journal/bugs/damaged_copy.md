@@ -29,3 +29,5 @@ Nothing else was tried.
 
 A damaged entry in the source's tail gave a 503 for ever, since an indexer's reply did not say that it had met damage. It now does, which changes that message, and the copy gets a 500: `a_source_with_a_damaged_tail_gets_no_copy_until_it_is_repaired`. Its test fails with the fix taken out.
 On a release build from before these attempts, the case that first showed it passes.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). Every copy that was acknowledged had the right rows. One that gets a 500 keeps its source's objects for some minutes after a deletion, and `verify` names their damage until then.

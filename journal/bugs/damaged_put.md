@@ -31,3 +31,5 @@ Signing each payload with SHA-256 would cover only S3, and the library hashes on
 
 By reading, every PUT with a body and every part gets its digest. Both tests of the client fail with the fix taken out.
 On a release build from before these attempts, the case that first showed it passes.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No damaged PUT was acknowledged, even where the store was made to ignore digests.

@@ -34,3 +34,5 @@ The second test also deletes under a later owner, and with the floor lost.
 
 Someone else read the fix, and found no way for a sound log to get the note. On real processes, they deleted a namespace that had unindexed writes of three owners, created it again and killed its owner.
 The rows were right, and `verify` passed. They staged no foreign entry.
+
+Foreign entries were later staged with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). Deleting and loading again repaired each such namespace.

@@ -30,3 +30,5 @@ Nothing else was tried.
 
 Forged replies to an upload's parts and to their joining make it fail, which now has a test. By reading, a forged reply to a copy is caught when the copy is checked. A forged reply to an abort passed: see [forged_abort](forged_abort.md). Its test fails with the fix taken out.
 On a release build from before these attempts, the case that first showed it passes.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No forged reply lost a write, even if the reading back failed or lied.

@@ -33,3 +33,6 @@ A head does not give the size of an object of receipts, so each is charged only 
 
 Someone else ran ordinary keyed writes on two real nodes of 1 GiB, through two kills and two stops. All 800 writes and 2,000 resends got a 200, and none was applied twice. That was far below the bound, which they only read:
 a refused load leaves the receipts unloaded, so every later change with a key or a retry count tries the load again before it is judged.
+
+The bound was later reached in the simulation, by 40 namespaces on one node. Their keyed writes were resent for over four minutes, through a fold, a crash, a handover, a deletion or the loss of the receipts.
+Each got a 200 or a 429, or a 500 once its receipts were lost. None was applied twice, and new keyed writes succeeded afterwards.

@@ -38,3 +38,6 @@ A narrow link is noticed up to 350 ms later. At 2 MB/s the real node answered 11
 By its author, with the runs above and those in [narrow_link_ends_lease](narrow_link_ends_lease.md). By reading, a body that is large enough to take 250 ms also counts as trickling, so a bucket that turns slow meanwhile can still bring a needless cut.
 
 Someone else read the fix, and found no way for a limit to hold reads back for good. They ran nothing on a narrow or an erratic link.
+
+Someone else simulated links of 2 to 50 MB/s together with four kinds of delay, with and without a lease, and compared each with a build that never cuts reads off. No member was lost in either.
+From 10 MB/s up, the cuts cost up to 21% of the answers, and at most gained 13%. So needless cuts do happen when a busy link meets a slow bucket. At 2 MB/s, only the build with cuts answered at all.

@@ -28,3 +28,5 @@ The test fails without the fix. With it, the case above peaked at 0.36 GiB and a
 
 Someone else read the fix. The planner goes by the smallest indexer, so a refused job is planned again to fit, and no refusal can repeat for good. On real processes, 60,000 rows with two long vectors were indexed
 while indexers of 1 and 4 GiB joined and one was killed. The refusal itself did not show in the logs.
+
+The refusal was later made to happen 14 times in the simulation, in twelve runs in which a small indexer left and joined once or twelve times. In each the namespace was then indexed and purged, and its rows were right.

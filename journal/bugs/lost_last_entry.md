@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
-- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `so_is_its_loss_together_with_every_object_that_mentions_it`.
+- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `so_is_its_loss_together_with_every_object_that_mentions_it`. Beside an old floor, a follower that cannot reach the owner also misses the loss of two entries in a row: `so_it_does_two_lost_entries_in_a_row`.
 
 ## How it showed
 
@@ -24,6 +24,8 @@ in the same way, and so does a resend that gets an earlier attempt's answer.
 
 **What remains cannot be noticed.** If the entry is lost and the floor goes back too, the bucket holds exactly what it would had the owner died before sending the entry, and then the shorter log is the right one.
 A third object would only move the limit to the loss of those three.
+
+A follower's probe could notice two lost entries in a row beside an old floor, by reading 26 slots ahead as a new owner does. That was not built: a follower makes up to 40 probes a second, and it takes three damages at once.
 
 The case that first showed the bug passes on a development build.
 
@@ -58,3 +60,5 @@ The first fix raised the floor within a second of the acknowledgment, which left
 In the simulation, a store that takes one write a second to each key was given 4,000 batches a second to one namespace, and writes to 2,000 namespaces at once. Every write was acknowledged.
 In the first case they took 2.3 s at the median and at most 3.5 s, against 0.43 s and 0.61 s with no such limit. With floors unwritable for 200 s and an owner killed meanwhile,
 queries were answered, and writes were normal when they were next tried, 30 s after the fault. `throttled_keys.rs` keeps smaller cases of both.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). The loss was noticed beside every second damage but one to the floor.

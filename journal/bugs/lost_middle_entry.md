@@ -31,3 +31,5 @@ Looking beyond every epoch's end, sealed or not, made seven times the GETs. With
 ## Attempts to break it
 
 A long run of lost entries made `verify` [report an outage](verify_times_out_in_a_gap.md), and the loss of a seal [let the old owner write](lost_seal.md). The stories of damage pass under seven seeds.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No owner missed a loss, but [a follower did](probe_ends_too_soon.md) if the floor had gone back too.

@@ -23,3 +23,5 @@ A deletion takes one more round trip if the head names receipts. A duplicate of 
 ## Attempts to break it
 
 The case that showed it passes on a release build.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). A keyed load succeeded after each deletion.

@@ -24,3 +24,5 @@ Adoption lists the heads and reads each once. A roster that is written from noth
 
 By reading: the new roster had a lease of 0, so nobody waited for a node with a long lease that was cut off and had not been stopped. Each pulse now names its process's lease,
 and `adopt --force` takes the longest. The bug has no script.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). In 27 cases on real processes, `adopt --force` brought every sound namespace back, and one with a damaged head once that was put back.

@@ -29,3 +29,5 @@ Reading every damaged entry twice doubled what a replay of a wholly damaged log 
 ## Attempts to break it
 
 On a release build, 93 single wrong replies of 17 kinds left every namespace whole, and four gave one error each. A seal that is lost, and not misread, [let the old owner write](lost_seal.md).
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No wrong reply for a seal did lasting harm, but [one for an entry did](misread_entry_rules_out_head.md).

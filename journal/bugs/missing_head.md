@@ -45,3 +45,5 @@ A listing at every use of a name with neither was built again, and closed that i
 to every first write and every 404. Three stories about copies and sweeps failed with it, and the tests of real processes were not run with it.
 
 Someone else read the fix, and found nothing. The tests of every object damage the one under `names/` too.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). That found [follower_of_a_lost_head](follower_of_a_lost_head.md).

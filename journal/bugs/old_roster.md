@@ -70,3 +70,5 @@ Rolling restarts from `f357e41`, back and forward again failed none of 4,211 wri
 A roster from before an adoption is not noticed if every process was stopped: `verify` passes it and a node starts on it, since the floor is another cluster's. By reading, that gives no wrong answer.
 
 A third person only read the rule on gaps between replies, and found no fault. It can only add reads of heads.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). An owner and a follower were paused, or had their reads or only their replies held, with and without a lease. Neither gave a stale answer. An owner that was frozen with its clock, and woke on an old copy of the bucket, did for up to two seconds.

@@ -23,3 +23,5 @@ A few bytes in each object.
 ## Attempts to break it
 
 The case that showed it passes on a release build.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No resend was applied twice.

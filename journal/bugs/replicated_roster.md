@@ -24,4 +24,6 @@ One more call between peers for each new member, unless another has vouched for 
 
 ## Attempts to break it
 
-The original script passes on a release build. No other attack was run.
+The original script passes on a release build.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No standby joined, and no write was lost, even when every object was replicated.

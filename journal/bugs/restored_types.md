@@ -30,3 +30,5 @@ Floors, whose keys also end in a user's name, are envelopes too. Its test fails 
 On a release build from before these attempts, the case that first showed it passes.
 It failed again on `1c6e50c`: the new object under `names/`, from the fix of [missing_head](missing_head.md), was empty. That is now an envelope too.
 Someone else ran the case on a development build with that change, and it passed.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). That found [typed_damage_is_an_outage](typed_damage_is_an_outage.md).

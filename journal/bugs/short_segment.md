@@ -28,3 +28,5 @@ Nothing else was tried.
 
 By reading, no namespace's name can contain one of the texts by which the store's refusal is known. Its test fails with the fix taken out.
 On a release build from before these attempts, the case that first showed it passes.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). It gave a 500 or the right rows, and both repairs worked.

@@ -25,3 +25,5 @@ That of floors.
 ## Attempts to break it
 
 On a release build, 15 false 404s, for heads, entries, seals, receipts and segments, gave no wrong answer and one error.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No false 404 for a head lost a delete, but one for an entry [misled a follower](probe_ends_too_soon.md).

@@ -1,8 +1,9 @@
 # A head that was cut short vanished from the list of namespaces
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `a_head_that_is_cut_short_stays_in_the_listing_and_a_deleted_namespace_does_not` in `testing/simulation/tests/scenarios/damage/heads.rs`
+- **Left:** If a namespace's head and its floor both lose an odd number of bytes, the list call leaves it out. Requests to it get a 500, and `verify` names both objects. `a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_short` is expected to fail.
 
 ## How it showed
 
@@ -23,6 +24,13 @@ The case that first showed it now passes.
 
 A namespace's first write takes one more round trip. Two listings, side by side, in place of one. Two GETs for each deleted name that has no floor, as those that an earlier build deleted.
 
+## What failed
+
+Reading the head and the floor of every name that looks deleted closes what is left, and was built. In the simulation, a listing behind 5,000 deleted names then took 18.0 s and 10,000 GETs, where it took 10.6 s and none.
+That makes [a bug of ordinary use](listing_takes_too_long.md) much worse, against two particular damages at once, so it was undone.
+
 ## Attempts to break it
 
 A namespace that has neither a head nor a floor is left out of the list. That is part of [what is left of a missing head](missing_head.md).
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). That found what is left.

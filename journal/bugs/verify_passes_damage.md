@@ -27,3 +27,5 @@ The case that first showed it now passes.
 On a release build, every kind of damage to every object gave no wrong answer in 1,902 cases. On an overloaded machine 113 of them, and three undamaged namespaces, failed with 503s. The two states that the report gave as examples then passed all 255 cases when they were run alone.
 
 It passed [another cluster's head](head_of_another_cluster.md), and [gave up in a long gap](verify_times_out_in_a_gap.md).
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). Wherever a node kept answering 500, `verify` found damage.

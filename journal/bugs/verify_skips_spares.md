@@ -25,3 +25,5 @@ Both tests failed without the fix. The first is the case that first showed it.
 ## Attempts to break it
 
 The second test loses, flips and cuts a segment and an entry. Someone else only read the fix, and found nothing.
+
+Someone else damaged two objects at once in the simulation, one of them a spare's, after the deletion of a source that had followers. In all 211 cases `verify` found damage, the copy got a 500, and it was whole once both were put back.

@@ -66,3 +66,5 @@ and `a_successors_seal_in_that_slot_is_no_sign_of_an_old_head` keeps it so. Lost
 
 The case that damages each object in turn was run on `3ac7efde`. Deleting and reloading repaired all 415 namespaces. After a kill, 42 of 494 gave a 503 where a 500 was due, on a machine with several times more work than cores.
 Those were listed under lost entries of a long log. All 72 cases of that state passed when they were run again on quiet cores.
+
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). Only an old head beside a damaged, lost or old floor gave wrong answers, as described above. It also found [foreign_floor_merged](foreign_floor_merged.md).
