@@ -82,13 +82,14 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
         join_all(clients.iter().map(|client| counter(client, wanted))).await.iter().sum()
     };
     let answered = ["freshet_follower_queries_total{", "\"owner\"", "\"answered\""];
-    // Those for the log and the head, the rest, and those for the floor.
+    // Those for the log and the head, the rest, those for the floor, and reads of pulses.
     let requests = async || {
         let all = cluster.stats().await.unwrap().all;
         let of_probes = all.of(KeyKind::Log).get + all.of(KeyKind::Heads).get;
         let of_membership = all.of(KeyKind::Roster).requests() + all.of(KeyKind::Pulses).put;
-        let of_floors = all.of(KeyKind::Floors).get;
-        (of_probes, all.total.requests() - of_membership - of_probes - of_floors, of_floors)
+        let (of_floors, of_pulses) = (all.of(KeyKind::Floors).get, all.of(KeyKind::Pulses).get);
+        let rest = all.total.requests() - of_membership - of_probes - of_floors - of_pulses;
+        (of_probes, rest, of_floors, of_pulses)
     };
     let (before, answered_before) = (requests().await, total(&answered).await);
     for index in 0..90 {
@@ -103,6 +104,8 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
     assert!(after.0 - before.0 <= 8 * probes, "{before:?} became {after:?} with {probes} probes");
     // A head is believed only beside its floor.
     assert!(after.2 - before.2 <= 2 * probes, "{before:?} became {after:?} with {probes} probes");
+    // And only if the pulse shows that the store is no copy.
+    assert!(after.3 - before.3 <= 2 * probes, "{before:?} became {after:?} with {probes} probes");
     assert!(total(&answered).await > answered_before, "no follower answered");
 }
 
