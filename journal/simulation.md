@@ -374,9 +374,14 @@ To see whether they can find such bugs, three fixes were taken out in turn, and 
 |---|---|
 | [no_node_ready](bugs/no_node_ready.md): a process on probation is unready even with weight | Caught by seeds 120 and 1460: "no node is ready" |
 | [set_aside_outlasts_fault](bugs/set_aside_outlasts_fault.md): every lost job counts, and each doubles the pause | Not caught at first. Simulated jobs take milliseconds, so crashes never met five in a row. With a new fault, in which indexers keep dying while their uploads hang, 3 of the first 54 seeds failed (520, 860 and 1100): "is not indexed" |
-| [throttled_bucket](bugs/throttled_bucket.md): a process that survived its takeover counts all the same, and the first pause is five minutes | Not caught, here or in earlier runs, even with a fault that fails one kind of request for every process. Only its staged story reaches it |
+| [throttled_bucket](bugs/throttled_bucket.md): a process that survived its takeover counts all the same, and the first pause is five minutes | Not caught, here or in earlier runs, even with a fault that fails one kind of request for every process. Only its staged story reached it, until the phase below was added |
 
 With the new fault and every fix in place, the 100 pass. It changed the draw of faults, so the two seeds of the first row now take other courses.
+
+Setting a namespace aside takes five minutes of claims by one incarnation after another, and no fault evicted claimants more than once. And a node that finds its own claim in the head opens the namespace whatever was counted.
+So seeds 110, 310 and so on end with 12 minutes in which markers hang, so that no takeover finishes, and every node is evicted every 10-25 s and once more at the end. No other seed's course changes.
+With survivors counted again, all nine of the fixed seeds that were tried failed. With the fix, all ten pass, in 5-17 s of CPU each on a debug build. A first version refused seals or reads of the log instead.
+One such seed took 69 s of CPU, and met the limit for a hang on a busy machine.
 
 ## What the large runs found after the new placement and containment
 | Commit | Seeds | Failures |

@@ -24,3 +24,5 @@ The head's `failed_opens` has a new field, of up to 150 bytes, while takeovers a
 ## Attempts to break it
 
 The count of takeovers was read, and nothing was found. Its script was not run again.
+
+The simulation's seeds now have [a phase](../simulation.md#long-faults) that fails without the fix.

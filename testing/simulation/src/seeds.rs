@@ -19,6 +19,9 @@ const STACK_BYTES: usize = 16 << 20;
 const HANG_LIMIT: Duration = Duration::from_secs(300);
 /// A seed has long faults if it is a multiple of this.
 pub const LONG_FAULTS_PERIOD: u64 = 20;
+/// One seed in so many has takeovers that keep failing. It is none of those, which take long enough.
+const FAILED_TAKEOVERS_PERIOD: u64 = 200;
+const FIRST_FAILED_TAKEOVERS: u64 = 110;
 
 /// A run that passed.
 #[derive(Debug, PartialEq, Eq)]
@@ -58,6 +61,9 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         workload.run_epilogue().await;
         if seed.is_multiple_of(LONG_FAULTS_PERIOD) {
             faults::long::run(&workload).await;
+        }
+        if seed % FAILED_TAKEOVERS_PERIOD == FIRST_FAILED_TAKEOVERS {
+            faults::long::fail_takeovers(&workload).await;
         }
         aftermath::check(&workload).await;
         metrics::counter!("simulated seconds").increment(world.now().as_secs());

@@ -57,13 +57,40 @@ enum Rhythm {
 
 /// Strikes with one or two faults for 2 to 20 minutes, and then checks the recovery.
 pub(crate) async fn run(workload: &Arc<Workload>) {
+    let dice = &workload.client.fleet.world.dice;
+    let strike = async |end| {
+        join_all((0..dice.pick(&[1, 1, 2])).map(|_| strike_until(workload, end))).await;
+    };
+    endure(workload, &[2, 4, 7, 7, 12, 20], strike).await;
+}
+
+/// No process dies, but no takeover can finish, and every node keeps being evicted. Each eviction
+/// leaves a claim that looks like a dead node's, and it takes five minutes of those to set a namespace aside.
+pub(crate) async fn fail_takeovers(workload: &Arc<Workload>) {
+    let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
+    let strike = async |end: Duration| {
+        // A takeover needs a marker. Holding its seals back instead takes four times as long to simulate.
+        let _held = Vec::from_iter(fleet.addresses().map(|it| world.hold_markers(it)));
+        let evict_all = || fleet.node_addresses().into_iter().for_each(|node| world.evict(node));
+        while world.now() < end {
+            evict_all();
+            sleep(world.dice.millis(10_000..=25_000).min(end - world.now())).await;
+        }
+        // A node that finds its own claim in the head opens the namespace, whatever the head has counted.
+        evict_all();
+    };
+    endure(workload, &[12], strike).await;
+}
+
+/// Has `strike` last for one of these numbers of `minutes`, and then checks the recovery.
+async fn endure(workload: &Arc<Workload>, minutes: &[u32], strike: impl AsyncFnOnce(Duration)) {
     let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
     sleep(CALM_BEFORE).await;
     workload.read_each_namespace().await;
-    let end = world.now() + ms(60_000) * world.dice.pick(&[2, 4, 7, 7, 12, 20]);
+    let end = world.now() + ms(60_000) * world.dice.pick(minutes);
     let faults = async {
         fleet.expect_long_faults(true);
-        join_all((0..world.dice.pick(&[1, 1, 2])).map(|_| strike_until(workload, end))).await;
+        strike(end).await;
         fleet.expect_long_faults(false);
         tracing::info!("the long faults are over");
         world.now()
