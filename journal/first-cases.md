@@ -85,7 +85,7 @@ Someone who wrote none of the fixes for a store that goes wrong attacked them al
 
 - **Pairs**, in the simulation ([`pairs.rs`](../testing/simulation/tests/scenarios/damage/pairs.rs)). A namespace is pinned to three nodes with cache disks. Two of 55 damages follow: a head, a floor, a name, an entry, a seal, a segment, receipts, a checkpoint, the roster or its floor
   is lost, cut, flipped, old, another namespace's or another cluster's. The second may be only one wrong reply. Then the owner crashes or stops, or followers or all nodes restart. By chance, one follower hears no owner, memory holds nothing, or a tenth of the requests fail.
-  Every follower is asked directly. A resend, a copy, two writes, the list call, `verify` and one of the repairs follow. About 8,000 runs were made before the fixes below, or amid them, 1,100 of those with a wrong reply. Every pair was drawn, but a fifth of the draws found no two such objects. The 15,400 were not all run. CI runs about sixty.
+  Every follower is asked directly. A resend, a copy, two writes, the list call, `verify` and one of the repairs follow. About 8,000 runs were made before the fixes below, or amid them, 1,100 of those with a wrong reply. Every pair was drawn, but a fifth of the draws found no two such objects. After the fixes, 1,200 draws with a wrong reply passed, but the 15,400 were not all run. CI runs about sixty.
 - **Wire**, on three real nodes of `9fc89dfd` with cache disks. Each of 266 pinned namespaces met one of 19 faults between node and store, and one of 14 second damages. Each node was then killed in turn. In five the fault found no request to strike.
 - **Roster**, likewise, in 27 cases. **Stories** are staged in the simulation, with two followers.
 

@@ -2,7 +2,7 @@
 //!
 //! Every replica must give the right answer or an error, `verify` must see what a node fails on, and
 //! both of the guide's repairs must work. A case's number chooses its two damages and what follows them,
-//! and seeds the rest. CI runs a sample. `DAMAGE_CASES=0..16000` runs them all, in about an hour.
+//! and seeds the rest. CI runs a sample. `DAMAGE_CASES=0..15400` runs them all, which takes hours.
 
 use freshet_cluster::{ROSTER_FLOOR_KEY, ROSTER_KEY};
 use freshet_simulation::world::Dice;
