@@ -125,6 +125,27 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `9fc89dfd` | fourth | tight-lease0 | 83443 | 49 | 72,185 | 19,047 | 8,878 | 13,406 | 59 | W7, D2 | none |
 | `9fc89dfd` | fourth | storm | 894788 | 93 | 69,973 | 17,659 | 4,372 | 18,057 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
 | `9fc89dfd` | fourth | long | 256832 | 9 | 61,647 | 16,404 | 63,419 | 12,234 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `9fc89dfd` | fourth | starved | 872642 | 47 | 64,818 | 16,922 | 9,709 | 20,134 | 59 | W7, D2 | none |
+| `9fc89dfd` | fourth | long --lease 1s | 735522 | 9 | 57,708 | 14,766 | 80,675 | 15,641 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `9fc89dfd` | fourth | storm --lease 1s | 578478 | 96 | 72,910 | 18,482 | 3,003 | 16,973 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `9fc89dfd` | fourth | keys | 736280 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `9fc89dfd` | fourth | starved --lease 1s | 259477 | 48 | 66,240 | 17,277 | 9,373 | 18,272 | 56 | B14, W7, D2 | B6 (1), L7 (2) |
+| `9fc89dfd` | fourth | tight | 49308 | 53 | 72,391 | 19,333 | 8,490 | 14,038 | 59 | W7, D2 | none |
+| `9fc89dfd` | fourth | keys --lease 1s | 363206 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `9fc89dfd` | fourth | default --lease 1s | 446110 | 50 | 76,004 | 21,303 | 7,599 | 11,046 | 57 | B14, D1, D3, D4 | none |
+| `9fc89dfd` | fourth | storm | 195205 | 93 | 70,023 | 17,164 | 3,840 | 18,056 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `9fc89dfd` | fourth | long | 873209 | 9 | 59,825 | 15,293 | 71,133 | 14,935 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `9fc89dfd` | fourth | tight --lease 1s | 598233 | 50 | 74,078 | 19,921 | 8,090 | 12,023 | 57 | B14, W7, D2 | B6 (1) |
+| `9fc89dfd` | fourth | default | 737856 | 49 | 72,268 | 19,444 | 7,990 | 14,013 | 57 | W7, D1, D3, D4 | none |
+| `9fc89dfd` | fourth | tight-lease0 | 949115 | 49 | 75,408 | 20,035 | 8,300 | 13,491 | 59 | W7, D2 | none |
+| `9fc89dfd` | fourth | starved | 439758 | 46 | 64,722 | 16,763 | 9,527 | 19,391 | 58 | W7, D2 | L7 (1) |
+| `9fc89dfd` | fourth | storm | 441653 | 89 | 69,577 | 17,500 | 4,491 | 17,807 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `3f29ff84` | fourth | starved --pace 0.5 | 74153 | 49 | 38,254 | 14,241 | 8,248 | 10,676 | 59 | W7, D2 | none |
+| `3f29ff84` | fourth | storm --pace 0.5 | 465137 | 101 | 40,055 | 14,889 | 3,690 | 12,403 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `3f29ff84` | fourth | starved --lease 1s --pace 0.5 | 93436 | 49 | 39,755 | 15,140 | 5,984 | 10,324 | 58 | B14, W7, D2 | none |
+| `06923ad2` | fourth | starved --pace 0.5 | 275879 | 46 | 38,106 | 14,334 | 7,981 | 11,477 | 58 | W7, D2 | B6 (1) |
+| `06923ad2` | fourth | long --pace 0.5 --seconds 240 | 818054 | 5 | 15,633 | 6,177 | 62,614 | 4,985 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `06923ad2` | fourth | tight --pace 0.5 --seconds 300 | 433855 | 41 | 33,679 | 12,932 | 2,758 | 5,633 | 57 | W7, L10, L11, D2 | none |
 
 <!-- end of runs -->
 
@@ -159,10 +180,14 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | B6, in `storm` 996723 | An attempt with no header went to a node that had just been cut off from its clients. It landed after its resend and a later delete, when the link came back 8 s later. That is [plain_resend](bugs/plain_resend.md). |
 | W4, in `starved` 311096 | One late resend of a branch, sent five times, was given up as deadly 22 s after its call had got a 200. No node had died while it had the request, and nothing was applied twice. By reading, that is a case which the fix of [witness_misses_acquittal](bugs/witness_misses_acquittal.md#attempts-to-break-it) leaves. |
 | L7, in the same run | One search of the large namespace outlasted its snapshot after 11 s, during a stop, on nodes with no grace period and a full link. Six others in that run got the same answer, and 196 a 429. That is [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). This profile now refuses more of those searches: 196 of 853 got a 429, where 73 of 865 did in run 952486. The higher search effort is the likely reason, but the machine was busier too. |
+| B6, in `starved --lease 1s` 259477 and `tight --lease 1s` 598233 | In each, one attempt with no header landed after its resend and a later write: the first had gone to a node that was cut off from its clients, and the second to one behind a lossy link. That is [plain_resend](bugs/plain_resend.md). |
+| L7, in `starved --lease 1s` 259477 and `starved` 439758 | Three searches outlasted their snapshots during rolling restarts, as in [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). Those runs were of a build from before its fix. In the three runs of `starved` since, at half the load, L7 held. |
+| B6, in `starved --pace 0.5` 275879 | A delete with no header went twice to a node that was cut off from its clients, and landed after its resend and a later write when the link came back. That is [plain_resend](bugs/plain_resend.md). |
 
 The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c0564387` are of a release build. They ran at once on all 32 cores, beside other work, at a load of 110 to 240.
 L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.
 The six of `9fc89dfd` ran in the same way, at a load of 100 to 200. They leave out `starved` and `keys`, and no commit between the two builds addresses what broke at `c0564387`.
+The later runs of `9fc89dfd` shared seven cores, three at a time. So did those of `3f29ff84` and `06923ad2`, which are of debug builds at half the load.
 
 ## What the first version reports now
 
