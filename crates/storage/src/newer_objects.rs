@@ -67,9 +67,14 @@ pub async fn check_epoch_is_new<T>(
         return Ok(claimed);
     }
     let error = rules_out(name, Part::Log(first));
-    report_damage(name, &error);
-    SavedFloor::default().raise(bucket, name, Floor::HIGHEST).await?;
+    refuse_every_head(bucket, name, &error).await?;
     Err(error)
+}
+
+/// Reports the `damage` that shows a head to be old, and makes the floor refuse every head from now on.
+pub async fn refuse_every_head(bucket: &Bucket, name: &Name, damage: &Error) -> Result<(), Error> {
+    report_damage(name, damage);
+    SavedFloor::default().raise(bucket, name, Floor::HIGHEST).await
 }
 
 /// The size of each part that is `listed`.

@@ -14,11 +14,10 @@ use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::current_head::read_current_head;
 use freshet_storage::errors::{missing, report_damage, unavailable, unreachable};
-use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::log::{Record, Room, SEAL_BYTES, lost_entry, read_record};
-use freshet_storage::newer_objects::check_none_is_newer;
+use freshet_storage::newer_objects::{check_none_is_newer, refuse_every_head};
 use freshet_storage::paths::{self, Part};
 use freshet_storage::position::{Epoch, Position};
 
@@ -103,9 +102,7 @@ impl Collector {
     /// Our answers lack acknowledged writes, so the tenure ends, and the floor is made to refuse this
     /// head from now on.
     async fn give_up_old_head(&self, error: &Error) -> Result<(), Error> {
-        let Tenure { context, name, .. } = &*self.tenure;
-        report_damage(name, error);
-        SavedFloor::default().raise(&context.bucket, name, Floor::HIGHEST).await?;
+        refuse_every_head(&self.tenure.context.bucket, &self.tenure.name, error).await?;
         self.tenure.end(Ending::Untidy);
         Ok(())
     }
