@@ -34,6 +34,8 @@ pub(crate) const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
 /// Where a path in doubt is tried. No namespace has this name, and nothing is ever stored there.
 const CHECKED_KEY: &str = "namespaces/~check";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// After so many failed calls a deletion stops. Finding one key in a full batch takes up to twenty.
+const MAX_FAILED_DELETIONS: usize = 32;
 /// One call that counts no bytes against the window.
 pub(crate) const NO_BYTES: Cost = Cost { requests: 1, bytes: 0 };
 
@@ -320,6 +322,36 @@ impl Bucket {
             self.call(&self.kinds.delete, &Progress::default(), || self.store.delete(keys)).await?;
         }
         Ok(())
+    }
+
+    /// Deletes as many of the keys as it can, and gives the indexes of those that may remain.
+    ///
+    /// A store may refuse one key for good, and with it the whole request. So a batch that fails is
+    /// halved until that key is alone. It starts at random, or many such keys could hide the rest.
+    pub async fn delete_where_possible(&self, keys: &[String]) -> Vec<usize> {
+        if self.delete(keys).await.is_ok() {
+            return Vec::new();
+        }
+        let mut untried = Vec::from_iter(0..keys.len());
+        untried.rotate_left((self.host.random() % keys.len() as u64) as usize);
+        let (mut untried, mut refused, mut failures) = (&untried[..], Vec::new(), 1);
+        let most = self.store.keys_per_deletion();
+        let mut size = most.min(keys.len().div_ceil(2));
+        while !untried.is_empty() && failures < MAX_FAILED_DELETIONS {
+            let (batch, rest) = untried.split_at(size.min(untried.len()));
+            let batch_keys = Vec::from_iter(batch.iter().map(|index| keys[*index].clone()));
+            let is_deleted = self.delete(&batch_keys).await.is_ok();
+            failures += usize::from(!is_deleted);
+            match (is_deleted, batch) {
+                (true, _) => (untried, size) = (rest, most.min(size * 2)),
+                (false, [index]) => {
+                    refused.push(*index);
+                    untried = rest;
+                }
+                (false, _) => size = batch.len() / 2,
+            }
+        }
+        [&refused, untried].concat()
     }
 
     /// Up to `limit` (at most 1,000) keys with `prefix` after `after`, in byte order; fewer only

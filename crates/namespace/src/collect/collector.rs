@@ -337,13 +337,18 @@ async fn run(collector: Arc<Collector>) {
             }
             // Until the floor is raised, a head that still needs these would pass for the latest.
             tenure.floor.catch_up().await?;
-            context.bucket.delete(&keys).await.map_err(unreachable)
+            let left = context.bucket.delete_where_possible(&keys).await;
+            Ok::<_, Error>(Vec::from_iter(left.into_iter().map(|index| due[index])))
         };
-        if !keys.is_empty() && Box::pin(delete).await.is_err() {
+        let left = match keys.is_empty() {
+            true => Vec::new(),
+            false => Box::pin(delete).await.unwrap_or_else(|_| due.clone()),
+        };
+        if !left.is_empty() {
             if ending.is_some() {
                 return;
             }
-            collector.schedule(host.now() + grace, due);
+            collector.schedule(host.now() + grace, left);
         }
         let next_due = collector.ledger.lock().garbage.first().map(|(due, _)| *due);
         if let Some(due) = next_due {

@@ -13,7 +13,7 @@ use freshet_bucket::{Listed, parse_upload_note};
 use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::current_head::read_current_head;
-use freshet_storage::errors::{missing, report_damage, unavailable, unreachable};
+use freshet_storage::errors::{missing, report_damage, unavailable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::log::{Record, Room, SEAL_BYTES, lost_entry, read_record};
@@ -69,7 +69,9 @@ impl Collector {
         let uploads: Vec<String> =
             listed.into_iter().map(|it| it.key).filter(is_stale_upload).collect();
         drop(saved);
-        context.bucket.delete(&uploads).await.map_err(unreachable)?;
+        if !context.bucket.delete_where_possible(&uploads).await.is_empty() {
+            return Err(unavailable("an unfinished upload could not be deleted"));
+        }
         Ok(orphans)
     }
 

@@ -3,7 +3,7 @@
 //! A write, once sent, has a life of its own: it may be applied after its sender was told that it
 //! failed, gave up, or died.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -117,6 +117,7 @@ pub struct Storage {
     uploads: Mutex<BTreeMap<String, Upload>>,
     /// What the next read of each key is told, in place of the truth.
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
+    locked: Mutex<BTreeSet<String>>,
     throttle: Mutex<Throttle>,
 }
 
@@ -169,6 +170,7 @@ impl Default for Storage {
             past_heads: Mutex::default(),
             uploads: Mutex::default(),
             lies: Mutex::default(),
+            locked: Mutex::default(),
             throttle: Mutex::default(),
         }
     }
@@ -179,6 +181,11 @@ impl Storage {
     /// start under a limit on all keys know of it, as they do on Google's store.
     pub fn throttle(&self, prefix: &'static str, interval: Duration) {
         *self.throttle.lock() = Throttle { prefix, interval, written: BTreeMap::new() };
+    }
+
+    /// From now on, a request to delete any of `keys` fails as a whole, and no other does.
+    pub fn lock_against_deletion(&self, keys: BTreeSet<String>) {
+        *self.locked.lock() = keys;
     }
 
     /// Changes the bucket's conduct from now on.
@@ -485,6 +492,9 @@ impl Store for Connection {
         let (Self { world, address: from }, keys) = (self.clone(), keys.to_vec());
         let apply = async move {
             tracing::debug!(from, ?keys, "delete");
+            if keys.iter().any(|key| world.storage.locked.lock().contains(key)) {
+                return Err(StoreError::Failed("an object is locked".into()));
+            }
             world.storage.objects_for(from).delete(&keys).await
         };
         self.write(trip, apply).await

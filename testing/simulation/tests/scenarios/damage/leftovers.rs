@@ -75,3 +75,29 @@ fn a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded() {
     });
     assert!(!told.unwrap(), "known bug small_promises_given_up");
 }
+
+/// A store may refuse for good to delete one object, such as one under a legal hold.
+#[test]
+fn objects_that_cannot_be_deleted_keep_no_others_in_the_bucket() {
+    for is_inherited in [false, true] {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..40).await;
+            let locked = BTreeSet::from([0, 1, 17].map(|place| slot(NAME, 1, place)));
+            rig.world.storage.lock_against_deletion(locked.clone());
+            assert_eq!(rig.delete(NAME).await, 200);
+            if is_inherited {
+                rig.restart_node().await;
+            }
+            let entries = || {
+                let log = (0..40).map(|place| slot(NAME, 1, place));
+                BTreeSet::from_iter(log.filter(|key| rig.world.storage.read(key).is_some()))
+            };
+            sleep(HOUR / 4).await;
+            assert_eq!(entries(), locked);
+            rig.world.storage.lock_against_deletion(BTreeSet::new());
+            sleep(HOUR).await;
+            assert_eq!(entries(), BTreeSet::new());
+        });
+    }
+}
