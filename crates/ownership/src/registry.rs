@@ -14,7 +14,9 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Context, Ending, Failure, Follower, Owner, Replica, no_longer_owner};
-use freshet_storage::current_head::{look_for_head, read_current_head, was_used};
+use freshet_storage::current_head::{
+    NameNote, look_for_head, note_used, read_current_head, read_name_note,
+};
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Aspect, Head, SavedHead};
@@ -330,9 +332,10 @@ impl Registry {
         if let Some(owned) = self.promote_prepared(name, None) {
             return Ok(owned);
         }
-        let read =
-            async { futures::try_join!(self.read_head(name), was_used(&context.bucket, name)) };
-        let (mut found, was_used) = tokio::select! {
+        let read = async {
+            futures::try_join!(self.read_head(name), read_name_note(&context.bucket, name))
+        };
+        let (mut found, note) = tokio::select! {
             biased;
             () = self.prepared.accepted(name) => {
                 return self.promote_prepared(name, None).ok_or_else(|| no_longer_owner().into());
@@ -342,8 +345,9 @@ impl Registry {
         if let Some(owned) = self.promote_prepared(name, found.as_ref()) {
             return Ok(owned);
         }
-        let may_lack_floor =
-            was_used || intent.lock().has_traces || context.cluster.view().roster.was_upgraded;
+        let may_lack_floor = note != NameNote::Absent
+            || intent.lock().has_traces
+            || context.cluster.view().roster.was_upgraded;
         if found.is_none() && may_lack_floor {
             found = self.look_for_head(name).await?;
         }
@@ -362,6 +366,11 @@ impl Registry {
         }
         if head.failed_opens.is_none() && head.owner.is_none() {
             self.passed_on.forget(name);
+        }
+        // Without a floor, the claim writes the note anyway. With one, it need not wait for it.
+        if head.stored.is_some() && note != NameNote::Sound {
+            let (bucket, name) = (context.bucket.clone(), name.clone());
+            context.host.detach(async move { drop(note_used(&bucket, &name).await) });
         }
         // This only frees memory. A prepared head that has yet to be saved loses to our claim, or
         // our claim to it. One that was saved and has been replaced names an evicted incarnation.

@@ -6,6 +6,7 @@
 //! That is slow, so the first claim also leaves a tiny object, which says that one is worth making.
 
 use freshet_bucket::Bucket;
+use freshet_format::DecodeError;
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,17 @@ struct UsedName {}
 
 impl Stored for UsedName {
     const MAGIC: [u8; 4] = *b"FRUN";
+}
+
+/// What is found where a name is noted to be in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameNote {
+    /// The name was never claimed, or the note is lost.
+    Absent,
+    /// It still shows that the name was claimed.
+    Corrupt,
+    /// It is as it was written.
+    Sound,
 }
 
 /// The head, or `None` if there is no floor either. One that is lost or old is damage.
@@ -73,8 +85,14 @@ pub async fn note_used(bucket: &Bucket, name: &Name) -> Result<(), Error> {
 }
 
 /// Whether that was done, and so whether a missing head is suspect.
-pub async fn was_used(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
-    Ok(bucket.get(&paths::used_name(name)).await.map_err(unreachable)?.is_some())
+pub async fn read_name_note(bucket: &Bucket, name: &Name) -> Result<NameNote, Error> {
+    Ok(match bucket.get(&paths::used_name(name)).await.map_err(unreachable)? {
+        None => NameNote::Absent,
+        Some(object) => match envelope::decode::<UsedName>(&object.body) {
+            Err(DecodeError::Damaged(_)) => NameNote::Corrupt,
+            Ok(_) | Err(DecodeError::Unsupported(_)) => NameNote::Sound,
+        },
+    })
 }
 
 /// Fails if that note is missing or corrupt.

@@ -436,3 +436,17 @@ fn a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_s
         assert!(rig.is_listed(NAME).await, "known bug unlisted_head: it is left out");
     });
 }
+
+#[test]
+fn the_next_claim_restores_a_lost_or_corrupt_note_of_the_name() {
+    for harm in [None, Some(Bytes::from("spoilt"))] {
+        tell_afresh(async |rig| {
+            fold_twice(rig).await;
+            let exact = rig.replace(USED, harm);
+            rig.restart_node().await;
+            rig.rows(NAME).await.unwrap();
+            sleep(ms(1_000)).await;
+            assert_eq!(rig.world.storage.read(USED), exact);
+        });
+    }
+}
