@@ -26,7 +26,10 @@ pub use config::ClusterConfig;
 pub use errors::{JoinError, NoProof};
 pub use features::{FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
-pub use process::{AdoptError, Adoption, Cluster, adopt, is_roster_behind_floor, retire_pulses};
+pub use process::{
+    AdoptError, Adoption, Cluster, adopt, is_roster_behind_floor, is_roster_from_before_adoption,
+    retire_pulses,
+};
 pub use roster::{
     CORRECTIONS, HEADS_PREFIX, Incarnation, Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY,
     Role, Roster, RosterVersion, Secret,

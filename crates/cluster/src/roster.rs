@@ -209,6 +209,18 @@ impl Roster {
         }
     }
 
+    /// A digest of the secret, which adoption changes. It tells this cluster from every other.
+    pub fn cluster_id(&self) -> u64 {
+        let (words, _) = self.secret.0.as_chunks();
+        words.iter().fold(0, |digest, word| digest ^ u64::from_le_bytes(*word))
+    }
+
+    /// Whether an adoption could have led from this roster to `version`.
+    pub(crate) fn is_an_adoption_behind(&self, version: RosterVersion) -> bool {
+        // The roster that was adopted may itself have been somewhat older than this one.
+        version.0.saturating_sub(self.version.0) >= VERSIONS_SKIPPED_BY_ADOPTION / 2
+    }
+
     /// Members are looked up by binary search, so one out of order would pass for evicted.
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let roster: Self = envelope::decode(bytes)?;

@@ -92,6 +92,8 @@ async fn check_roster(bucket: &Bucket, newest_owner: Option<Incarnation>) -> Res
     ensure!(is_current || is_copy, "it is older than an owner that a head names");
     let is_behind = !is_copy && freshet_cluster::is_roster_behind_floor(bucket).await?;
     ensure!(!is_behind, "it is older than `roster-floor` says");
+    let is_replaced = !is_copy && freshet_cluster::is_roster_from_before_adoption(bucket).await?;
+    ensure!(!is_replaced, "`roster-floor` shows that it is from before an adoption");
     Ok(())
 }
 

@@ -14,7 +14,7 @@ use freshet_host::Host;
 use futures::future::join_all;
 
 use super::challenge::{self, Verdict};
-use super::pulse;
+use super::{pulse, roster_floor};
 use crate::{ROSTER_KEY, Roster, RosterVersion, Secret, Transport};
 
 /// How long each member of the copied roster has to answer.
@@ -88,7 +88,9 @@ pub async fn adopt(
     if force {
         copied.lease = copied.lease.max(pulse::longest_lease(bucket).await?);
     }
-    let named = newest_owner.unwrap_or(copied.version);
+    // The floor stays until a process replaces it, and must not make the new roster look old.
+    let named = newest_owner.max(roster_floor::read_any_version(bucket).await?);
+    let named = named.unwrap_or(copied.version);
     let adopted = copied.adopted(named, bucket.location(), Secret::random(host), host.random());
     let tag = object.map(|object| object.tag);
     match bucket.swap(ROSTER_KEY, tag.as_ref(), envelope::encode(&adopted)).await {

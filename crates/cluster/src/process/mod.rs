@@ -34,7 +34,7 @@ pub use self::adoption::{AdoptError, Adoption, adopt};
 use self::messages::{Reply, Request};
 use self::pulse::Pulse;
 pub use self::pulse::retire_pulses;
-pub use self::roster_floor::is_roster_behind_floor;
+pub use self::roster_floor::{is_roster_behind_floor, is_roster_from_before_adoption};
 use self::state::{Shared, Trust};
 use crate::peer_clocks::MAX_READING_AGE;
 use crate::{

@@ -34,7 +34,7 @@ pub(super) const LOOK_AHEAD_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Serialize, Deserialize)]
 struct RosterFloor {
-    /// A digest of the roster's secret, which adoption changes.
+    /// See [`Roster::cluster_id`].
     cluster: u64,
     version: RosterVersion,
     /// Drawn by whoever found no usable floor, and kept by all who raise it. Earlier builds drop it.
@@ -46,15 +46,10 @@ impl Stored for RosterFloor {
     const MAGIC: [u8; 4] = *b"FROF";
 }
 
-fn cluster_of(roster: &Roster) -> u64 {
-    let (words, _) = roster.secret.0.as_chunks();
-    words.iter().fold(0, |digest, word| digest ^ u64::from_le_bytes(*word))
-}
-
 /// The floor, if it is the roster's and has not gone back from the version `seen` before it was read.
 fn usable(object: Option<&Object>, roster: &Roster, seen: RosterVersion) -> Option<RosterFloor> {
     let floor = envelope::decode::<RosterFloor>(&object?.body).ok()?;
-    (floor.cluster == cluster_of(roster) && floor.version >= seen).then_some(floor)
+    (floor.cluster == roster.cluster_id() && floor.version >= seen).then_some(floor)
 }
 
 /// One read, which is `sent` beside a read of the roster. Says whether the floor needs [`replace`].
@@ -110,6 +105,22 @@ pub async fn is_roster_behind_floor(bucket: &Bucket) -> Result<bool, Unreachable
     }))
 }
 
+/// The version in the floor, whichever cluster's it is.
+pub(super) async fn read_any_version(
+    bucket: &Bucket,
+) -> Result<Option<RosterVersion>, Unreachable> {
+    let object = bucket.get(ROSTER_FLOOR_KEY).await?;
+    Ok(object.and_then(|it| envelope::decode::<RosterFloor>(&it.body).ok()).map(|it| it.version))
+}
+
+/// Whether the floor in `bucket` has come through an adoption that the roster has not.
+pub async fn is_roster_from_before_adoption(bucket: &Bucket) -> Result<bool, Unreachable> {
+    // The floor is read first, as above.
+    let floor = read_any_version(bucket).await?;
+    let roster = bucket.get(ROSTER_KEY).await?.and_then(|it| Roster::decode(&it.body).ok());
+    Ok(roster.zip(floor).is_some_and(|(roster, floor)| roster.is_an_adoption_behind(floor)))
+}
+
 /// Writes a floor if there is no usable one. The caller has just found the roster sound.
 pub(super) async fn replace(shared: &Shared) {
     // The next read tries again.
@@ -139,7 +150,7 @@ async fn swap_up_to(shared: &Shared, wanted: RosterVersion) -> Result<(), Unreac
             Some(floor) if floor.version >= wanted => floor.version.min(roster.version),
             floor => {
                 let origin = floor.map_or_else(|| Some(shared.host.random()), |it| it.origin);
-                let (cluster, version) = (cluster_of(roster), roster.version);
+                let (cluster, version) = (roster.cluster_id(), roster.version);
                 let body = envelope::encode(&RosterFloor { cluster, version, origin });
                 let tag = object.map(|it| it.tag);
                 match shared.bucket.swap(ROSTER_FLOOR_KEY, tag.as_ref(), body).await {

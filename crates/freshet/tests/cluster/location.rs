@@ -216,6 +216,30 @@ async fn a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_
     }
 }
 
+/// No head names an owner, so only the roster's floor can tell.
+#[tokio::test]
+async fn verify_reports_a_roster_from_before_an_adoption_and_none_that_was_just_adopted() {
+    let server = Server::start().await;
+    let bucket = server.at(ORIGINAL);
+    let write_and_stop = async || {
+        let cluster = Cluster::start_on(Some(bucket.clone()), 1, &[]).await;
+        Table::new("released", 4).upsert(&cluster.client(0), [1], 1).await;
+        cluster.node(0).terminate().await;
+        join_all(cluster.processes().iter().map(|process| process.kill())).await;
+    };
+    write_and_stop().await;
+    let first = roster(&bucket).await.unwrap();
+    for _ in 0..2 {
+        run(&bucket, "adopt --force").await.unwrap();
+        run(&bucket, "verify").await.unwrap();
+        write_and_stop().await;
+    }
+    store(&bucket).put(ROSTER_KEY, first.into(), Precondition::None).await.unwrap();
+    assert_refused(&bucket, "verify", "the roster is not sound").await;
+    run(&bucket, "adopt --force").await.unwrap();
+    run(&bucket, "verify").await.unwrap();
+}
+
 #[tokio::test]
 async fn a_roster_that_replaces_a_lost_one_waits_out_the_lease_of_a_node_that_may_have_survived() {
     let server = Server::start().await;
