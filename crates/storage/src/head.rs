@@ -102,6 +102,9 @@ pub struct Head {
     /// The log before this has been deleted, and was known to hold another claim's entries.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub foreign_log_before: Option<Position>,
+    /// The latest deletion of the namespace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deletion: Option<Deletion>,
     /// The unindexed entries of earlier builds, as the first owner to read them found them.
     #[serde(default, skip_serializing_if = "OldEntries::is_empty")]
     pub old_entries: OldEntries,
@@ -124,6 +127,15 @@ pub enum Aspect {
     Contents,
     /// `read_only`, pinning or purging. No query depends on those.
     Settings,
+}
+
+/// Where a namespace was deleted. In that cluster, the log that it ended is garbage, whatever it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// See [`freshet_cluster::Roster::cluster_id`].
+    pub cluster: u64,
+    /// The end of the log.
+    pub end: Position,
 }
 
 /// What a head says of an object that holds receipts.
@@ -229,6 +241,7 @@ impl Head {
             claims: Claims::default(),
             log_ends: LogEnds::default(),
             foreign_log_before: None,
+            deletion: None,
             old_entries: OldEntries::default(),
             copies: Copies::default(),
             unknown: Unknown::NONE,

@@ -8,18 +8,21 @@
 //!
 //! A slot that the head's own history has filled is different. No forgotten owner's entry can have been
 //! there, so another claim's has taken the place of garbage, unless the head and its floor are both
-//! another cluster's. So it is excused only if the epoch's first entry fits the head, or if the owner
-//! that deleted the namespace had [met such an entry](has_foreign_entry) in its own log.
+//! another cluster's. So it is excused only if the epoch's first entry fits the head, if the namespace
+//! has since been deleted in this cluster, or if the owner that deleted it had
+//! [met such an entry](has_foreign_entry) in its own log.
 
 use std::collections::BTreeMap;
 
 use freshet_bucket::{Bucket, Listed};
+use freshet_cluster::{ROSTER_KEY, Roster};
+use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 use futures::future::try_join_all;
 
 use crate::claims::{Claims, Provenance};
-use crate::errors::{damaged, report_damage};
+use crate::errors::{damaged, report_damage, unreachable};
 use crate::floor::{Floor, SavedFloor};
 use crate::head::{Head, SavedHead};
 use crate::log::{Record, Room, SEAL_BYTES, read_record, read_record_within};
@@ -155,7 +158,7 @@ async fn judge_entries(
     let is_foreign = |position| is_foreign(host, bucket, name, (position, &head.claims), room);
     for epoch in entries.chunk_by(|earlier, later| earlier.epoch == later.epoch) {
         let (first, last) = (epoch[0], epoch[epoch.len() - 1]);
-        if !is_foreign(last).await? {
+        if !is_foreign(last).await? || was_deleted_here(bucket, head, last).await? {
             continue;
         }
         // Without a floor, the head is as likely to be foreign as the entry.
@@ -167,8 +170,17 @@ async fn judge_entries(
     Ok(None)
 }
 
+/// Whether `head` has filled the slot, and has then been deleted in this very cluster.
+async fn was_deleted_here(bucket: &Bucket, head: &Head, slot: Position) -> Result<bool, Error> {
+    let deletion = head.deletion.filter(|it| slot < it.end && head.has_filled(slot));
+    let Some(deletion) = deletion else { return Ok(false) };
+    let roster = bucket.get(ROSTER_KEY).await.map_err(unreachable)?;
+    let roster = roster.and_then(|it| envelope::decode::<Roster>(&it.body).ok());
+    Ok(roster.is_some_and(|roster| roster.cluster_id() == deletion.cluster))
+}
+
 /// Whether a listing would hold any of an owner's own `entries`, which are in order, against its `claims`.
-/// Once the namespace is deleted, nothing could tell that from a head that is another cluster's.
+/// After a deletion and an adoption, nothing could tell that from a head that is another cluster's.
 pub async fn has_foreign_entry(
     host: &Host,
     bucket: &Bucket,

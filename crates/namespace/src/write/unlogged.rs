@@ -17,6 +17,7 @@ use freshet_format::ObjectId;
 use freshet_host::planted;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::head::Deletion;
 use freshet_storage::log::Room;
 use freshet_storage::newer_objects::has_foreign_entry;
 use freshet_storage::purging::PurgeRequest;
@@ -255,6 +256,10 @@ async fn swap(
     let mut head = tenure.revise(&saved);
     if is_log_foreign {
         head.foreign_log_before = Some(paused.end);
+    }
+    if is_deletion {
+        let cluster = tenure.context.cluster.view().roster.cluster_id();
+        head.deletion = Some(Deletion { cluster, end: paused.end });
     }
     head.receipts.retain(|info| !lost.contains(&info.object));
     let mut receipts = Vec::new();

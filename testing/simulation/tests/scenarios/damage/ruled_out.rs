@@ -33,11 +33,18 @@ async fn open_with_first_entry_hidden(rig: &Rig) {
 }
 
 /// The guide's steps for a head that rules out an object. Gives the objects that were moved out.
-async fn follow_the_guide(rig: &Rig, exact: &Objects, has_floor: bool) -> Vec<String> {
+pub(super) async fn follow_the_guide(rig: &Rig, exact: &Objects, has_floor: bool) -> Vec<String> {
     assert!(rig.damage().await.iter().any(|it| it.contains("rules out")));
     rig.kill_all_and_let_requests_land().await;
     rig.replace(HEAD, Some(exact[HEAD].clone()));
     rig.replace(FLOOR, has_floor.then(|| exact[FLOOR].clone()));
+    let moved = move_out_what_verify_names(rig).await;
+    rig.restart_node().await;
+    rig.fleet.start(NODE + 1);
+    moved
+}
+
+pub(super) async fn move_out_what_verify_names(rig: &Rig) -> Vec<String> {
     let mut moved = Vec::new();
     for _ in 0..3 {
         let damage = rig.damage().await;
@@ -48,8 +55,6 @@ async fn follow_the_guide(rig: &Rig, exact: &Objects, has_floor: bool) -> Vec<St
         }
     }
     assert_eq!(rig.damage().await, [""; 0]);
-    rig.restart_node().await;
-    rig.fleet.start(NODE + 1);
     moved
 }
 
@@ -267,6 +272,37 @@ fn so_it_does_if_every_entry_is_another_clusters() {
             check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
             assert!(keys.iter().all(|key| rig.world.storage.read(key).is_none()));
         });
+    }
+}
+
+/// The deletion cannot read the entry, or the entry lands before or after the true one is collected.
+#[test]
+fn so_it_does_if_the_deletion_does_not_meet_that_entry() {
+    let key = slot(NAME, 1, 0);
+    let other = super::log::entry_of_another_cluster(&key);
+    for delay in [None, Some(Duration::ZERO), Some(SWEEPING_TIME)] {
+        for is_floor_lost in [false, true] {
+            tell_afresh(async |rig| {
+                rig.kill_indexer();
+                rig.append(NAME, 0..1).await;
+                let held = delay.is_none().then(|| {
+                    rig.replace(&key, other.clone());
+                    rig.world.hold_log_reads(NODE)
+                });
+                assert_eq!(rig.delete(NAME).await, 200);
+                sleep(delay.unwrap_or_default()).await;
+                rig.kill_all_and_let_requests_land().await;
+                drop(held);
+                rig.replace(&key, other.clone());
+                if is_floor_lost {
+                    rig.replace(FLOOR, None);
+                }
+                assert_eq!(rig.damage().await, [""; 0]);
+                rig.restart_node().await;
+                rig.write(NAME, &[7], &[]).await;
+                check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
+            });
+        }
     }
 }
 
