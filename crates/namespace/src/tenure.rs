@@ -221,6 +221,11 @@ impl Tenure {
         if self.floor.has_reached(aspect) {
             return Ok(());
         }
+        self.raise_floor(deadline).await
+    }
+
+    /// Waits until the floor has all that is known now. It fails at once in an outage.
+    pub(crate) async fn raise_floor(&self, deadline: Instant) -> Result<(), Error> {
         let raised =
             Box::pin(self.context.cluster.wait_for_bucket(deadline, self.floor.catch_up()));
         raised.await.unwrap_or_else(|| Err(unavailable("the namespace's floor is being saved")))

@@ -103,10 +103,8 @@ impl Writer {
             allowed(&state.documents).map(|()| true)
         };
         // The list call believes a head that has no floor at all, so a new name must have one first.
-        let Tenure { context, floor, .. } = &*self.tenure;
-        if floor.saved_revision().is_none() {
-            let saved = context.host.until(call.deadline, floor.catch_up()).await;
-            saved.map_err(|_| unavailable("the namespace's floor is being saved"))??;
+        if self.tenure.floor.saved_revision().is_none() {
+            self.tenure.raise_floor(call.deadline).await?;
         }
         let change = || Change::Replace(Box::new(replacement()));
         self.change(call, identity, &[], allowed, async { Ok(None) }, change).await
