@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Doubt};
@@ -25,6 +24,7 @@ use freshet_storage::receipts::{Receipt, put_receipts};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 
+use super::history::History;
 use crate::failure::no_longer_owner;
 use crate::state::{State, TailEntry};
 use crate::tenure::{Ending, PROOF_LIMIT, Tenure};
@@ -53,8 +53,7 @@ pub struct Collector {
     /// Held while the marker is written or given up.
     marking: AsyncMutex<()>,
     changed: Notify,
-    /// Whether a listing has shown no object that the tenure's history rules out.
-    pub(super) is_history_checked: AtomicBool,
+    pub(super) history: History,
 }
 
 #[derive(Default)]
@@ -120,9 +119,9 @@ impl Drop for Output {
 impl Collector {
     /// Starts the task that deletes garbage. It outlives the tenure, until none is left.
     pub(crate) fn start(tenure: Arc<Tenure>) -> Arc<Self> {
-        let (doubt, ledger, marking, changed, is_history_checked) = Default::default();
-        let collector =
-            Arc::new(Self { tenure, doubt, ledger, marking, changed, is_history_checked });
+        let (doubt, ledger, marking, changed) = Default::default();
+        let history = History::new(tenure.clone());
+        let collector = Arc::new(Self { tenure, doubt, ledger, marking, changed, history });
         collector.tenure.context.host.detach(run(collector.clone()));
         collector
     }
@@ -333,7 +332,7 @@ async fn run(collector: Arc<Collector>) {
             |it: &Garbage| matches!(it, Garbage::Part(part) if part.epoch() < tenure.epoch);
         let delete = async {
             if due.iter().any(is_inherited) {
-                Box::pin(collector.check_history()).await?;
+                Box::pin(collector.history.check_once()).await?;
             }
             // Until the floor is raised, a head that still needs these would pass for the latest.
             tenure.floor.catch_up().await?;

@@ -12,6 +12,7 @@
 //! it uploads, a successor for the owner that it replaces, and an owner whose PUT got no answer.
 
 mod collector;
+mod history;
 mod orphans;
 
 pub use collector::{Collector, Output};

@@ -3,27 +3,24 @@
 //! They are left by owners and indexers that died, and by PUTs that landed late. Only a listing can
 //! find them, so this runs only when a sweep or an administrator asks for it.
 //!
-//! A listing also shows if the tenure began from an old head. No request waits for one.
+//! The listing is first [held against the head](super::history), which may be an old one.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshet_bucket::{Listed, parse_upload_note};
 use freshet_host::planted;
 use freshet_model::Error;
-use freshet_storage::current_head::read_current_head;
-use freshet_storage::errors::{missing, report_damage, unavailable};
+use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
-use freshet_storage::log::{Record, Room, SEAL_BYTES, lost_entry, read_record};
-use freshet_storage::newer_objects::{check_none_is_newer, refuse_every_head};
+use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
 use freshet_storage::paths::{self, Part};
 use freshet_storage::position::{Epoch, Position};
 
 use super::collector::Collector;
 use crate::failure::no_longer_owner;
-use crate::tenure::{Ending, Tenure};
+use crate::tenure::Tenure;
 
 /// Ample for one request that deletes garbage.
 const DELETION_TIME: Duration = Duration::from_secs(2);
@@ -39,7 +36,7 @@ impl Collector {
         let tail: BTreeSet<Position> =
             replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
         self.ensure_marker().await?;
-        self.check_head(&saved, &listed, &tail).await?;
+        self.history.check_head(self.tenure.revise(&saved), &listed, &tail).await?;
         let orphan = |key: &str| {
             Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
         };
@@ -73,64 +70,6 @@ impl Collector {
             return Err(unavailable("an unfinished upload could not be deleted"));
         }
         Ok(orphans)
-    }
-
-    /// Fails unless a listing has shown that the tenure did not begin from an old head. The tenure may be
-    /// over, so this goes by the bucket's head, which continues our history.
-    pub(super) async fn check_history(&self) -> Result<(), Error> {
-        if self.is_history_checked.load(Ordering::SeqCst) {
-            return Ok(());
-        }
-        let Tenure { context, name, claims, .. } = &*self.tenure;
-        let (host, bucket) = (&context.host, &context.bucket);
-        let listed = list_all(bucket, &paths::prefix(name)).await?;
-        let saved = read_current_head(bucket, name).await?;
-        let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
-        let is_replayed = |position| head.has_filled(position);
-        let room = &Room::new(host, &context.memory);
-        match check_none_is_newer(host, bucket, name, (&head, &listed), is_replayed, room).await {
-            Ok(()) => self.is_history_checked.store(true, Ordering::SeqCst),
-            Err(error) => {
-                // Otherwise our marker leads a sweep to the successor.
-                if matches!(error, Error::Damaged(_)) && head.claims.stamp() == claims.stamp() {
-                    self.give_up_old_head(&error).await?;
-                }
-                return Err(error);
-            }
-        }
-        Ok(())
-    }
-
-    /// Our answers lack acknowledged writes, so the tenure ends, and the floor is made to refuse this
-    /// head from now on.
-    async fn give_up_old_head(&self, error: &Error) -> Result<(), Error> {
-        refuse_every_head(&self.tenure.context.bucket, &self.tenure.name, error).await?;
-        self.tenure.end(Ending::Untidy);
-        Ok(())
-    }
-
-    /// Fails if what was `listed` shows that we began from an old head.
-    async fn check_head(
-        &self,
-        saved: &SavedHead,
-        listed: &[Listed],
-        tail: &BTreeSet<Position>,
-    ) -> Result<(), Error> {
-        let Tenure { context, name, epoch, .. } = &*self.tenure;
-        // Our claim has held the head against its floor, or else against a listing.
-        let head = Head { stored: Some(saved.head.position), ..self.tenure.revise(saved) };
-        let ours = epoch.start()..head.confirmed_end();
-        let is_replayed = |position| tail.contains(&position) || ours.contains(&position);
-        let (host, bucket) = (&context.host, &context.bucket);
-        let room = &Room::new(host, &context.memory);
-        let checked =
-            check_none_is_newer(host, bucket, name, (&head, listed), is_replayed, room).await;
-        if let Err(error @ Error::Damaged(_)) = &checked {
-            // An owner that has been replaced cannot judge what its successors have made.
-            self.check_seals().await?;
-            self.give_up_old_head(error).await?;
-        }
-        checked.inspect(|()| self.is_history_checked.store(true, Ordering::SeqCst))
     }
 
     /// Fails unless this owner's seals are the real ends of their epochs.
