@@ -7,6 +7,7 @@ mod heads;
 mod leftovers;
 mod log;
 mod pairs;
+mod recovery;
 mod ruled_out;
 mod shown;
 mod spares;
