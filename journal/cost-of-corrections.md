@@ -243,6 +243,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Availability | Deleting a namespace that is damaged or set aside takes a listing and a read of its backlog, and gets a 503 for up to five minutes if those fail | [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
 | Requests | A GET and a PUT in each hour that has dead pulses | [sleeper_loses_its_pulse](bugs/sleeper_loses_its_pulse.md) |
 | Requests | A claim makes one more GET, beside its swap | [wrong_head](bugs/wrong_head.md) |
+| Requests | While deletions fail, a collector's pass makes up to 32 failed calls where it made one | [one_key_holds_up_collection](bugs/one_key_holds_up_collection.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |
 
 ## The monthly price

@@ -25,7 +25,7 @@ Both tests failed without the fix. They are the two cases above. On real process
 ## Cost
 
 The deletion of a namespace with unindexed writes takes one more round trip, and a GET for each of up to 32 epochs. If that fails or takes over two seconds, the deletion goes on without the note.
-Then, or if a foreign entry only later takes the place of an epoch's sole entry that awaits collection, the namespace gives errors until [the guide's repair](../../docs/operations.md#repairing-a-namespace), as it does for any other foreign object.
+That, and a foreign entry that lands later, [once left the namespace with errors](deletion_misses_foreign_entry.md).
 A head that has the note cannot be shown to be foreign by the entries before that position, as was already so after the deletion of a damaged namespace. Like [any wrong head beside its own floor](wrong_head.md), one without it is believed until a listing.
 
 ## Attempts to break it

@@ -26,5 +26,5 @@ On Azure and Google, the batches of a large deletion follow one another, where u
 
 Run, on one core beside two busy loops: the new test passed 12 times of 12, `azurite_keeps_the_contract` 6 of 6, and Azurite's two tests of uploads 4 of 4. The new test has Google's batches turned off, and real Azure and Google were not tried.
 Only read: the three sizes are those of `object_store` 0.14.3. No wrapper hides `keys_per_deletion`, since the other stores all keep their objects in memory, and every deletion of the product, `freshet doctor`'s too, goes through `Bucket::delete`.
-A collector that fails in a late batch keeps the earlier deletions, but starts again from the first key. So it finishes once a whole pass succeeds, and a batch that always fails holds up those behind it, as it did before.
+A collector that fails in a late batch keeps the earlier deletions, but starts again from the first key. So it finishes once a whole pass succeeds, and a batch that always fails holds up those behind it, as it did before. That has [since been fixed](one_key_holds_up_collection.md).
 A store that takes over 10 s for one batch still gets no deletion through, which with Google's batches turned off means 1 s a request. The notes of unfinished uploads are still aborted one by one within the call.

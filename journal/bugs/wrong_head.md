@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file
-- **Left:** A head that goes back together with its floor is believed, unless the next epoch's first entry or seal is still there, until its owner, a sweep or the census has listed the namespace, within about an hour. The newer segments are kept, and it then gives errors. If they are lost too, or there are none, as after a change of settings, nothing can notice an old head whose floor is old or lost. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
+- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file; `the_guide_gets_back_both_the_old_rows_and_those_written_on_top_of_a_wrong_head` in `testing/simulation/tests/scenarios/damage/recovery.rs`
+- **Left:** A head that goes back together with its floor is believed, unless the next epoch's first entry or seal is still there, until its owner, a sweep or the census has listed the namespace, within about an hour. It then gives errors. The newer segments are kept, and so is what was written meanwhile. If they are lost too, or there are none, as after a change of settings, nothing can notice an old head whose floor is old or lost. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
 
 ## How it showed
 
@@ -29,11 +29,46 @@ An owner that finds such an object gives the namespace up, and raises the floor 
 A claim also reads the first slot of the epoch that it begins, beside its swap. An entry or a seal there shows that the epoch has been begun before, and the claim fails in the same way, before any answer.
 `the_first_slot_of_its_own_epoch_shows_a_claim_that_its_head_and_floor_went_back` tests that.
 
+Whatever is written on top of a wrong head stays in the bucket beside the wrong head, and [the guide](../../docs/operations.md#repairing-a-namespace) says how to get it back. The test in `recovery.rs` refuses listings until such writes are indexed,
+and follows the guide to get back both histories, though without adopting or exporting.
+
 **What remains.** Beside its own floor, and with that slot empty, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state and takes writes, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).
 If the newer objects are lost too, the bucket is exactly what it once was, and nothing can notice. An old head of a copy's destination looks like a copy that was abandoned, unless a write or a claim has followed.
 A namespace of an earlier build has no floor until this build first opens it, and its head does not say whose it is. Another's head is then noticed only if it names a segment.
 
 ## What failed
+
+A claim that waits for the listing was built, on the branch `claim-lists`. The listing starts before the head is read, the claim runs beside it, and a handover makes none.
+Both expected failures, this one and that of [missing_head](missing_head.md), then passed. These are from the simulation, with 100-200 ms to the bucket and ten times that for a listing.
+They are medians of nine seeds, or of three for cold queries. The last two rows are single runs.
+
+| | Without | With |
+|---|--:|--:|
+| Failover | 1.53 s | 1.73 s |
+| The slowest query during a handover | 8 ms | 8 ms |
+| A first write | 1.39 s | 2.59 s |
+| A 404 | 0.19 s | 4.6 s, which is more than one listing explains |
+| A cold query | 0.36 s | 1.64 s |
+| A cold query to a namespace of 5,000 objects | 0.36 s | 8.9 s |
+| Failover of a third of 6,000 namespaces | 5.7 s | 5.9 s |
+| Failover while listings are refused for 60 s | 1.5 s | 62 s |
+
+The last row decided. A large namespace could be helped by skipping its old log, but a claim that waits for a listing serves nothing while listings fail, and one that gives up waiting leaves the bug.
+Beside the one that asserts that nothing is listed, seven scenarios failed:
+
+- `a_namespace_that_is_deadly_from_its_first_write_is_set_aside_and_can_be_deleted` had not ended after 15 minutes. It gives a first write 1.2 s, and waits for its entry.
+- `a_copy_of_a_source_that_was_deleted_outlives_the_destinations_node` and `a_copy_whose_fold_fails_keeps_its_snapshot_of_a_source_that_was_deleted` got a 404. They delete the source 2 s after the copy was sent, and by reading, the destination was then still being opened.
+- `the_guides_repair_removes_all_that_was_written_on_top_of_a_wrong_head` and `a_later_owners_entries_are_not_collected_under_a_head_that_went_back_with_its_floor` got 503s while listings were refused.
+- `an_owner_notices_an_old_head_as_soon_as_it_would_delete_what_it_inherited` and `a_namespace_that_has_lost_everything_outside_its_own_folder_loses_nothing_more` failed only because the damage was noticed sooner.
+
+The tests of real processes were not run with it. One of them has a takeover succeed while listings take hours, which it cannot pass.
+
+A listing in the background after every claim and every 404 was built too, on the branch `background-lists`. In the simulation it gave a 500 five seconds after the first request, in each of six cases.
+It was left out because it breaks, in everyday use, the promise that no write, query or takeover lists the bucket, and still leaves this bug. Three sound tests would have had to change.
+
+Heads are put back while every process is stopped, so a census at once after a full stop was built as well, on the branch `early-census`, with sweeps that come sooner after a restart. No request lists there.
+In the simulation it gave a 500 about a minute after the start, in the same six cases. But it reads every head, and so fails `a_released_namespace_costs_no_request_until_its_purge_is_due`, which allows no request for 500 s after a restart.
+That test is sound and the bug would stay open, so this too was left out. The guide has operators run `verify` before they start, which finds the same.
 
 Reading predictable keys was tried, and closes only the case above. Without a listing, a claim can read only keys that follow from the name, the old head and the old floor. Those are the head, the floor, the object under `names/`,
 the objects that the old head names, and log slots. Once the true history has folded and collected its entries, the slots near the old position and at the start of each epoch are as empty as they were. A tidy release leaves no seal,
