@@ -24,9 +24,9 @@ const SMALL_BYTES: u64 = 1 << 20;
 const SHARE_OF_FREE_IF_SMALL: u64 = 15;
 /// While memory is tight, a key's backlogs grow only up to one part in this many of their pool.
 const TIGHT_BACKLOG_ONE_IN: u64 = 8;
-/// A key may always have receipts up to one part in this many of their pool. It is small, since every
-/// key may go this far beyond a full pool.
-const MODEST_RECEIPTS_ONE_IN: u64 = 64;
+/// A key may have receipts and backlogs up to one part in this many of their pools, whatever others hold.
+/// It is small, since every key may go this far beyond a full pool.
+const MODEST_ONE_IN: u64 = 64;
 /// Inherited receipts may take this many pools beside the real one. Without a limit, each handover
 /// would make room for more.
 const INHERITED_POOLS: u64 = 2;
@@ -409,10 +409,14 @@ impl Reservation {
 
     fn check_in(&self, ledger: &Ledger, before: u64, more: u64) -> Result<(), Refusal> {
         let own_bytes = || ledger.by_tenant.get(&self.tenant).copied().unwrap_or(0);
-        // Inherited receipts cannot be refused, so another key may have overfilled their pool.
-        if self.pool == Pool::Receipts
-            && own_bytes() + more <= ledger.limit_bytes / MODEST_RECEIPTS_ONE_IN
-        {
+        // Inherited receipts cannot be refused, nor can what a backlog turns out to take. So another key
+        // may have overfilled their pools.
+        let spares_modest_keys = match self.pool {
+            Pool::Requests => false,
+            Pool::Backlogs => !self.governor.is_short(),
+            Pool::Receipts => true,
+        };
+        if spares_modest_keys && own_bytes() + more <= ledger.limit_bytes / MODEST_ONE_IN {
             return Ok(());
         }
         let after = self.charged(before.saturating_add(more));

@@ -135,6 +135,17 @@ fn a_key_that_overfills_the_pool_of_receipts_shuts_no_modest_key_out() {
     assert!(modest.check(0).is_err());
 }
 
+#[test]
+fn nor_does_one_that_overfills_the_pool_of_backlogs() {
+    let governor = Governor::new(0, 256 * MIB);
+    let greedy = governor.reserve(Pool::Backlogs, Tenant(1));
+    greedy.force(400 * MIB);
+    assert!(greedy.check(1).is_err());
+    assert_eq!(fill(&governor, 2, MIB).len(), 4);
+    governor.set_short(true);
+    assert!(fill(&governor, 2, MIB).is_empty());
+}
+
 /// A new owner must keep every receipt, however many it inherits.
 #[test]
 fn receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool() {
