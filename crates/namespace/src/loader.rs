@@ -43,6 +43,19 @@ enum Task {
     Other,
 }
 
+/// What a query is charged for its blocks, until this is dropped.
+struct Excess {
+    /// Together with all else that it holds, so that it is told if that can never fit.
+    on_account: Option<(Arc<Account>, u64)>,
+    apart: Reservation,
+}
+
+impl Drop for Excess {
+    fn drop(&mut self) {
+        self.on_account.iter().for_each(|(account, bytes)| account.memory.shrink(*bytes));
+    }
+}
+
 /// Reads one namespace's blocks for one task.
 pub(crate) struct Loader<'a> {
     context: &'a Context,
@@ -185,7 +198,7 @@ impl<'a> Loader<'a> {
         &mut self,
         mut reader: Reader,
         charge: &mut Charge<'a>,
-        excess: &mut Option<Box<Reservation>>,
+        excess: &mut Option<Box<Excess>>,
     ) -> Result<Reader, Error> {
         let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
         reader.release_block_maps();
@@ -237,7 +250,7 @@ impl<'a> Loader<'a> {
     /// Makes `excess` cover a query's lists of what it lacks, and what it pins beyond what its turn allows.
     fn cover(
         &self,
-        excess: &mut Option<Box<Reservation>>,
+        excess: &mut Option<Box<Excess>>,
         listed_bytes: u64,
         pinned_bytes: u64,
     ) -> Result<(), Error> {
@@ -248,13 +261,18 @@ impl<'a> Loader<'a> {
         let is_tight = self.context.memory.is_tight() || self.context.pins.is_overdrawn();
         let bytes = if is_tight { beyond(MAX_UNCHARGED_BYTES) } else { usual_bytes };
         if self.task != Task::Ids && bytes > UNCHARGED_REQUEST_BYTES {
-            let held_bytes = Account::current().map_or(0, |query| query.memory.request_bytes());
-            let memory = self.context.memory.reserve(Pool::Requests, Share::current().tenant);
-            let memory = excess.insert(Box::new(memory.beside(held_bytes)));
-            memory.grow(usual_bytes)?;
+            let apart = self.context.memory.reserve(Pool::Requests, Share::current().tenant);
+            let excess = excess.insert(Box::new(Excess { on_account: None, apart }));
+            match Account::current() {
+                Some(account) => {
+                    account.memory.grow(usual_bytes)?;
+                    excess.on_account = Some((account, usual_bytes));
+                }
+                None => excess.apart.grow(usual_bytes)?,
+            }
             if bytes > usual_bytes {
                 // The query fits at other times, so it must not be told that it never will.
-                memory.grow(bytes - usual_bytes).map_err(|_| Refusal::NotNow)?;
+                excess.apart.grow(bytes - usual_bytes).map_err(|_| Refusal::NotNow)?;
             }
         }
         Ok(())

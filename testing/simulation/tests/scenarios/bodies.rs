@@ -66,6 +66,17 @@ fn a_small_filter_is_charged_for_the_blocks_that_it_pins() {
                 sleep(ms(2_000)).await;
             }
             memory.set_tight(false);
+            // The blocks fit, and so do the rows, but waiting could never make room for both.
+            let drafts = (0..180).map(|id| format!("{id:03}w"));
+            let filter = json!(["Not", ["draft", "In", Vec::from_iter(drafts)]]);
+            let mut statuses = Vec::new();
+            for top_k in 1..=12 {
+                let query = json!({"top_k": top_k, "filters": filter, "include_attributes": true});
+                let path = "/v2/namespaces/drafts/query".into();
+                statuses.push(client.status_of(0, "POST", path, query).await);
+            }
+            statuses.dedup();
+            assert_eq!(statuses, [200, 413]);
             let path = "/v2/namespaces/drafts".into();
             assert_eq!(client.status_of(0, "DELETE", path, json!({})).await, 200);
         },
