@@ -29,7 +29,8 @@ pub(super) const POSTINGS_PER_ROW_READ: u64 = 32;
 
 /// So much of each key is not charged, since the limit on rows bounds the sum.
 const SHORT_KEY_BYTES: u64 = 64;
-/// No query wants more rows than this. A write by filter may want millions, and is charged for each.
+/// Beyond this many rows in all, each is charged. A write by filter may want millions, and every
+/// segment finds as many as a query wants.
 const MOST_UNCHARGED_ROWS: usize = 2 * MAX_QUERY_ROWS;
 
 #[derive(Clone, Copy)]
@@ -38,6 +39,8 @@ struct Order {
     descending: bool,
     /// How many rows are wanted.
     count: usize,
+    /// What each row that is found is charged for beside its key, unless they are few.
+    row_bytes: Option<u64>,
 }
 
 impl Order {
@@ -52,8 +55,8 @@ impl Order {
     }
 
     fn charge_for(self, key: Key<'_>) -> u64 {
-        if self.count > MOST_UNCHARGED_ROWS {
-            return size_of::<Found>() as u64 + key.heap_bytes();
+        if let Some(row_bytes) = self.row_bytes {
+            return row_bytes + key.heap_bytes();
         }
         key.heap_bytes().saturating_sub(SHORT_KEY_BYTES)
     }
@@ -96,8 +99,12 @@ enum Pass {
 
 impl ByField {
     pub fn new(field: Field, descending: bool, count: usize, segments: usize) -> Self {
+        // Those of several segments are listed once more to be merged.
+        let copies = if segments > 1 { 2 } else { 1 };
+        let are_many = count.saturating_mul(segments.max(1)) > MOST_UNCHARGED_ROWS;
+        let row_bytes = are_many.then_some(copies * size_of::<Found>() as u64);
         let segments = (0..segments).map(|_| FirstRows::default()).collect();
-        Self { order: Order { field, descending, count }, segments }
+        Self { order: Order { field, descending, count, row_bytes }, segments }
     }
 
     pub fn field(&self) -> Field {

@@ -128,6 +128,24 @@ fn an_order_by_long_strings_is_charged_for_those_that_it_keeps() {
 }
 
 #[test]
+fn an_order_is_charged_for_the_rows_that_each_of_many_segments_finds() {
+    const ROWS: u64 = 5000;
+    let mut table = table(vec![]);
+    for segment in 0..16 {
+        let ids = segment * ROWS..(segment + 1) * ROWS;
+        table.write(ids.map(|id| document(id, [])).collect(), vec![]);
+        table.fold_all();
+    }
+    let fits = |limit, bytes| {
+        let ranking = Ranking::Field { field: Field::Id, descending: false };
+        let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
+        taken_within(bytes, || drop(table.query(&Query { filter: None, output }))).1
+    };
+    assert!(fits(1000, 2 << 20) && fits(ROWS as usize, 16 << 20));
+    assert!(!fits(ROWS as usize, 2 << 20));
+}
+
+#[test]
 fn rows_that_tie_for_the_last_place_take_little_and_are_charged() {
     const ROWS: u64 = 100_000;
     let mut table = table(vec![]);
