@@ -51,23 +51,22 @@ async fn cold_searches_of_long_vectors_fit_a_small_node() {
 
 #[tokio::test]
 async fn a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor() {
-    let site = Site::start(&["--cache-memory=64MiB", "--cache-disk=0"]).await;
+    let site = Site::start(&["--cache-memory=64MiB", "--cache-disk=0", "--grace=8s"]).await;
     let node = site.cluster.node(0);
     node.set_variable("FRESHET_MEMORY", "4GiB");
     node.restart().await.unwrap();
     let mut dice = StdRng::seed_from_u64(1);
     let text = String::from_iter((0..MIB).map(|_| dice.random_range('a'..='z')));
     let schema = json!({"text": {"type": "string", "filterable": false}});
-    let rows = Vec::from_iter((0..110).map(|id| json!({"id": id, "text": text})));
+    let rows = Vec::from_iter((0..120).map(|id| json!({"id": id, "text": text})));
     site.load(NAME, &json!({"schema": schema, "upsert_rows": rows})).await;
     site.await_index(NAME).await;
     node.kill().await;
 
-    // Its first collection holds the last entry of the earlier owner against the head.
+    // Its first sweep, after one grace period, holds the last entry of the earlier owner against the head.
     node.set_variable("FRESHET_MEMORY", "256MiB");
     node.start().await.unwrap();
-    site.load(NAME, &json!({"deletes": [1000]})).await;
-    pause(8000).await;
+    pause(14_000).await;
     let peak = node.usage().unwrap().peak_resident_bytes;
     assert!(peak <= 256 * MIB as u64, "the node has taken {} MiB", peak >> 20);
 }
