@@ -24,7 +24,7 @@ const MIN_READ_BYTES: u64 = 32 << 10;
 const ALL_CONNECTIONS_FROM_BYTES: u64 = 1536 * MIB;
 const MIN_CONNECTIONS: u64 = 4;
 /// The reads of one priority may hold one part in this many of that memory.
-const PRIORITY_ONE_IN: u64 = 4;
+const PRIORITY_ONE_IN: u64 = 6;
 /// A call fails if the queue has not moved for this long.
 const MAX_QUEUEING: Duration = Duration::from_secs(10);
 

@@ -86,7 +86,7 @@ impl Pins {
 
     /// Whether many queries that got their turns while they needed little have since come to need much.
     pub fn is_overdrawn(&self) -> bool {
-        self.charged_bytes.load(Ordering::Relaxed) > 2 * self.limit_bytes
+        self.charged_bytes.load(Ordering::Relaxed) > self.limit_bytes + 2 * self.turn_bytes()
     }
 
     /// The share of a query of `tenant` that has pinned nothing yet.

@@ -29,6 +29,7 @@ const MOST_CONNECTIONS: u32 = 16_384;
 const FIXED_BYTES: u64 = 64 << 20;
 /// With less, those would leave no room for work.
 const MIN_MEMORY_BYTES: u64 = 200 << 20;
+const MIN_REST_BYTES: u64 = 192 << 20;
 /// What a pool, and the reads, keep beside a cache that has been given nearly all of the memory.
 const MIN_POOL_BYTES: u64 = 20 << 20;
 const MIN_READ_BYTES: u64 = 32 << 20;
@@ -46,8 +47,9 @@ pub fn check_size(memory_bytes: u64) -> Result<()> {
     Ok(())
 }
 
+/// A quarter, unless that would leave too little for all else.
 pub fn default_cache_bytes(memory_bytes: u64) -> u64 {
-    memory_bytes / 4
+    (memory_bytes / 4).min(memory_bytes.saturating_sub(MIN_REST_BYTES))
 }
 
 /// Anybody can make a connection hold 80 KB that nothing is charged for, and a little more with TLS.
