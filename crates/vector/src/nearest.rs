@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader};
+use freshet_governor::release;
 use freshet_model::{Metric, Vector, VectorAttribute};
 
 use crate::exact::ExactScan;
@@ -12,7 +13,7 @@ use crate::kernels::floats;
 use crate::mapping::Reordered;
 use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
-use crate::shortlist::Cutoff;
+use crate::shortlist::{self, Cutoff};
 use crate::tail::TailScan;
 use crate::target::Target;
 use crate::top_k::TopK;
@@ -171,6 +172,7 @@ impl Nearest {
                     rerank.run(|segment| parts.segments[segment as usize].0, best, reader)?;
                     let cutoff = Cutoff::of_measured(best);
                     if assumed.covers(cutoff) {
+                        release(shortlist::charged_bytes(rerank.entries().len()));
                         Stage::Tail
                     } else {
                         Stage::Probe(Probe::again(cutoff, rerank.entries(), reader))

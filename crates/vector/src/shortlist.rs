@@ -5,7 +5,7 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
-use freshet_governor::hold;
+use freshet_governor::{hold, release};
 
 use crate::ranking::least;
 use crate::standing::Floors;
@@ -109,7 +109,12 @@ impl Cutoff {
 }
 
 /// A shortlist is this long only if very many rows cannot be told apart. The rest of it is charged.
-const MOST_UNCHARGED_ENTRIES: usize = 1 << 18;
+const MOST_UNCHARGED_ENTRIES: usize = 1 << 15;
+
+/// What a shortlist of so many `entries` is charged. They are copied once more to be ranked.
+pub fn charged_bytes(entries: usize) -> u64 {
+    (2 * entries.saturating_sub(MOST_UNCHARGED_ENTRIES) * size_of::<Entry>()) as u64
+}
 
 /// Collects entries as clusters are probed. However many cannot be told apart, it keeps them all.
 #[derive(Default)]
@@ -123,7 +128,7 @@ pub struct Shortlist {
     entries: Vec<Entry>,
     /// When there are this many entries, those that the cutoff has since passed are dropped.
     prune_at: usize,
-    charged_entries: usize,
+    charged_bytes: u64,
     /// Room to rank the entries in.
     places: Vec<u32>,
     order: Vec<u64>,
@@ -138,7 +143,7 @@ impl Shortlist {
         self.is_fixed = fixed.is_some();
         self.entries.clear();
         self.prune_at = MIN_PRUNED_ENTRIES;
-        self.charged_entries = 0;
+        self.charged_bytes = 0;
     }
 
     /// How many entries it has room for.
@@ -155,10 +160,9 @@ impl Shortlist {
         let start = self.entries.len();
         self.entries.extend(entries);
         keep_admitted(&mut self.entries, start, self.cutoff);
-        let more = self.entries.len().saturating_sub(MOST_UNCHARGED_ENTRIES + self.charged_entries);
-        // They are copied once more to be ranked.
-        hold((2 * more * size_of::<Entry>()) as u64);
-        self.charged_entries += more;
+        let more = charged_bytes(self.entries.len()).saturating_sub(self.charged_bytes);
+        hold(more);
+        self.charged_bytes += more;
         if self.is_fixed {
             return;
         }
@@ -187,9 +191,10 @@ impl Shortlist {
         }
     }
 
-    /// The entries, best first.
+    /// The entries, best first. Their [charge](charged_bytes) is the caller's to release.
     pub fn finish(&mut self) -> Vec<Entry> {
         keep_admitted(&mut self.entries, 0, self.cutoff);
+        release(self.charged_bytes.saturating_sub(charged_bytes(self.entries.len())));
         // Integers sort several times faster than entries do.
         let keys = self.entries.iter().zip(0u64..);
         self.order.clear();

@@ -188,6 +188,24 @@ fn a_search_among_equal_vectors_stops_before_it_takes_more_than_it_may() {
 }
 
 #[test]
+fn a_shortlist_of_a_few_megabytes_is_charged_until_its_search_ends() {
+    let mut table = Table::new(Schema::new(ScalarType::Uint, vec![vector_attribute(2)], vec![]));
+    let row = |id| {
+        let vector = Vector([(id % 400) as f32, (id / 400) as f32].into());
+        Document { vectors: [vector].into_iter().collect(), ..document(id, []) }
+    };
+    table.write((0..150_000).map(row).collect(), vec![]);
+    table.fold_all();
+    // From so far away, no code tells any two rows apart.
+    let (attribute, vector) = (VectorId::FIRST, Vector([1e9, 1e9].into()));
+    let query = rows(None, Ranking::Nearest { attribute, vector, exact: false }, 10);
+    let blocks = Arc::new(table.objects.blocks.clone());
+    let search = |times| (0..times).for_each(|_| drop(table.query_from(blocks.clone(), &query)));
+    assert!(!taken_within(2 << 20, || search(1)).1);
+    assert!(taken_within(12 << 20, || search(5)).1);
+}
+
+#[test]
 fn the_ids_that_a_write_selects_are_charged_and_listed_a_segment_at_a_time() {
     const WANTED: u64 = 30_000;
     let mut table = table(vec![]);
