@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 238: 13 open, 13 partly fixed, 210 fixed, 2 refuted.
+There are 241: 13 open, 13 partly fixed, 213 fixed, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -149,6 +149,7 @@ There are 238: 13 open, 13 partly fixed, 210 fixed, 2 refuted.
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
 | [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
 | [two_deadly_jobs](two_deadly_jobs.md) | fixed | crash or hang | Two jobs that killed indexers were never set aside for long |
+| [uncharged_lists_add_up](uncharged_lists_add_up.md) | fixed | crash or hang | Orders over many segments, and long shortlists, kept lists that nothing counted |
 | [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
 | [work_that_counted_nothing](work_that_counted_nothing.md) | fixed | crash or hang | Empty gzip blocks, long comparisons and nested scores could not be stopped |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
@@ -213,6 +214,8 @@ There are 238: 13 open, 13 partly fixed, 210 fixed, 2 refuted.
 | [witness_misses_acquittal](witness_misses_acquittal.md) | fixed | lost service | A witness that was away holds a request's old note against it |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
+| [backlogs_shut_other_keys_out](backlogs_shut_other_keys_out.md) | fixed | broken promise | One key's overfull backlogs shut every other key out of writing |
+| [blocks_and_rows_never_fit](blocks_and_rows_never_fit.md) | fixed | broken promise | A query whose blocks and rows could never fit together got a 429 |
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |

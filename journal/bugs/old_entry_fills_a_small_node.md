@@ -22,4 +22,4 @@ A node that can never hold such an entry collects nothing in that namespace, whi
 
 ## Attempts to break it
 
-None yet.
+The test fails on a build of `384653b0`, whose node takes 291 MiB. With an entry of 110 MB, a real node peaked at 265 MiB without the fix and at 157 with it. Nobody else has tried to break it.

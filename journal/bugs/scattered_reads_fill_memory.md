@@ -43,11 +43,11 @@ They found by reading that a query which fits at other times could get a 413 whi
 
 The 968 MiB was the mark for short memory, 928 MiB, with the program's own 36 MiB, which the watch left out. At the peak of a heap profile, about 650 connections held 123 MiB of buffers, and blocks and records 212 MiB.
 
-The watch now counts the program, and the mark is at 880 MiB. Every priority that reads segments has its connections and bytes limited by `--memory`: on 1 GiB, 224 reads of records, 128 of blocks, and 48 MiB for each.
+The watch now counts the program, and the mark is at 880 MiB. Every priority that reads segments has its connections and bytes limited by `--memory`: on 1 GiB, 224 reads of records, 128 of blocks, and 32 MiB for each.
 Queries that were given turns while they needed little are charged once they have together outgrown those turns. The test of the connections fails without their limit.
 [Smaller nodes](small_nodes_pass_their_limit.md) have a file of their own.
 
-On development builds, three rounds of the attack then peaked at 674 to 739 MiB. With TLS to the bucket and a disk cache, three on quiet cores peaked at 598 to 760 MiB.
+On development builds, six rounds of the attack then peaked at 663 to 739 MiB. With TLS to the bucket and a disk cache, three on quiet cores peaked at 598 to 760 MiB.
 In three more on cores with seven times too many threads, the peak was 737 MiB, and for a minute most requests got a 503, the bystander's too. The relay that spoke TLS was starved as well, which may be why.
 
 The cost is that a node of under about 6 GiB reads fewer records a second from the bucket. On 1 GiB it has a third as many under way as before. The effect on its rate was not measured.

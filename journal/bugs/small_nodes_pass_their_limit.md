@@ -15,7 +15,7 @@ Nothing that is uncharged shrank with the node. Turns to pin blocks had 64 MiB, 
 ## Fix
 
 [The budget](../../crates/freshet/src/serve/budget.rs) takes 64 MiB off for the program, and gives a quarter of what the cache leaves to reads. Turns, windows, reads in flight and their connections all follow from that quarter.
-The watch counts all resident pages, and a small node is tight and short further below its limit. A node of under 200 MiB refuses to start.
+The watch counts all resident pages, and a small node is tight and short further below its limit. Under 256 MiB the default cache is less than a quarter, and a node of under 200 MiB refuses to start.
 
 ## Cost
 
@@ -23,4 +23,10 @@ A node of 256 MiB has pools of 40 MiB where it had 64, and one of 512 MiB has 11
 
 ## Attempts to break it
 
-The six keys took a node of 512 MiB to 455 MiB.
+The first and the last test fail on a build of `384653b0`, the first because a lone key's four searches are refused for memory. The second fails with the old pools.
+
+The first form of the fix was not enough: the six keys still took a node of 256 MiB to 298 MiB and to 261. That led to [an old log entry](old_entry_fills_a_small_node.md), to [uncharged lists](uncharged_lists_add_up.md), and to smaller limits on reads.
+After those, on development builds and a very busy machine, three rounds of the six keys peaked at 241 MiB on 256, and at 177 on 200. An earlier build had reached 455 MiB on 512.
+Two runs of crowds of heavy requests over four million rows peaked at 246 and 218 MiB on 256. Someone else found that ordinary use now passes on 256 and 512 MiB.
+
+**At 256 MiB the margin is thin.** It rests on a watch that looks 20 times a second, and under those attacks such a node refuses nearly every heavy request.
