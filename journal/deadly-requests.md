@@ -74,3 +74,42 @@ On 4 GiB, one write and query of the bystander's together took 16 s under the si
 The machine again had four to eight times as many runnable threads as cores. Of the 116 requests that were sent alone to the three namespaces, **53 only ran out of their 6 to 20 s**, and so may not have reached their peak.
 They were mostly scores of long integers, trees of tokens, scores with many parts or patterns, proximity, `kNN`, deep `ANN` and recall. Two more flags came up on `51ff9eaa`: the same busy node, and a first text index over huge rows that was not built in 70 s.
 The new attacks used no disk cache and no TLS, and none was aimed at a node of under 1 GiB.
+
+## The fourth search
+
+A fourth person, who wrote no fix before or after it, read the paths from a request, a log entry and a job, and attacked a release build of `9fc89dfd`. The search is now one unattended run of 65 cases, which takes 22 minutes.
+Each case has one to four cores to itself. The watchdog goes by the kernel's high-water mark, and the bystander is a process of its own.
+
+An attack counts as a finding if a process passes its memory, ends or panics; if a request gets a 500 or a wrong answer; if the bystander is not served for 10 s; if a node finds that it was frozen, or still computes 10 s after its clients left;
+if a revoked key works; if ordinary use is refused; or if a small namespace is not indexed. A peak above nine tenths of the memory is only noted. These rules were fixed before the two full runs.
+Between those, two cases were exempted from one rule each: the bystander's wait where its own node may be the one that the case stops, and the computing of a node that is still reading what a client had sent.
+
+**It found much that was new, and most of it needs no large namespace.** The last full run gave 793 verdicts that passed and 17 that did not. The bystander got no wrong answer. The node had 1 GiB unless the table says otherwise.
+
+| Attack | Outcome |
+|---|---|
+| One query with 200 texts of distinct words and eight highlights, on one row | [Killed the node](bugs/highlights_copy_the_score.md) |
+| Six keys send 40 MB of control characters where a boolean belongs | [Killed the node](bugs/errors_quote_long_strings.md) |
+| Namespaces with wide schemas fill the memory, and searches then fill the cache | [Killed the node](bugs/cache_fills_a_full_node.md) |
+| 2,800 tiny changes of a wide schema, with no indexer, and then a takeover | [The namespace was set aside](bugs/schemas_fill_the_log.md), and in one of two runs its new owner was killed |
+| Crowds of queries on 256 and 512 MiB | [Killed the node](bugs/small_nodes_pass_their_limit.md). On 256 MiB, so did four ordinary hybrid queries, in one of three runs |
+| Conditions on two very long strings; gzip that inflates to nothing | [Froze the node for 8 s; could not be stopped](bugs/work_that_counted_nothing.md) |
+| One key fills the backlogs with rows that take more than they were first charged | Another tenant's writes of one row got a 429 for as long as no indexer ran, and for up to 5 s with one |
+| A request for recall that is padded beyond 16 MiB | [It was charged too little](bugs/padded_requests_uncharged.md). Six keys reached 964 MiB |
+| Scores of the greatest size and depth | They went on for 6 s without a client, which is under the rule's 10 s |
+| A lone vector search among millions of rows that can never fit | Some got a 429, and not a 413. No rule covers that |
+
+These found nothing:
+
+| Attack | What was seen |
+|---|---|
+| The earlier searches' requests to the three large namespaces, alone, on 1 GiB and 4 GiB | **All 134 now ran until the node answered**, 14 of them with a 503 after 12 to 55 s. At most 657 MiB and 2.2 GiB |
+| The same in crowds, and the third search's crowds over long vectors, some with a disk cache, TLS and a router | No death. **Crowds among equal vectors reached 1,007 MiB.** Otherwise at most 917 MiB and 2.7 GiB |
+| The earlier attacks with unfinished and forwarded requests, takeovers, purges, followers and small indexers | No death |
+| Giant rows, nested patterns and JSON, extreme vectors, awkward shapes and thousands of jobs for an indexer of 1 GiB, large writes beside followers, and a port full of unfinished TLS handshakes or unread replies | No death |
+| 26,000 valid requests in which some values were swapped for odd ones, of which a tenth were accepted | No 500 and no panic |
+| An admin key revoked in seven ways, on every route of two nodes and an indexer: on new connections, on used ones, and with bodies held back | It failed everywhere, but for a narrowed key's listing of its own names. Keys have no date of expiry |
+| Ordinary loading, searching, paging and patching, on 512 MiB, 1 GiB and 4 GiB | No 413 and no 429 |
+| Cold searches while memory is tight, against `ed285d17` | Each got the right answer or a 429, never a 413. The node reached 1,002 MiB. It was not shown that any was large enough to have got a 413 before that commit |
+
+Indexers of under 1 GiB, clusters of more than three nodes and real stores were not tried. Two rebuilds of text indexes, over four million rows and over a thousand rare attributes, were watched for only 70 and 40 s, and had not ended.
