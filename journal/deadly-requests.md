@@ -94,17 +94,17 @@ Between those, two cases were exempted from one rule each: the bystander's wait 
 | 2,800 tiny changes of a wide schema, with no indexer, and then a takeover | [The namespace was set aside](bugs/schemas_fill_the_log.md), and in one of two runs its new owner was killed |
 | Crowds of queries on 256 and 512 MiB | [Killed the node](bugs/small_nodes_pass_their_limit.md). On 256 MiB, so did four ordinary hybrid queries, in one of three runs |
 | Conditions on two very long strings; gzip that inflates to nothing | [Froze the node for 8 s; could not be stopped](bugs/work_that_counted_nothing.md) |
-| One key fills the backlogs with rows that take more than they were first charged | Another tenant's writes of one row got a 429 for as long as no indexer ran, and for up to 5 s with one |
+| One key fills the backlogs with rows that take more than they were first charged | [Another tenant's writes of one row got a 429](bugs/backlogs_shut_other_keys_out.md) for as long as no indexer ran, and for up to 5 s with one |
 | A request for recall that is padded beyond 16 MiB | [It was charged too little](bugs/padded_requests_uncharged.md). Six keys reached 964 MiB |
 | Scores of the greatest size and depth | They went on for 6 s without a client, which is under the rule's 10 s |
-| A lone vector search among millions of rows that can never fit | Some got a 429, and not a 413. No rule covers that |
+| A lone vector search among millions of rows that can never fit | [Some got a 429, and not a 413](bugs/blocks_and_rows_never_fit.md). No rule covers that |
 
 These found nothing:
 
 | Attack | What was seen |
 |---|---|
 | The earlier searches' requests to the three large namespaces, alone, on 1 GiB and 4 GiB | **All 134 now ran until the node answered**, 14 of them with a 503 after 12 to 55 s. At most 657 MiB and 2.2 GiB |
-| The same in crowds, and the third search's crowds over long vectors, some with a disk cache, TLS and a router | No death. **Crowds among equal vectors reached 1,007 MiB.** Otherwise at most 917 MiB and 2.7 GiB |
+| The same in crowds, and the third search's crowds over long vectors, some with a disk cache, TLS and a router | No death. **[Crowds among equal vectors reached 1,007 MiB](bugs/uncharged_lists_add_up.md).** Otherwise at most 917 MiB and 2.7 GiB |
 | The earlier attacks with unfinished and forwarded requests, takeovers, purges, followers and small indexers | No death |
 | Giant rows, nested patterns and JSON, extreme vectors, awkward shapes and thousands of jobs for an indexer of 1 GiB, large writes beside followers, and a port full of unfinished TLS handshakes or unread replies | No death |
 | 26,000 valid requests in which some values were swapped for odd ones, of which a tenth were accepted | No 500 and no panic |
