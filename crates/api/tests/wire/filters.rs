@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_governor::within;
-use freshet_model::{Error, Filter, Scalar, Value};
+use freshet_model::{Document, Error, Filter, Scalar, Value};
 
 use crate::fixture::{LIBRARY, Namespace, assert_refusals};
 
@@ -319,6 +319,36 @@ fn a_legal_query_finds_the_random_text_that_it_was_copied_from() {
                 assert!(is_found || filter == Filter::Or(Vec::new()), "{test} in {text}{options}");
             }
         }
+    }
+}
+
+/// Whether the indexes alone cannot show that `document` fails `filter`.
+fn may_pass(filter: &Filter, document: &Document) -> bool {
+    match filter {
+        Filter::And(parts) => parts.iter().all(|part| may_pass(part, document)),
+        Filter::Or(parts) => parts.iter().any(|part| may_pass(part, document)),
+        Filter::Value(..) => true,
+        _ => filter.matches(document),
+    }
+}
+
+#[test]
+fn a_legal_query_with_an_article_reads_no_row_that_lacks_its_other_words() {
+    for (drops_stop_words, test) in [
+        (false, r#""ContainsTokenSequence", "a zebra""#),
+        (false, r#""ContainsTokenSequence", "a reasonable person""#),
+        (false, r#""ContainsAllTokens", "a zebra""#),
+        (false, r#""ContainsNear", ["a person", "zebra"], {"within": 5}"#),
+        (true, r#""ContainsAnyToken", "a zebra""#),
+        (true, r#""ContainsAllTokens", "a zeb", {"last_as_prefix": true}"#),
+    ] {
+        let namespace = Namespace::with(&format!(
+            r#"{{"schema": {{"text": {{"type": "string", "full_text_search":
+                {{"tokenizer": "legal", "remove_stopwords": {drops_stop_words}}}}}}},
+                "upsert_rows": [{{"id": 1, "text": "no person at the V. A. was reasonable"}}]}}"#
+        ));
+        let filter = bind(&namespace, &format!(r#"["text", {test}]"#)).unwrap();
+        assert!(!may_pass(&filter, &namespace.documents[0]), "{test}");
     }
 }
 

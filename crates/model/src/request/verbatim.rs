@@ -12,13 +12,13 @@ use freshet_governor::hold;
 use super::Literal;
 use super::limits::{MAX_NEAR_WITHIN, MAX_QUERY_TEXT_CHARS, RESIDENT_PER_QUERY_BYTE};
 use super::text::{Analysed, Ends, Keywords, NearPhrase, Reach, TextField, TokenRequest, as_str};
-use crate::text::{Doubts, TokenRule, TokenTest};
+use crate::text::{Doubts, Position, TokenRule, TokenTest};
 use crate::{Error, Field, Filter, ValueTest};
 
 /// A few of a query's words leave as few rows to read as all of them would.
 const MAX_NARROWING_WORDS: usize = 8;
 /// What the test takes however short its texts are, and what each mark takes in its two lists.
-const TEST_BYTES: u64 = 2 << 10;
+const TEST_BYTES: u64 = 3 << 10;
 const MARK_BYTES: u64 = 128;
 
 impl TextField<'_> {
@@ -35,7 +35,7 @@ impl TextField<'_> {
                 all.append(&mut doubts.all);
             }
         }
-        if any.is_empty() {
+        if any.is_empty() || self.drops_all_letters(request) {
             return Ok(None);
         }
         // Each of a text's two spellings takes half of what the parser has charged for it.
@@ -54,12 +54,9 @@ impl TextField<'_> {
         } else {
             self.of_terms(all, TokenRule::All)
         };
-        let mut parts = vec![Filter::Tokens(self.attribute, Arc::new(marks.clone()))];
-        let words = self.certain_words(&texts[..required]);
-        if !is_any && !words.is_empty() {
-            let words = self.of_terms(words, TokenRule::All);
-            parts.push(Filter::Tokens(self.attribute, Arc::new(words)));
-        }
+        let narrowing = [marks.clone()].into_iter().chain(self.narrowing_tests(request));
+        let mut parts =
+            Vec::from_iter(narrowing.map(|test| Filter::Tokens(self.attribute, Arc::new(test))));
         let exact = ValueTest::Verbatim { marks, tests };
         parts.push(Filter::Value(Field::Attribute(self.attribute), Arc::new(exact)));
         Ok(Some(Filter::And(parts)))
@@ -70,20 +67,69 @@ impl TextField<'_> {
         TokenTest { analysis: self.analysis, terms, prefixes: Vec::new(), rule }
     }
 
-    /// Some tokens that the `texts` have wherever they stand. The last word may be a prefix.
-    fn certain_words(&self, texts: &[&str]) -> BTreeSet<String> {
-        let mut words = BTreeSet::new();
-        for text in texts {
-            self.analysis.locate_tokens([*text], |token, _, bytes| {
-                let is_whole = text[bytes.end..].contains(char::is_alphanumeric);
-                let source = text[bytes].as_bytes();
-                let is_plain = source.len() > 1 && source.iter().all(u8::is_ascii_alphanumeric);
-                if is_whole && is_plain && words.len() < MAX_NARROWING_WORDS {
+    /// Whether `request` asks for words in no order, and its lone letters are all stop words such as
+    /// `a`. The first test then asks nothing of them, so the second would read rows and add none.
+    fn drops_all_letters(&self, request: &TokenRequest) -> bool {
+        let (TokenRequest::Any(keywords) | TokenRequest::All(keywords)) = request else {
+            return false;
+        };
+        let text = as_str(&keywords.text).unwrap_or_default();
+        // A prefix is never dropped.
+        let mut last = text.rsplit(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
+        let mut are_words = !keywords.last_as_prefix || last.next().is_some_and(is_word);
+        for analysis in [self.analysis, self.analysis.with_letters_apart()] {
+            analysis.locate_tokens([text], |_, _, bytes| are_words &= is_word(&text[bytes]));
+        }
+        are_words
+    }
+
+    /// Tests of the index that leave few rows to read: for the words that `request` cannot do without
+    /// and that are the same wherever they stand, and in a phrase for the longest run of them.
+    fn narrowing_tests(&self, request: &TokenRequest) -> Vec<TokenTest> {
+        let (texts, last_as_prefix, is_phrase) = match request {
+            TokenRequest::Any(_) => return Vec::new(),
+            TokenRequest::All(all) => (vec![&all.text], all.last_as_prefix, false),
+            TokenRequest::Sequence(text) => (vec![text], false, true),
+            TokenRequest::Near { operands, .. } => {
+                let only = operands.iter().filter_map(|phrases| match &phrases[..] {
+                    [NearPhrase::Words(text)] => Some(text),
+                    _ => None,
+                });
+                (only.collect(), false, true)
+            }
+        };
+        let (mut words, mut longest) = (BTreeSet::new(), Vec::new());
+        for text in texts.into_iter().filter_map(as_str) {
+            let mut run: Vec<(String, Position)> = Vec::new();
+            self.analysis.locate_tokens([text], |token, position, bytes| {
+                let is_whole = !last_as_prefix || text[bytes.end..].contains(char::is_alphanumeric);
+                if !is_whole || !is_plain(&text[bytes]) {
+                    return;
+                }
+                if words.len() < MAX_NARROWING_WORDS {
                     words.insert(token.to_owned());
+                }
+                if run.last().is_some_and(|(_, last)| last + 1 != position) {
+                    run.clear();
+                }
+                run.push((token.to_owned(), position));
+                if (longest.len() + 1..=MAX_NARROWING_WORDS).contains(&run.len()) {
+                    longest.clone_from(&run);
                 }
             });
         }
-        words
+        let mut tests =
+            Vec::from_iter((!words.is_empty()).then(|| self.of_terms(words, TokenRule::All)));
+        if is_phrase && longest.len() > 1 {
+            let length = longest.len() as Position;
+            tests.push(self.near(
+                &[vec![Analysed::Words(longest, length)]],
+                0,
+                true,
+                Ends::Trimmed,
+            ));
+        }
+        tests
     }
 
     /// A row matches `request` if it passes any of these.
@@ -143,6 +189,17 @@ impl TextField<'_> {
         }
         spellings
     }
+}
+
+/// Whether a token's `source` is certainly not made of lone letters.
+fn is_word(source: &str) -> bool {
+    source.split(|it: char| !it.is_alphabetic()).any(|letters| letters.chars().count() > 1)
+        || source.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Whether a token's `source` is a word that no initials around it can change.
+fn is_plain(source: &str) -> bool {
+    source.len() > 1 && source.bytes().all(|byte| byte.is_ascii_alphanumeric())
 }
 
 /// The texts that `request` looks for, and how many of the first a row cannot do without.
