@@ -353,6 +353,29 @@ fn a_legal_query_with_an_article_reads_no_row_that_lacks_its_other_words() {
 }
 
 #[test]
+fn a_word_that_ends_with_a_sigma_is_found_in_either_case() {
+    let table = r#"
+        το φως, ΤΟ ΦΩΣ | "ContainsAnyToken", "ΦΩΣ"
+        το φως, ΤΟ ΦΩΣ | "ContainsAllTokens", "φως το"
+        το φως, ΤΟ ΦΩΣ | "ContainsTokenSequence", "Το φως."
+        το φως, ΤΟ ΦΩΣ | "ContainsNear", ["ΦΩΣ", "το"], {"within": 0}"#;
+    assert_matches(r#"{"type": "string", "full_text_search": true}"#, "το φως, ΤΟ ΦΩΣ, το", table);
+    let exact = r#"{"type": "string", "full_text_search": {"case_sensitive": true}}"#;
+    assert_matches(exact, "φως, φωσ, ΦΩΣ", r#"φως | "ContainsAnyToken", "φως""#);
+}
+
+#[test]
+#[should_panic(expected = "known bug tokens_lowered_by_letter")]
+fn final_sigmas_are_found_in_a_text_that_mixes_their_cases() {
+    let namespace = Namespace::with(
+        r#"{"schema": {"text": {"type": "string", "full_text_search": true}},
+            "upsert_rows": [{"id": 1, "text": "ΦΩΣ της"}]}"#,
+    );
+    let filter = bind(&namespace, r#"["text", "ContainsTokenSequence", "φως της"]"#).unwrap();
+    assert!(filter.matches(&namespace.documents[0]), "known bug tokens_lowered_by_letter");
+}
+
+#[test]
 fn a_phrase_of_stop_words_matches_by_the_reading_that_joins_its_letters() {
     let schema = r#"{"full_text_search": {"tokenizer": "legal", "remove_stopwords": true}}"#;
     let table = r#"AA cells | "ContainsTokenSequence", "A. A the"

@@ -276,16 +276,23 @@ impl<'a> TextField<'a> {
         Ok(phrases)
     }
 
-    /// `text`, and its [other spellings](other_readings) if they have other tokens and drop no more
-    /// words, since a dropped word would match any.
+    /// `text`, and other spellings of its [initials](other_readings) or its final sigmas if they have
+    /// other tokens and drop no more words, since a dropped word would match any.
     fn readings<'t>(&self, text: &'t Literal) -> Result<Vec<Cow<'t, Literal>>, Error> {
         let (analysis, mut readings) = (self.analysis, vec![Cow::Borrowed(text)]);
-        let Some(query) = as_str(text).filter(|_| analysis.is_legal()) else { return Ok(readings) };
+        let Some(query) = as_str(text) else { return Ok(readings) };
+        let mut others = analysis.sigma_spellings(query);
+        if analysis.is_legal() {
+            others.extend(other_readings(query));
+        }
+        if others.is_empty() {
+            return Ok(readings);
+        }
         let dropped = |text: &Literal, kept: &Tokens| {
             self.tokens(text, analysis.for_prefix()).map(|words| words.len() - kept.len())
         };
         let mut known = vec![self.tokens(text, analysis)?];
-        for other in other_readings(query).into_iter().map(|it| Literal::String(it.into())) {
+        for other in others.into_iter().map(|it| Literal::String(it.into())) {
             let tokens = self.tokens(&other, analysis)?;
             if !known.contains(&tokens) && dropped(&other, &tokens)? <= dropped(text, &known[0])? {
                 hold((query.len() + CLAUSE_BYTES) as u64 * RESIDENT_PER_READING_BYTE);

@@ -185,6 +185,25 @@ impl Analysis {
         marks
     }
 
+    /// `query` with each form of the sigmas that end its words, if case is ignored. A word in capitals
+    /// is lowered letter by letter, so its token ends with `σ` where the same word in small letters has `ς`.
+    pub(crate) fn sigma_spellings(&self, query: &str) -> Vec<String> {
+        const SIGMAS: [char; 3] = ['Σ', 'σ', 'ς'];
+        if self.case_sensitive || !query.contains(SIGMAS) {
+            return Vec::new();
+        }
+        let spell = |form| {
+            let characters = query.char_indices().map(|(at, character)| {
+                let is_final = SIGMAS.contains(&character)
+                    && query[..at].ends_with(|it: char| !it.is_ascii() && !it.is_whitespace())
+                    && !query[at + character.len_utf8()..].starts_with(char::is_alphabetic);
+                if is_final { form } else { character }
+            });
+            characters.collect()
+        };
+        vec![spell('σ'), spell('ς')]
+    }
+
     /// The analysis of an unfinished word, which is only lowered and folded.
     pub(crate) fn for_prefix(self) -> Self {
         Self { max_token_length: None, stop_words: None, stemming: None, ..self }
