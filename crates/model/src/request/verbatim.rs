@@ -38,8 +38,8 @@ impl TextField<'_> {
         if any.is_empty() || self.drops_all_letters(request) {
             return Ok(None);
         }
-        // Each of a text's two spellings takes half of what the parser has charged for it.
-        let text_bytes: usize = texts.iter().map(|text| text.len()).sum();
+        // Each of a text's two spellings takes half of what the parser has charged for its words.
+        let text_bytes: usize = texts.iter().map(|text| word_bytes(text)).sum();
         hold(
             TEST_BYTES
                 + any.len() as u64 * MARK_BYTES
@@ -189,6 +189,12 @@ impl TextField<'_> {
         }
         spellings
     }
+}
+
+/// The size of `text` if it had at most one space or stop for each of its other bytes.
+fn word_bytes(text: &str) -> usize {
+    let others = text.bytes().filter(|byte| !byte.is_ascii() || byte.is_ascii_alphanumeric());
+    text.len().min(2 * others.count())
 }
 
 /// Whether a token's `source` is certainly not made of lone letters.
