@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 241: 13 open, 13 partly fixed, 213 fixed, 2 refuted.
+There are 242: 13 open, 14 partly fixed, 214 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -18,6 +18,7 @@ There are 241: 13 open, 13 partly fixed, 213 fixed, 2 refuted.
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [pages_across_a_merge](pages_across_a_merge.md) | open | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
+| [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | partly fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
@@ -103,7 +104,6 @@ There are 241: 13 open, 13 partly fixed, 213 fixed, 2 refuted.
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
-| [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | refuted | wrong answer | A keyword search lowers each letter by itself, so `ΝΌΜΟΣ` does not find `νόμος` |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
@@ -152,6 +152,7 @@ There are 241: 13 open, 13 partly fixed, 213 fixed, 2 refuted.
 | [uncharged_lists_add_up](uncharged_lists_add_up.md) | fixed | crash or hang | Orders over many segments, and long shortlists, kept lists that nothing counted |
 | [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
 | [work_that_counted_nothing](work_that_counted_nothing.md) | fixed | crash or hang | Empty gzip blocks, long comparisons and nested scores could not be stopped |
+| [article_reads_many_rows](article_reads_many_rows.md) | fixed | lost service | A legal token filter with the word `a` read thousands of rows, and could time out |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |

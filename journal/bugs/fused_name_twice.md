@@ -19,3 +19,7 @@ In a fusion it is checked against all the queries, and the case gets a 400. The 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Someone else ran fusions on a real node. Highlights beside all attributes, one computed name in two queries, and a computed name that no query returns as an attribute were all taken. Only a true clash was refused.

@@ -19,3 +19,7 @@ A letter is first made a capital, if that is one letter. The test fails without 
 ## Cost
 
 One more look-up for each character outside ASCII.
+
+## Attempts to break it
+
+Someone else read the fix, and ran nothing against it. Keyword searches had [the same fault](tokens_lowered_by_letter.md).

@@ -36,3 +36,7 @@ A space with an accent after it can be a token, and was at first taken for a mar
 Its author ran the property test on 400,000 random texts, half of them with stop words and stemming. That found [phrase_of_stop_words](phrase_of_stop_words.md).
 On real processes, `2dae3d4` and `9fc89dfd` each indexed 1,500 texts. Then 200 of the phrases, as phrases, negations, tokens, prefixes, `ContainsNear`, scores and highlights, gave one answer on the old segments, unindexed, and rebuilt.
 Deletes by 40 such filters took just the rows that the query gave, or were refused. `9fc89dfd` verified the new segments as sound, and after a rollback it missed the same phrases as before.
+
+Someone else then ran 1,200 filters on real processes, over arrays of texts with odd characters and four sets of options. The answers were the same unindexed, on segments of `2dae3d4` and `9fc89dfd`, beside an old indexer, and rebuilt.
+No row that `9fc89dfd` found was lost, `Not` was the complement, and 115 patches by filter took just the rows of their queries. A rollback was not run again.
+Beside the old indexer the bucket was written to all the while, as the changelog warns. Ordinary queries with the word `a` had become [far slower](article_reads_many_rows.md).

@@ -19,3 +19,7 @@ A reading that has no token is left out.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Someone else ran 1,200 random filters on real processes. One, `U. S` with a `max_token_length` of 1, made `9fc89dfd` panic. None did so after the fix.

@@ -25,3 +25,8 @@ That run had far more work than cores, and the bystander once waited 11 s.
 
 Schemas of up to about 30 attributes count for nothing, as before. With a `--backlog-limit` that is smaller than a schema, a change of that schema gets a 413.
 A follower that falls behind in a namespace with a wide schema reads entries from the bucket sooner.
+
+## Attempts to break it
+
+Someone else ran three real nodes with a schema of 900 long names, 12 writers that kept changing it, a follower that was paused, and deletions of a second wide namespace. No write got a 413 or a 429, each was read back at once, and the backlog's memory returned to 0. A copy, a branch and an import of it succeeded.
+By reading, an entry never counts for more than was reserved: it holds its group's last schema, for which the batch that made it took room.

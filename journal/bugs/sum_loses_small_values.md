@@ -19,3 +19,7 @@ A sum keeps all its digits, by Shewchuk's method, and is rounded once. The test 
 ## Cost
 
 A few more additions for each value, which were not timed. A sum of values of very different sizes allocates, and is charged for that.
+
+## Attempts to break it
+
+Someone else compared 3,000 sums on a real node with exact arithmetic, indexed and not, over values from 1e-320 to the greatest float. All agreed, and those out of range gave the greatest float. The memory of groups was only read: a sum is charged before it grows.

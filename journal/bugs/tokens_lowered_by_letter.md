@@ -1,22 +1,27 @@
-# A keyword search lowers each letter by itself, so `ΝΌΜΟΣ` does not find `νόμος`
+# A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως`
 
-- **Status:** refuted
+- **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `greek_stemming_gives_a_word_one_token_in_any_case` in `crates/model/src/text/tests.rs`
+- **Test:** `a_word_that_ends_with_a_sigma_is_found_in_either_case` and `final_sigmas_are_found_in_a_text_that_mixes_their_cases` in `crates/api/tests/wire/filters.rs`
+- **Left:** Without Greek stemming, a phrase or `ContainsAllTokens` with several words that end with a sigma can miss a text that has only some of them in capitals: `φως της` does not find `ΦΩΣ της`. BM25 counts only the words of one case there. `final_sigmas_are_found_in_a_text_that_mixes_their_cases` is expected to fail.
 
 ## How it showed
 
-It does so on a real node with the default options, and still does. Nor does `STRASSE` find `straße`.
+On a real node with the default options, `ΝΌΜΟΣ` did not find `νόμος`. It was first judged no bug, since capitals usually lack their accents too. But `φως` has none, and Unicode lowers `ΦΩΣ` to just that.
 
 ## Cause
 
-Tokens are lowered, and Unicode's full case folding is not applied. `Σ` becomes `σ`, which is not the `ς` that ends a word.
+`Σ` always becomes `σ`, which is not the `ς` that ends a word.
 
 ## Fix
 
-None. The API says that words are lowered, and leaves the rules of a language to `language` and `stemming`. Greek capitals usually lack their accents too, so `ΝΟΜΟΣ` would still miss `νόμος` after folding.
-With Greek stemming, each of those spellings finds all the others. To fold by default would have every text index rebuilt, and large namespaces would answer 409 meanwhile.
+A query is also read with all its final sigmas in each form. The first test fails without that. On a real node, BM25 now gives `νόμος` and `ΝΌΜΟΣ` one score, and highlights both.
+Words are still lowered and not folded, as the API says, so `STRASSE` does not find `straße`, nor `ΝΟΜΟΣ` `νόμος`.
 
 ## Cost
 
-None.
+A query with such a word has two or three readings, each of which is looked up and charged.
+
+## What failed
+
+To give both forms one token would mend the rest, and was not built. Every text index in any language would be rebuilt, and large namespaces would answer 409 meanwhile.

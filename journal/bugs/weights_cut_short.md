@@ -22,3 +22,7 @@ Both tests fail without this, and the four cases now pass. Two of the 1,366 expr
 ## Cost
 
 A score with a weight beyond 1e200 or below 1e-200 is worked out for every matching row, as one with a curve over several parts is.
+
+## Attempts to break it
+
+Someone else ran 1,499 random scores on a real node, with BM25, filters, curves and weights from 5e-324 to the greatest float. Every score was finite and in order, and the same indexed or not. The best three rows were always the first three of all.

@@ -1,0 +1,24 @@
+# A legal token filter with the word `a` read thousands of rows, and could time out
+
+- **Status:** fixed
+- **Harm:** lost service
+- **Test:** `a_legal_query_with_an_article_reads_no_row_that_lacks_its_other_words` and `a_request_is_charged_for_every_reading_of_its_texts` in `crates/api/tests/wire/filters.rs`
+
+## How it showed
+
+A real node on an overloaded machine held 8,000 texts of 1,500 words, half of which had `V. A.` somewhere. The phrase `a reasonable person` took 30 s on a development build, where a release build of `9fc89dfd` took 63 ms.
+`ContainsAllTokens` of `a zebra`, which no row had, took 22 s or got a 503. So did `ContainsAnyToken`, with `remove_stopwords`.
+
+## Cause
+
+The [second test](phrase_misses_its_text.md) of a token filter reads the rows that have the query's marks and its other words. It left out the last word, which might be a prefix, and the order of the words. It also ran for a letter that is dropped as a stop word.
+And it was charged for every byte of its text, so a long text of few words could get a 413.
+
+## Fix
+
+The last word counts unless it is a prefix, and a phrase's longest run of plain words must be in the row as a phrase. A test of any or all tokens whose lone letters are all dropped has no second test. Long runs of punctuation are not charged.
+Both tests fail without this. On the same texts, the queries for `a zebra` now take 10 ms, and the phrase 7 s. Of 1,200 random filters, none changed its answer.
+
+## Cost
+
+A phrase such as `a court` still reads each row that has `court` and a joined `a`, unless it matches anyway. An index cannot say whether the two are next to each other.
