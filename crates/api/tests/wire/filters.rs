@@ -337,6 +337,7 @@ fn a_legal_query_with_an_article_reads_no_row_that_lacks_its_other_words() {
     for (drops_stop_words, test) in [
         (false, r#""ContainsTokenSequence", "a zebra""#),
         (false, r#""ContainsTokenSequence", "a reasonable person""#),
+        (false, r#""ContainsTokenSequence", "a person""#),
         (false, r#""ContainsAllTokens", "a zebra""#),
         (false, r#""ContainsNear", ["a person", "zebra"], {"within": 5}"#),
         (true, r#""ContainsAnyToken", "a zebra""#),

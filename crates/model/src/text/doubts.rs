@@ -57,6 +57,14 @@ impl Initials {
         String::from_iter([MARK, '-', letter(text, self.bytes.0)])
     }
 
+    /// The same with the first two letters of the next word, if it has them. Very many phrases begin
+    /// with `a`, and the plain mark would have them read every row that has a joined one anywhere.
+    pub fn start_mark_with_word(&self, text: &str) -> Option<String> {
+        let word = text[self.bytes.1..].trim_start_matches(|it: char| !it.is_alphanumeric());
+        let start = word.get(..2).filter(|it| it.bytes().all(|byte| byte.is_ascii_alphabetic()))?;
+        Some(self.start_mark(text) + &start.to_ascii_lowercase())
+    }
+
     /// The mark of a text in which their last letter was joined to one after it.
     pub fn end_mark(&self, text: &str) -> String {
         String::from_iter([MARK, letter(text, self.bytes.1 - 1), '-'])
@@ -67,7 +75,7 @@ fn letter(text: &str, at: usize) -> char {
     char::from(text.as_bytes()[at].to_ascii_lowercase())
 }
 
-/// Adds the marks of `text`, whose characters have been normalized. There are only 1,404 in all.
+/// Adds the marks of `text`, whose characters have been normalized. There are only 18,980 in all.
 pub(super) fn add_marks(text: &str, marks: &mut BTreeSet<String>) {
     let mut joined_until = 0;
     for initials in all_initials(text) {
@@ -75,6 +83,7 @@ pub(super) fn add_marks(text: &str, marks: &mut BTreeSet<String>) {
         let (start, end) = initials.bytes;
         if start < joined_until {
             marks.insert(initials.start_mark(text));
+            marks.extend(initials.start_mark_with_word(text));
         } else if initials.next.is_some() {
             joined_until =
                 start + leading_initials(&text[..start], &text[start..]).map_or(0, str::len);
@@ -109,7 +118,8 @@ impl Doubts {
         for initials in all_initials(query) {
             // A search from the near end stops at the next word, so all of them take linear time.
             if !is_phrase || query[..initials.bytes.0].rfind(char::is_alphanumeric).is_none() {
-                doubts.any.insert(initials.start_mark(query));
+                let with_word = initials.start_mark_with_word(query).filter(|_| is_phrase);
+                doubts.any.insert(with_word.unwrap_or_else(|| initials.start_mark(query)));
             }
             if !is_phrase || has_no_word(&query[initials.bytes.1..]) {
                 doubts.any.insert(initials.end_mark(query));
