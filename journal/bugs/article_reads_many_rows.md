@@ -11,14 +11,16 @@ A real node on an overloaded machine held 8,000 texts of 1,500 words, half of wh
 
 ## Cause
 
-The [second test](phrase_misses_its_text.md) of a token filter reads the rows that have the query's marks and its other words. It left out the last word, which might be a prefix, and the order of the words. It also ran for a letter that is dropped as a stop word.
+The [second test](phrase_misses_its_text.md) of a token filter reads the rows that have the query's marks and its other words. It left out the last word, which might be a prefix, and the order of the words, and a mark did not say where in a row its letter was. It also ran for a letter that is dropped as a stop word.
 And it was charged for every byte of its text, so a long text of few words could get a 413.
 
 ## Fix
 
-The last word counts unless it is a prefix, and a phrase's longest run of plain words must be in the row as a phrase. A test of any or all tokens whose lone letters are all dropped has no second test. Long runs of punctuation are not charged.
-Both tests fail without this. On the same texts, the queries for `a zebra` now take 10 ms, and the phrase 7 s. Of 1,200 random filters, none changed its answer.
+The last word counts, as a prefix if it is one, and a phrase's longest run of plain words must be in the row as a phrase. A joined letter is also marked with the first two letters of the next word.
+A test of any or all tokens whose lone letters are all dropped has no second test. Long runs of punctuation are not charged.
+Both tests fail without this. On the same texts, the queries for `a zebra` now take 10 ms, and the phrase 62 ms. The same 61 of the 869 phrases miss as before, and `9fc89dfd` still verifies the new segments. Of 1,200 random filters, none changed its answer.
 
 ## Cost
 
-A phrase such as `a court` still reads each row that has `court` and a joined `a`, unless it matches anyway. An index cannot say whether the two are next to each other.
+A joined letter can have one more mark, so there are 18,980 different ones, where there were 1,404. The layout and the version of the index are the same.
+A phrase that ends with a lone letter, such as `Exhibit A`, still reads each row that has its other words and that letter joined to a later one, unless it matches anyway.

@@ -339,6 +339,7 @@ fn a_legal_query_with_an_article_reads_no_row_that_lacks_its_other_words() {
         (false, r#""ContainsTokenSequence", "a reasonable person""#),
         (false, r#""ContainsTokenSequence", "a person""#),
         (false, r#""ContainsAllTokens", "a zebra""#),
+        (false, r#""ContainsAllTokens", "a zeb", {"last_as_prefix": true}"#),
         (false, r#""ContainsNear", ["a person", "zebra"], {"within": 5}"#),
         (true, r#""ContainsAnyToken", "a zebra""#),
         (true, r#""ContainsAllTokens", "a zeb", {"last_as_prefix": true}"#),

@@ -98,8 +98,13 @@ impl TextField<'_> {
                 (only.collect(), false, true)
             }
         };
-        let (mut words, mut longest) = (BTreeSet::new(), Vec::new());
+        let (mut words, mut longest, mut prefix) = (BTreeSet::new(), Vec::new(), None);
         for text in texts.into_iter().filter_map(as_str) {
+            if last_as_prefix {
+                self.analysis.for_prefix().locate_tokens([text], |token, _, bytes| {
+                    prefix = is_plain(&text[bytes]).then(|| token.to_owned());
+                });
+            }
             let mut run: Vec<(String, Position)> = Vec::new();
             self.analysis.locate_tokens([text], |token, position, bytes| {
                 let is_whole = !last_as_prefix || text[bytes.end..].contains(char::is_alphanumeric);
@@ -120,6 +125,7 @@ impl TextField<'_> {
         }
         let mut tests =
             Vec::from_iter((!words.is_empty()).then(|| self.of_terms(words, TokenRule::All)));
+        tests.extend(prefix.map(|prefix| self.test(&[], vec![prefix], TokenRule::Any)));
         if is_phrase && longest.len() > 1 {
             let length = longest.len() as Position;
             tests.push(self.near(
