@@ -18,7 +18,7 @@ And it was charged for every byte of its text, so a long text of few words could
 
 The last word counts, as a prefix if it is one, and a phrase's longest run of plain words must be in the row as a phrase. A joined letter is also marked with the first two letters of the next word.
 A test of any or all tokens whose lone letters are all dropped has no second test. Long runs of punctuation are not charged.
-Both tests fail without this. On the same texts, the queries for `a zebra` now take 10 ms, and the phrase 62 ms. The same 61 of the 869 phrases miss as before, and `9fc89dfd` still verifies the new segments. Of 1,200 random filters, none changed its answer.
+Both tests fail without this. On the same texts, the queries for `a zebra` now take 10 ms, and the phrase 62 ms. The same 61 of the 869 phrases miss as before, and `9fc89dfd` still verifies the new segments. Of 1,200 random filters, four changed their answers. In each, the second test had let a prefix find a word that was dropped for its length, which a prefix never finds otherwise.
 
 ## Cost
 
