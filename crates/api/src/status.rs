@@ -25,7 +25,7 @@ pub fn status(error: &Error) -> u16 {
         | Error::Unsettled(_)
         | Error::Overtaken
         | Error::Ambiguous
-        | Error::SetAside(_)
+        | Error::SetAside { .. }
         | Error::Unsupported(_) => 503,
     }
 }
@@ -37,7 +37,7 @@ pub fn retry_after(error: &Error) -> Option<Duration> {
         Error::Unavailable(_)
         | Error::Unsettled(_)
         | Error::Ambiguous
-        | Error::SetAside(_)
+        | Error::SetAside { .. }
         | Error::Unsupported(_) => Some(UNAVAILABLE_WAIT),
         Error::Indexing(_) => Some(INDEXING_WAIT),
         // There is nothing to wait for, but the SDKs ignore a wait of zero.

@@ -57,9 +57,15 @@ pub enum Error {
     /// An object that the namespace needs is missing or corrupt.
     #[error("{0}")]
     Damaged(String),
-    /// Several nodes have died while opening the namespace. Until it is tried again, it can only be deleted.
-    #[error("{0}")]
-    SetAside(String),
+    /// Several nodes have died while opening the namespace, or it does not fit this one. Until it is
+    /// tried again, it can only be deleted.
+    #[error("{reason}")]
+    SetAside {
+        /// What the client is told.
+        reason: String,
+        /// A node with more memory might open it.
+        lacks_memory: bool,
+    },
     /// An object that the namespace needs is sound, but was written by another version of Freshet.
     /// Nothing may be deleted or rewritten on its account.
     #[error("{0}")]

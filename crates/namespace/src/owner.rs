@@ -322,14 +322,14 @@ impl Owner {
         let context = &self.tenure.context;
         let (now, uptime) = (context.host.wall_time(), context.host.now() - context.started);
         let is_over = |saved: &SavedHead| saved.head.failed_opens.is_pause_over(now, uptime);
-        matches!(self.replica.documents(), Ok(Documents::Damaged(Error::SetAside(_))))
+        matches!(self.replica.documents(), Ok(Documents::Damaged(Error::SetAside { .. })))
             && self.tenure.head.try_lock().is_ok_and(|saved| is_over(&saved))
     }
 
-    /// Whether the namespace was set aside as too large for this node, in which case its error names the flag.
+    /// Whether the namespace was set aside as too large for this node.
     pub fn lacks_memory(&self) -> bool {
-        let is_too_large = |state: &State| match &state.documents {
-            Documents::Damaged(Error::SetAside(reason)) => reason.contains("--memory"),
+        let is_too_large = |state: &State| match state.documents {
+            Documents::Damaged(Error::SetAside { lacks_memory, .. }) => lacks_memory,
             _ => false,
         };
         self.replica.read(is_too_large) == Ok(true)

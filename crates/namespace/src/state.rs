@@ -265,11 +265,12 @@ fn check_directories_fit(context: &Context, segments: &[SegmentInfo]) -> Result<
     if bytes / 3 <= context.settings.request_memory_bytes / 2 {
         return Ok(());
     }
-    Err(Error::SetAside(format!(
+    let reason = format!(
         "the namespace is set aside, because opening it needs a node whose --memory is about \
          {} MiB more than its --cache-memory. It can be deleted meanwhile",
         (2 * bytes).div_ceil(1 << 20)
-    )))
+    );
+    Err(Error::SetAside { reason, lacks_memory: true })
 }
 
 impl TailEntry {

@@ -359,7 +359,7 @@ impl Tenure {
         let applied = self.replica.read(end).ok().flatten().or(saved.head.applied);
         // We have outlived opening it, unless we never tried.
         let is_aside =
-            |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside(_)));
+            |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside { .. }));
         let is_opened = self.replica.read(is_aside) == Ok(false);
         let mut claims = saved.head.claims.clone();
         claims.note_inherited_end(self.inherited_end);

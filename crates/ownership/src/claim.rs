@@ -232,12 +232,12 @@ async fn set_aside(
     let failures = head.failed_opens.count;
     tracing::error!(namespace = %name, failures, ?time, "a namespace is set aside");
     metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
-    let error = Error::SetAside(format!(
+    let reason = format!(
         "the namespace is set aside, because {failures} nodes in a row stopped while opening it. \
          It will be tried again within about {} minutes, and can be deleted meanwhile",
         time.as_secs().div_ceil(60)
-    ));
-    Ok((tag, State::damaged(head, error)))
+    );
+    Ok((tag, State::damaged(head, Error::SetAside { reason, lacks_memory: false })))
 }
 
 async fn swap(
@@ -334,9 +334,10 @@ async fn swap_and_load(
             metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
             let reason = "the namespace is set aside, because its unindexed writes do not fit its \
                 node's --memory. It needs a larger node until they are indexed, and can be deleted meanwhile";
-            Ok((tag, State::damaged(head, Error::SetAside(reason.into()))))
+            let error = Error::SetAside { reason: reason.into(), lacks_memory: true };
+            Ok((tag, State::damaged(head, error)))
         }
-        Err(error @ Error::SetAside(_)) => {
+        Err(error @ Error::SetAside { .. }) => {
             tracing::error!(namespace = %name, %error, "a namespace is set aside");
             metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
             Ok((tag, State::damaged(head, error)))
