@@ -101,6 +101,9 @@ pub(crate) struct Note {
     /// How long ago that was, if this repeats a message. It says nothing of attempts since then.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub(crate) age: Duration,
+    /// The receiver is no witness at present, so it would not be told of the next attempt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_for_bystander: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

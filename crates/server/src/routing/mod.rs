@@ -427,9 +427,10 @@ impl Router {
         tokio::select! {
             biased;
             () = overdue => Outcome::Unsettled("the owner did not answer in time".into()),
-            // A change may yet succeed, which is better than an unknown outcome.
+            // A change may yet succeed, which is better than an unknown outcome. A read may have killed
+            // that node, so its silence counts like any other.
             () = stranded, if !request.operation.changes_state() => {
-                Outcome::Unavailable("the bucket is unreachable".into())
+                Outcome::Unsettled("the bucket is unreachable".into())
             }
         }
     }

@@ -232,20 +232,23 @@ impl Noted {
     }
 
     /// Has the witnesses forget all the request's notes, since it has been served.
-    pub(super) fn acquit(mut self, request: &Request) {
+    pub(super) fn acquit(self, request: &Request) {
+        self.send(self.note.node, Stage::Served);
         let mut others = self.shared.best_ranked(request, &[], ACQUITTAL_HEARERS);
         others.retain(|node| !self.witnesses.contains(node));
-        self.witnesses.extend(others);
-        self.send(self.note.node, Stage::Served);
+        self.send_to(others, Note { stage: Stage::Served, is_for_bystander: true, ..self.note });
         self.keep();
     }
 
     /// Tells the witnesses more of the same request, without waiting for them.
     fn send(&self, node: Incarnation, stage: Stage) {
-        let (shared, witnesses) = (self.shared.clone(), self.witnesses.clone());
-        let note = Note { node, stage, ..self.note };
-        if !witnesses.is_empty() {
-            self.shared.host.detach(async move { shared.inform(witnesses, note).await });
+        self.send_to(self.witnesses.clone(), Note { node, stage, ..self.note });
+    }
+
+    fn send_to(&self, nodes: Vec<Incarnation>, note: Note) {
+        let shared = self.shared.clone();
+        if !nodes.is_empty() {
+            self.shared.host.detach(async move { shared.inform(nodes, note).await });
         }
     }
 }
@@ -330,8 +333,8 @@ impl Shared {
 }
 
 fn note_of(request: &Request, node: Incarnation, stage: Stage) -> Note {
-    let retry_count = request.retry_count.unwrap_or(0);
-    Note { fingerprint: fingerprint(request), node, stage, retry_count, age: Duration::ZERO }
+    let (fingerprint, retry_count) = (fingerprint(request), request.retry_count.unwrap_or(0));
+    Note { fingerprint, node, stage, retry_count, age: Duration::ZERO, is_for_bystander: false }
 }
 
 /// The same for every attempt at a request, and cheap however large that is. A wrong match costs at

@@ -64,6 +64,11 @@ impl Witness {
             }
             Stage::NotSent => {}
             Stage::Back => self.close(key, note.age, now),
+            // It only forgets. No later attempt would erase a memory, which would then excuse a death.
+            Stage::Served if note.is_for_bystander => {
+                let is_void = |_: &Key, kept: &mut Kept| now - kept.sent >= note.age;
+                self.notes.extract_if(alike.clone(), is_void).for_each(drop);
+            }
             Stage::Served => {
                 let held = Vec::from_iter(self.notes.range(alike.clone()).map(|(key, _)| *key));
                 held.into_iter().chain([key]).for_each(|key| self.close(key, note.age, now));

@@ -576,8 +576,8 @@ fn a_hedged_query_kills_no_third_replica() {
     }
 }
 
-#[test]
-fn a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again() {
+/// Three witnesses miss the news that a resend was served, and the router cannot reach them for this `time`.
+fn check_a_resend_after_witnesses_were_out_of_reach(time: Duration, complaint: &str) {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
@@ -594,15 +594,31 @@ fn a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again() {
                 cuts
             };
             let (_, cuts) = tokio::join!(assert_resend_is_answered(client, &write, 1), deafen);
-            sleep(ms(5_000)).await;
+            sleep(time).await;
             drop(cuts);
             sleep(ms(10_000)).await;
             fleet.kill(owner);
             fleet.settle().await;
             sleep(ms(40_000)).await;
-            assert_one_more_death_is_borne(client, &write).await;
+            client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
+            lose_owner_with_resend(client, &write, 2, |owner| fleet.kill(owner)).await;
+            fleet.settle().await;
+            let attempt = client.send_numbered(door, DEADLY, &write, 3, CALM_PATIENCE).await;
+            assert!(matches!(attempt, Attempt::Answered(_)), "{complaint}: {attempt:?}");
         },
     );
+}
+
+#[test]
+fn a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again() {
+    check_a_resend_after_witnesses_were_out_of_reach(ms(5_000), "an old note was counted");
+}
+
+#[test]
+#[should_panic(expected = "known bug witness_misses_acquittal")]
+fn so_is_a_witness_that_the_router_cannot_reach_for_over_a_minute() {
+    let complaint = "known bug witness_misses_acquittal";
+    check_a_resend_after_witnesses_were_out_of_reach(ms(70_000), complaint);
 }
 
 #[test]
@@ -626,6 +642,93 @@ fn a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal() {
             fleet.stop(nodes[3]).await;
             sleep(ms(40_000)).await;
             assert_one_more_death_is_borne(client, &write).await;
+        },
+    );
+}
+
+/// Resends a change until it is refused, and kills and counts the owners that it reaches.
+async fn count_owners_that_die_with(client: &Client, operation: &Operation) -> usize {
+    let fleet = &client.fleet;
+    let door = ranked(client).pop().unwrap();
+    let mut victims = 0;
+    for count in 2..6 {
+        client.insist(1_001 + count, DEADLY, &upsert(client, [0], 0)).await;
+        let owner = fleet.holders(DEADLY)[0];
+        let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
+        let mut resend =
+            std::pin::pin!(client.send_numbered(door, DEADLY, operation, count, CALM_PATIENCE));
+        if tokio::time::timeout(ms(300), &mut resend).await.is_ok() {
+            break;
+        }
+        fleet.kill(owner);
+        victims += 1;
+        resend.await;
+        fleet.settle().await;
+    }
+    victims
+}
+
+#[test]
+fn a_request_that_was_served_and_then_turns_deadly_kills_no_third_node() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            assert_resend_is_answered(client, &CHANGE, 1).await;
+            sleep(ms(1_000)).await;
+            // Each death makes a witness of a node that has heard only of the acquittal.
+            let (fleet, write) = (&client.fleet, CHANGE);
+            lose_owner_with_resend(client, &write, 1, |owner| fleet.kill(owner)).await;
+            fleet.settle().await;
+            // From now on it counts only by its note.
+            sleep(ms(40_000)).await;
+            assert_eq!(count_owners_that_die_with(client, &write).await, 1);
+        },
+    );
+}
+
+#[test]
+fn a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket() {
+    tell(
+        |plan| (plan.nodes, plan.lease) = (NODES, ms(0)),
+        async |client| {
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let (fleet, nodes) = (&client.fleet, ranked(client));
+            let cut_power = |owner| {
+                let outage = fleet.world.sever(Place::Process(nodes[NODES - 1]), Place::Bucket);
+                let silence = fleet.world.sever(Place::Process(owner), Place::Processes);
+                fleet.kill(owner);
+                (outage, silence)
+            };
+            drop(lose_owner_with_resend(client, &READ, 1, cut_power).await);
+            sleep(ms(60_000)).await;
+            fleet.settle().await;
+            // This fails if the router takes it on to a third node, which would answer.
+            lose_owner_with_resend(client, &READ, 2, |owner| fleet.kill(owner)).await;
+        },
+    );
+}
+
+/// Its witnesses cannot tell this from a request that was served while they were away.
+#[test]
+#[should_panic(expected = "known bug evicted_witnesses_forget")]
+fn an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, CHANGE);
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            for count in [0, 1] {
+                lose_owner_with_resend(client, &write, count, |owner| fleet.kill(owner)).await;
+                fleet.settle().await;
+            }
+            let pause = |node: &usize| fleet.computer(*node).unwrap().pause();
+            let pauses = Vec::from_iter(ranked(client)[..3].iter().map(pause));
+            sleep(ms(5_000)).await;
+            drop(pauses);
+            fleet.settle().await;
+            let more = count_owners_that_die_with(client, &write).await;
+            assert_eq!(more, 0, "known bug evicted_witnesses_forget");
         },
     );
 }

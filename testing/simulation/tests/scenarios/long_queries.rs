@@ -186,10 +186,7 @@ fn a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it() {
 
 #[test]
 fn a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again() {
-    let adjust = |plan: &mut Plan| {
-        (plan.settings.grace, plan.settings.purge_within) = (ms(0), ms(20_000));
-    };
-    Stage::tell_with(adjust, async |stage| {
+    Stage::tell_with(with_prompt_purges, async |stage| {
         let purge = async {
             sleep(ms(2_000)).await;
             let segments = stage.replace_segments().await;
@@ -227,5 +224,58 @@ fn a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another() {
         };
         let ((), (is_answered, took)) = tokio::join!(stop, stage.ask_slowly(ms(2_000)));
         assert!(is_answered && took > ms(15_000), "{is_answered} after {took:?}");
+    });
+}
+
+fn with_prompt_purges(plan: &mut Plan) {
+    (plan.settings.grace, plan.settings.purge_within) = (ms(0), ms(20_000));
+}
+
+#[test]
+fn long_queries_that_overlap_for_ever_keep_no_deleted_namespace_past_its_deadline() {
+    Stage::tell_with(with_prompt_purges, async |stage| {
+        let ask = async |number| {
+            sleep(ms(500) * number).await;
+            loop {
+                stage.ask_slowly(ms(4_000)).await;
+                sleep(ms(100)).await;
+            }
+        };
+        let delete = async {
+            sleep(ms(3_000)).await;
+            let segments = stage.world.storage.named_segments(NAME);
+            stage.client.perform(NAME, Operation::Delete).await;
+            stage.world.wait_for(ms(23_000), || !stage.holds_any(&segments)).await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = delete => {}
+            _ = join_all((0..4).map(ask)) => {}
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug slow_query_beside_a_stop")]
+fn a_long_query_is_answered_though_a_purge_takes_its_segments_in_every_attempt() {
+    Stage::tell_with(with_prompt_purges, async |stage| {
+        let Stage { world, client, .. } = stage;
+        let rewrite = async {
+            loop {
+                // By then the query has begun, or begun again.
+                sleep(ms(9_000)).await;
+                let segments = world.storage.named_segments(NAME);
+                client.perform(NAME, upsert(client, BALLAST_ID..BALLAST_ID + 28, 0)).await;
+                client.manage("POST", format!("/v1/namespaces/{NAME}/purge"), Value::Null).await;
+                world.wait_for(ms(60_000), || !stage.holds_any(&segments)).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            (is_answered, took) = stage.ask_slowly(ms(4_000)) => {
+                assert!(is_answered, "known bug slow_query_beside_a_stop: refused after {took:?}");
+            }
+            never = rewrite => never,
+        }
     });
 }

@@ -236,6 +236,32 @@ fn a_node_that_slept_for_hours_serves_again_though_its_last_peer_has_gone() {
     }
 }
 
+/// A copy that was made during a pause has the node's latest count, in its pulse or in the record of that.
+#[test]
+#[should_panic(expected = "known bug endpoint_leads_to_copy")]
+fn no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept() {
+    let is_acknowledged = |nap| {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            (plan.nodes, plan.indexers, plan.lease) = (2, 0, ms(0));
+            let client = Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            let (sleeper, _) = create(&client).await;
+            let asleep = client.fleet.computer(sleeper).unwrap().pause();
+            sleep(nap).await;
+            world.storage.lead_to(sleeper, world.storage.copy());
+            succeed(&client, 1 - sleeper, remove(2)).await;
+            client.fleet.kill(1 - sleeper);
+            drop(asleep);
+            sleep(ms(40_000)).await;
+            is_answered(&client.attempt(sleeper, NAME, &remove(1), None, ms(5_000)).await)
+        });
+        told.unwrap()
+    };
+    let acknowledged = [ms(30_000), ms(7_300_000)].map(is_acknowledged);
+    assert_eq!(acknowledged, [false; 2], "known bug endpoint_leads_to_copy");
+}
+
 /// The store gives the same replies as in `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`.
 #[test]
 #[should_panic(expected = "known bug lost_pulses_stop_the_cluster")]
