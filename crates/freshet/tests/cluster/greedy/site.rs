@@ -1,8 +1,6 @@
 //! A small cluster whose processes are watched as a container's limit on memory would watch them.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use freshet_local::{Client, Process, Reply};
@@ -13,10 +11,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::fixture::{Cluster, pause, settled};
 
 const MEMORY_BYTES: u64 = 1 << 30;
-/// It is memory that is on trial, so a slow machine gets as long as it needs. Time in which a process
-/// waited for a core does not count, but a tenth of each step always does.
+/// It is memory that is on trial, so a slow machine gets as long as it needs.
 const PATIENCE: Duration = Duration::from_secs(600);
-const STEP: Duration = Duration::from_secs(10);
 pub const MIB: usize = 1 << 20;
 pub const NAME: &str = "greedy";
 
@@ -65,7 +61,7 @@ impl Site {
                 }
             }
         };
-        self.patiently(written).await.ok().unwrap();
+        self.watched(tokio::time::timeout(PATIENCE, written)).await.unwrap().ok().unwrap();
     }
 
     pub async fn send(&self, path: &str, body: &str) -> Reply {
@@ -90,41 +86,7 @@ impl Site {
                 pause(100).await;
             }
         };
-        self.patiently(indexed).await;
-    }
-
-    /// Watches `work`, and fails if it outlasts the [`PATIENCE`]. Indexing runs at a low priority, so
-    /// on a full machine it gets a few hundredths of a core.
-    async fn patiently<T>(&self, work: impl Future<Output = T>) -> T {
-        let run_out = async {
-            let (mut counted, mut before) = (Duration::ZERO, self.waits_for_cores());
-            while counted < PATIENCE {
-                tokio::time::sleep(STEP).await;
-                let after = self.waits_for_cores();
-                let waits = after.iter().map(|(thread, waited)| {
-                    waited.saturating_sub(before.get(thread).copied().unwrap_or_default())
-                });
-                counted += STEP.saturating_sub(waits.max().unwrap_or_default()).max(STEP / 10);
-                before = after;
-            }
-        };
-        tokio::select! {
-            biased;
-            output = self.watched(work) => output,
-            () = run_out => panic!("it took over {PATIENCE:?}, beside the waits for a core"),
-        }
-    }
-
-    /// For how long each thread of the node and the indexer has been ready to run, and has not run.
-    fn waits_for_cores(&self) -> BTreeMap<PathBuf, Duration> {
-        let pids = [self.cluster.node(0), self.cluster.indexer(0)].map(|it| it.pid());
-        let folders = pids.into_iter().flatten().map(|pid| format!("/proc/{pid}/task"));
-        let threads = folders.flat_map(std::fs::read_dir).flatten().flatten();
-        let waited = |thread: PathBuf| {
-            let counts = std::fs::read_to_string(thread.join("schedstat")).ok()?;
-            Some((thread, Duration::from_nanos(counts.split(' ').nth(1)?.parse().ok()?)))
-        };
-        threads.filter_map(|thread| waited(thread.path())).collect()
+        self.watched(tokio::time::timeout(PATIENCE, indexed)).await.unwrap();
     }
 
     /// Runs `work`, and fails as soon as a process has passed its memory. The bystander is asked afterwards.
