@@ -2,13 +2,14 @@
 //!
 //! Any message may be missed. So a witness remembers not only where a request is, but also where it was
 //! before it was served, which overrules the note of another witness that was away at the time. And
-//! nobody tells a witness anything while it is out of the roster, so its notes end with its incarnation.
+//! nobody tells a witness anything while it is out of the roster, so on its return it drops the notes of
+//! the nodes that are still members.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, RosterVersion};
+use freshet_cluster::{Incarnation, RosterVersion, View};
 use freshet_host::Instant;
 
 use crate::forward::{Note, Recalled, Stage};
@@ -26,7 +27,7 @@ type Key = (u64, Incarnation);
 
 #[derive(Default)]
 pub(super) struct Witness {
-    /// Ours, when the `notes` were taken.
+    /// The latest of ours that it has seen.
     incarnation: Option<Incarnation>,
     notes: BTreeMap<Key, Kept>,
     past: BTreeMap<Key, Past>,
@@ -47,11 +48,18 @@ struct Past {
 }
 
 impl Witness {
-    /// Takes in `note`, and gives all that is known of its request.
-    pub(super) fn hear(&mut self, note: Note, me: Option<Incarnation>, now: Instant) -> Recalled {
-        if std::mem::replace(&mut self.incarnation, me) != me {
-            self.notes.clear();
+    /// A node that is still a member when we return has most likely answered meanwhile. One that is gone
+    /// may have died of the request, and to forget that could cost another node.
+    pub(super) fn follow(&mut self, view: &View) {
+        if view.me.is_some() && view.me != self.incarnation {
+            self.incarnation = view.me;
+            self.notes.retain(|(_, node), _| view.member(*node).is_none());
         }
+    }
+
+    /// Takes in `note`, and gives all that is known of its request.
+    pub(super) fn hear(&mut self, note: Note, view: &View, now: Instant) -> Recalled {
+        self.follow(view);
         self.prune(now);
         let (key, alike) = ((note.fingerprint, note.node), keys_of(note.fingerprint));
         match note.stage {

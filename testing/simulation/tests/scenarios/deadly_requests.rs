@@ -709,9 +709,16 @@ fn a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket() {
     );
 }
 
-/// Its witnesses cannot tell this from a request that was served while they were away.
+/// Pauses the `witnesses` until they are evicted, and lets them return.
+async fn evict_witnesses(client: &Client, witnesses: &[usize]) {
+    let pause = |node: &usize| client.fleet.computer(*node).unwrap().pause();
+    let pauses = Vec::from_iter(witnesses.iter().map(pause));
+    sleep(ms(5_000)).await;
+    drop(pauses);
+    sleep(ms(3_000)).await;
+}
+
 #[test]
-#[should_panic(expected = "known bug evicted_witnesses_forget")]
 fn an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them() {
     tell(
         |plan| plan.nodes = NODES,
@@ -722,10 +729,34 @@ fn an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_th
                 lose_owner_with_resend(client, &write, count, |owner| fleet.kill(owner)).await;
                 fleet.settle().await;
             }
-            let pause = |node: &usize| fleet.computer(*node).unwrap().pause();
-            let pauses = Vec::from_iter(ranked(client)[..3].iter().map(pause));
-            sleep(ms(5_000)).await;
-            drop(pauses);
+            evict_witnesses(client, &ranked(client)[..3]).await;
+            assert_eq!(count_owners_that_die_with(client, &write).await, 0);
+        },
+    );
+}
+
+/// The witnesses cannot tell this from a request that was served while they were away.
+#[test]
+#[should_panic(expected = "known bug evicted_witnesses_forget")]
+fn nor_if_they_are_evicted_and_return_while_a_resend_is_running() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, write) = (&client.fleet, remove(1));
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            lose_owner_with_resend(client, &write, 0, |owner| fleet.kill(owner)).await;
+            fleet.settle().await;
+            client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
+            let nodes = ranked(client);
+            let _stall = fleet.world.hold_appends(nodes[0]);
+            let strike = async {
+                sleep(ms(300)).await;
+                evict_witnesses(client, &nodes[1..4]).await;
+                fleet.kill(nodes[0]);
+            };
+            // Its router dies with it, and so can tell nobody.
+            let resend = client.send_numbered(nodes[0], DEADLY, &write, 1, CALM_PATIENCE);
+            assert!(!matches!(tokio::join!(resend, strike).0, Attempt::Answered(_)));
             fleet.settle().await;
             let more = count_owners_that_die_with(client, &write).await;
             assert_eq!(more, 0, "known bug evicted_witnesses_forget");
