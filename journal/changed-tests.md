@@ -85,8 +85,8 @@ These are the changes since `2dae3d4`.
 | a write that two owners die with is an expected failure again | The mark is back, and the twin with a change of metadata goes | As strict as at `f357e41`, by a second reading. The test had passed only through [a rule that let a request kill five nodes](bugs/small_write_cleared_early.md) |
 | a query that is too large only while memory is tight gets a 429 | One case expects 429 for 413, and a new one keeps the 413. The queries are 2 s apart | As strict, by a second reading: each case still has one exact status, and the pause keeps one refusal from causing the next |
 | Report recall's margin over its target, where only a shortfall was reported (not marked as a change of a test) | The gauge and its alert change sign, and so do the figures in their tests. With no audits the gauge is 1, where it was 0 | The unit tests are stricter, and the alert's test is as strict. But the test that every metric moves was weaker: it asks only for a value other than 0, and it passed on a build whose gauge was always 1. `a_namespace_reports_its_true_recall_and_holds_each_target` now requires the gauge to be the measured recall less the target, for two targets, and it failed on that build. The alert still fires: on a build whose audits reported 0.92, a node showed -0.03 under the default target, and `promtool` fired for that value and not for 0.02 or 1. No test in CI has a real node whose recall is short, and so none would notice if `freshet_lowest_recall` stayed at 1 |
-| the tests of deadly requests do not count time spent waiting for a core | A load or an index had 600 s. It now has 600 s beside the time in which a thread of the node or the indexer was ready to run and did not, and at most 6,000 s | As strict about memory, which is what these tests are for, and about time where cores are free, by reading. On a full machine the limit is up to ten times longer, and one waiting thread of either process stretches it. Work that never ends still fails the test, but may take 100 minutes to |
-| the simulation's client of followers knows the new way in which one forwards | A follower that has lost its snapshot says so, where it used to name the owner. The client counts both as refusals | As strict, by reading: both places that give that reason used to name the owner, which was the same refusal, and the router takes both to the owner. No other error is excused |
+| the tests of deadly requests do not count time spent waiting for a core | A load or an index had 600 s. It now has 600 s beside the time in which a thread of the node or the indexer was ready to run and did not, and at most 6,000 s | As strict about memory, which is what these tests are for, and about time where cores are free, by reading. On a full machine the limit is up to ten times longer, and one waiting thread of either process stretches it. Work that never ends still fails the test, but may take 100 minutes to. A third reading found it looser, and **it was undone**. The old limit did depend on the machine, but the new one was never shorter, and a process whose own threads crowd its cores stretched it too. The tests have 600 s again, and can fail on a machine with many times more work than cores |
+| the simulation's client of followers knows the new way in which one forwards | A follower that has lost its snapshot says so, where it used to name the owner. The client counts both as refusals | As strict, by reading: both places that give that reason used to name the owner, which was the same refusal, and the router takes both to the owner. No other error is excused. A third reading agrees |
 | legal indexes have version 5 | One number, and a comment | As strict, by reading: both versions are still pinned. A second reader agrees, and saw indexes of version 4 rebuilt |
 | Test five promises that had no test of their own; Show that a listing is held too long (not marked as changes of tests) | The test of an export that meets a new type, and that of a listing of very many deleted namespaces, share their setups with new tests. Their steps and assertions are meant to be the same | Not yet checked by anyone else |
 | a probe may read the pulse | Reads of pulses were among the requests of which there had to be none. There may now be two for each probe, and still none without a probe | As strict, by reading: with no probe the bound is still zero, and the other counts are the same |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 242: 13 open, 14 partly fixed, 214 fixed, 1 refuted.
+There are 244: 13 open, 17 partly fixed, 213 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -21,11 +21,14 @@ There are 242: 13 open, 14 partly fixed, 214 fixed, 1 refuted.
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | partly fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
+| [evicted_witnesses_forget](evicted_witnesses_forget.md) | partly fixed | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [listing_takes_too_long](listing_takes_too_long.md) | open | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
+| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
+| [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | open | broken promise | Options and constants with many digits are read slightly wrong |
@@ -147,6 +150,7 @@ There are 242: 13 open, 14 partly fixed, 214 fixed, 1 refuted.
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
 | [small_write_cleared_early](small_write_cleared_early.md) | fixed | crash or hang | A small write was cleared of suspicion before it was sent, and its resends killed five nodes |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
+| [third_node_after_an_excuse](third_node_after_an_excuse.md) | fixed | crash or hang | Two fixes excused a death that a request had caused, and it killed a third node |
 | [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
 | [two_deadly_jobs](two_deadly_jobs.md) | fixed | crash or hang | Two jobs that killed indexers were never set aside for long |
 | [uncharged_lists_add_up](uncharged_lists_add_up.md) | fixed | crash or hang | Orders over many segments, and long shortlists, kept lists that nothing counted |
@@ -204,7 +208,6 @@ There are 242: 13 open, 14 partly fixed, 214 fixed, 1 refuted.
 | [short_of_memory_sticks](short_of_memory_sticks.md) | fixed | lost service | A node stayed short of memory for minutes after the memory had been freed |
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
-| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
@@ -212,7 +215,6 @@ There are 242: 13 open, 14 partly fixed, 214 fixed, 1 refuted.
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
-| [witness_misses_acquittal](witness_misses_acquittal.md) | fixed | lost service | A witness that was away holds a request's old note against it |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [backlogs_shut_other_keys_out](backlogs_shut_other_keys_out.md) | fixed | broken promise | One key's overfull backlogs shut every other key out of writing |

@@ -23,4 +23,4 @@ None.
 
 ## Attempts to break it
 
-None yet by anyone else.
+Someone else read the fix, and found nothing: only a deletion still resets the two settings. It was not run.

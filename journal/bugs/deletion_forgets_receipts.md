@@ -30,4 +30,4 @@ A receipt that cannot be read could only be made up for by refusing, for five mi
 
 ## Attempts to break it
 
-None yet by anyone else.
+Someone else read the fix, and found nothing beyond what is left. It was not run.

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
-- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `nor_is_one_on_a_copy_that_is_exactly_current` and `nor_from_a_copy_that_has_its_latest_pulse` are expected to fail.
+- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `nor_is_one_on_a_copy_that_is_exactly_current` and `nor_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, any copy that was made during the pause passes too. `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well.
 
 ## How it showed
 
@@ -56,3 +56,5 @@ and after its own restart. To go on over a pulse that is only damaged was weighe
 `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`. The original script passes on a release build. A peer that declines, vouches late or has just been vouched for was only read.
 
 Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). No write was lost, but [queries could be stale](stale_on_an_old_copy.md).
+
+Someone else staged [a copy that is made while the node is paused](sleeper_loses_its_pulse.md#attempts-to-break-it). It has that node's latest pulse however old it is, and the node acknowledged a write there, even with its peer alive on the original. Asking the peers after each pause would catch that last case, and was not built.

@@ -22,4 +22,4 @@ None.
 
 ## Attempts to break it
 
-None yet by anyone else.
+Someone else read the fix, and found nothing: each state is made from a head, and takes the pinning from each head that its owner applies. It was not run.

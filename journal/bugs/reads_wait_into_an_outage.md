@@ -33,4 +33,5 @@ A write that has been sent to the bucket still waits for up to 25 s, as [the gua
 
 ## Attempts to break it
 
-None yet by someone else.
+Someone else found that a read which was given up [no longer counted its node's death](third_node_after_an_excuse.md), staged that, and fixed it.
+By reading, no write is wrongly told that it was not applied: the only new wait that a change can be refused in is the opening of its namespace, before it is queued. No search for false refusals was run.

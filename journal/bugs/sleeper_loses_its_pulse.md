@@ -23,4 +23,6 @@ One more object, of at most about 40 KB, and a read and a swap of it in each hou
 
 ## Attempts to break it
 
-None yet by anyone else.
+Someone else led the sleeper to a copy of the bucket that was made while it slept, and that lacked a later write. After a pause of 30 s it acknowledged a write there, since the copy had its latest pulse.
+After two hours it did so too if its peer had died, now by the record, and it refused if the peer lived. So this fix extends [that open bug](endpoint_leads_to_copy.md) to pauses of any length. It was kept, since no request tells that copy from an original whose other nodes have died.
+By reading, `verify`, `doctor`, `adopt` and earlier builds list nothing that holds the new object.

@@ -1,8 +1,9 @@
 # A long query got a 503 when a merge took its segments, or its node stopped
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Test:** `a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it`, `a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again`, `a_long_query_is_answered_though_its_owner_stops_and_the_successor_replaces_its_segments` and `a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another` in `testing/simulation/tests/scenarios/long_queries.rs`
+- **Left:** A query gets a 503 if its segments are collected in each of four attempts. On the owner, each must outlast `--grace` and at least 20 s more, which is 255 s by default. `a_long_query_is_answered_though_a_purge_takes_its_segments_in_every_attempt` is expected to fail.
 
 ## How it showed
 
@@ -49,4 +50,6 @@ A query that needs longer than the grace period and the spared time together sti
 
 ## Attempts to break it
 
-None yet by someone else.
+Someone else staged four long queries that overlap without end, and deleted their namespace. Its segments left the bucket in time, which `long_queries_that_overlap_for_ever_keep_no_deleted_namespace_past_its_deadline` now checks.
+A query of 64 s whose rows were overwritten and purged in each attempt got its 503 after 132 s. To spare its segments for longer would put a purge off, and to try for ever would hold it for ever, so that stays.
+By reading, a hold ends with its query, each new attempt proves a new snapshot, real damage still gets a 500 from the owner, and only a node that is known to have lived on earns a new attempt. The cache disks were not tried.

@@ -27,4 +27,9 @@ A namespace that comes back with nobody having opened it may have killed the lar
 
 ## Attempts to break it
 
-None yet by someone else.
+Someone else ran three stories on real processes, with a node of 200 MiB and a backlog of 192 MiB. Beside a large node of `9fc89dfd` the namespace stayed where it was, and nobody was evicted. It then went to a node of 210 MiB, and from there once to one of 4 GiB,
+and the old node routed to all its 25 rows. Large nodes that were killed whenever they opened it died three times in 100 s, with growing pauses, and the fourth served every row.
+A deletion that went to the large node just as that was frozen was told after 1.5 s that its outcome was unknown, and the small node took the namespace back.
+
+By reading, the model covers the release: this owner too has sealed the earlier epochs and sat out the quarantine, and it leaves the head's position alone, since its log is not indexed. That it has loaded nothing is outside the model, but it answers nothing.
+The move used to hang on the word `--memory` in an error's text. It is now a field of the error.

@@ -1,0 +1,27 @@
+# Two fixes excused a death that a request had caused, and it killed a third node
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `a_request_that_was_served_and_then_turns_deadly_kills_no_third_node` and `a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+
+## How it showed
+
+By reading, and then in the simulation, with seven nodes. A resend was served, and the same bytes then killed three owners. And a query whose first victim fell silent while its router had lost the bucket went on to a third node.
+
+## Cause
+
+The fix of [witness_misses_acquittal](witness_misses_acquittal.md) told eight nodes that a resend was served, but only four hear of the next attempt, which erases that. Once the node had died the fifth became a witness, and acquitted it.
+
+The fix of [reads_wait_into_an_outage](reads_wait_into_an_outage.md) ended the wait for a silent node as if that node had refused the read. So the router took its note back.
+
+## Fix
+
+A node that is no witness only drops its notes, and remembers no acquittal. A read that is given up in an outage counts as unanswered, and its client gets the same 503. Each test was seen to fail without its fix, and to pass with it.
+
+## Cost
+
+A note has one more optional field. A node of an older build ignores it, and so still remembers the acquittal.
+
+## Attempts to break it
+
+None yet by someone else.
