@@ -25,14 +25,17 @@ use crate::claims::{Claims, Provenance};
 use crate::errors::{damaged, report_damage, unreachable};
 use crate::floor::{Floor, SavedFloor};
 use crate::head::{Head, SavedHead};
-use crate::log::{Record, Room, SEAL_BYTES, read_record, read_record_within};
+use crate::log::{Record, Room, SEAL_BYTES, ends_with_claim, read_record, read_record_within};
 use crate::old_entries::OldEntries;
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position, Slot};
 
+/// An entry up to this size fits any node, however well it is compressed. Of a larger one the end is read first.
+const SMALL_ENTRY_BYTES: u64 = 64 << 10;
+
 /// Fails if any of the namespace's `listed` objects cannot have been made under `head`, under an earlier
 /// one, or under one that has been saved since. An entry that `is_replayed` is checked when it is read,
-/// and if it is wrong, it is the entry that is damaged. Others are read whole, within `room`.
+/// and if it is wrong, it is the entry that is damaged. Others may be read whole, within `room`.
 pub async fn check_none_is_newer(
     host: &Host,
     bucket: &Bucket,
@@ -109,7 +112,7 @@ pub(crate) async fn find_newer(
                 let is_judged = head.claims.stamp_of(position.epoch).is_some()
                     && head.foreign_log_before.is_none_or(|end| end <= position);
                 if bytes != SEAL_BYTES && is_judged {
-                    entries.push(position);
+                    entries.push((position, bytes));
                 }
                 continue;
             }
@@ -146,25 +149,34 @@ pub(crate) async fn find_newer(
     judge_entries(host, bucket, name, head, &entries, room).await
 }
 
-/// Holds the last of each epoch's `entries`, which are in order, against the claims of `head`.
+/// Holds the last of each epoch's `entries`, which are in order and have their sizes, against the claims of `head`.
 async fn judge_entries(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
     head: &Head,
-    entries: &[Position],
+    entries: &[(Position, u64)],
     room: &Room,
 ) -> Result<Option<Part>, Error> {
-    let is_foreign = |position| is_foreign(host, bucket, name, (position, &head.claims), room);
-    for epoch in entries.chunk_by(|earlier, later| earlier.epoch == later.epoch) {
-        let (first, last) = (epoch[0], epoch[epoch.len() - 1]);
-        if !is_foreign(last).await? || was_deleted_here(bucket, head, last).await? {
+    let is_foreign = |(position, bytes): (Position, u64)| async move {
+        // A larger node may have written more than this one can hold, which must not stop collection.
+        if let Some(stamp) = head.claims.stamp_of(position.epoch)
+            && bytes > SMALL_ENTRY_BYTES
+            && ends_with_claim(bucket, name, (position, bytes), stamp).await?
+        {
+            return Ok(false);
+        }
+        is_foreign(host, bucket, name, (position, &head.claims), room).await
+    };
+    for epoch in entries.chunk_by(|(earlier, _), (later, _)| earlier.epoch == later.epoch) {
+        let (first, last @ (position, _)) = (epoch[0], epoch[epoch.len() - 1]);
+        if !is_foreign(last).await? || was_deleted_here(bucket, head, position).await? {
             continue;
         }
         // Without a floor, the head is as likely to be foreign as the entry.
-        let is_explained = head.stored.is_some() && head.has_filled(last);
+        let is_explained = head.stored.is_some() && head.has_filled(position);
         if !is_explained || first == last || is_foreign(first).await? {
-            return Ok(Some(Part::Log(last)));
+            return Ok(Some(Part::Log(position)));
         }
     }
     Ok(None)

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_bucket::{Bucket, Object};
 use freshet_cluster::Roster;
 use freshet_format::envelope::{self, Stored};
-use freshet_format::{Damaged, DecodeError, Feature, packed};
+use freshet_format::{Damaged, DecodeError, Feature, encoding, packed};
 use freshet_governor::StepCost;
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name, Schema};
@@ -32,6 +32,9 @@ const INLINE_DECODE_BYTES: usize = 32 << 10;
 
 /// Decoded, a stored byte of ordinary rows takes about one, and a byte of the tiniest values this many.
 const MOST_DECODED_PER_BYTE: u64 = 32;
+
+/// Enough of an entry's end to hold its claim and the checksums after that.
+const END_BYTES: u64 = 16;
 
 /// Entries read at once: ten seconds of a busy namespace's log in one round trip.
 const CONCURRENT_READS: usize = 256;
@@ -71,7 +74,8 @@ pub struct Entry {
     /// Whose entry it is. Earlier builds did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<NameHash>,
-    /// The claim under which it was written. Earlier builds did not say.
+    /// The claim under which it was written. Earlier builds did not say. It is stored last, where it can be
+    /// read without the rest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<Stamp>,
     /// That of the object from which it was read, if it does not say whose it is.
@@ -308,6 +312,31 @@ pub(super) async fn read_seal(
     seal.transpose().map_err(|_| damaged(&key, "the entry was not read"))
 }
 
+/// Whether the last bytes of the slot's object, which was listed with `bytes`, show that no other claim than
+/// `stamp` wrote it. It may still be damaged. If they do not, only the whole object can tell.
+pub(crate) async fn ends_with_claim(
+    bucket: &Bucket,
+    name: &Name,
+    (position, bytes): (Position, u64),
+    stamp: Stamp,
+) -> Result<bool, Error> {
+    let (key, range) = (Part::Log(position).key(name), bytes.saturating_sub(END_BYTES)..bytes);
+    let end = bucket.get_range(&key, range).await.map_err(unreachable)?;
+    Ok(end.is_some_and(|end| shows_claim(&end, stamp)))
+}
+
+/// A plain entry has one checksum after its claim. A compressed one has two, and LZ4 leaves those last bytes
+/// as they are unless the same ones came shortly before.
+fn shows_claim(end: &[u8], stamp: Stamp) -> bool {
+    let mut encoded = Vec::new();
+    encoding::write(&stamp, &[], &mut encoded);
+    // The first byte is the empty header.
+    let claim = &encoded[1..];
+    [1, 2].into_iter().any(|checksums| {
+        end[..end.len().saturating_sub(checksums * size_of::<u32>())].ends_with(claim)
+    })
+}
+
 /// Reads entries that are known to be committed.
 pub async fn read_entries(
     host: &Host,
@@ -323,4 +352,50 @@ pub async fn read_entries(
         }
     };
     stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_model::{Id, Scalar};
+
+    use super::*;
+    use crate::position::Epoch;
+
+    #[test]
+    fn the_end_of_an_entry_shows_its_own_claim_and_no_other() {
+        let stamp = |number: u32| {
+            let mut encoded = Vec::new();
+            encoding::write(&number, &[], &mut encoded);
+            encoding::read::<Stamp>(&encoded, &[]).unwrap()
+        };
+        let name = Name::new("claims").unwrap();
+        for number in (1..200).map(|it| u32::MAX / it / it / it) {
+            let ids = (0..1000).map(|it| Id(Scalar::String(format!("a claim {it:04}").into())));
+            let changes = Changes { upserts: Vec::new(), deletes: ids.collect() };
+            let plain = Record::Entry(Entry {
+                position: Epoch(1).start(),
+                committed: Slot(0),
+                written_at: 0,
+                schema: None,
+                changes: changes.clone(),
+                receipts: Vec::new(),
+                null_bytes: None,
+                namespace: Some(NameHash::of(&name)),
+                claim: Some(stamp(number)),
+                old_checksum: None,
+            })
+            .encode();
+            let forms = [
+                #[cfg(not(feature = "without-compressed-log"))]
+                encode_entry(&Form::Compressed(
+                    crate::log::compression::Compressed::new(&plain, &changes).unwrap(),
+                )),
+                plain,
+            ];
+            for stored in forms {
+                let end = &stored[stored.len() - END_BYTES as usize..];
+                assert!(shows_claim(end, stamp(number)) && !shows_claim(end, stamp(!number)));
+            }
+        }
+    }
 }

@@ -62,11 +62,22 @@ async fn a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor()
     site.load(NAME, &json!({"schema": schema, "upsert_rows": rows})).await;
     site.await_index(NAME).await;
     node.kill().await;
+    let has_entry = async || {
+        let objects = site.cluster.objects("").await.unwrap();
+        objects.iter().any(|(key, bytes)| key.contains("/log/") && *bytes > 100 * MIB as u64)
+    };
 
     // Its first sweep, after one grace period, holds the last entry of the earlier owner against the head.
     node.set_variable("FRESHET_MEMORY", "256MiB");
     node.start().await.unwrap();
     pause(14_000).await;
+    for second in 0.. {
+        if !has_entry().await {
+            break;
+        }
+        assert!(second < 120, "the entry is never collected");
+        pause(1000).await;
+    }
     let peak = node.usage().unwrap().peak_resident_bytes;
     assert!(peak <= 256 * MIB as u64, "the node has taken {} MiB", peak >> 20);
 }
