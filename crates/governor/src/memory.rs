@@ -27,6 +27,9 @@ const TIGHT_BACKLOG_ONE_IN: u64 = 8;
 /// A key may have receipts and backlogs up to one part in this many of their pools, whatever others hold.
 /// It is small, since every key may go this far beyond a full pool.
 const MODEST_ONE_IN: u64 = 64;
+/// For backlogs that holds only until such parts of all keys come to one part in this many of the pool.
+/// Otherwise enough keys would fill the node.
+const ALL_MODEST_ONE_IN: u64 = 4;
 /// Inherited receipts may take this many pools beside the real one. Without a limit, each handover
 /// would make room for more.
 const INHERITED_POOLS: u64 = 2;
@@ -140,6 +143,14 @@ impl Ledger {
     fn ignored_bytes(&self, own_bytes: u64) -> u64 {
         let most_bytes = self.limit_bytes.saturating_mul(INHERITED_POOLS);
         if own_bytes > self.largest_bytes() { 0 } else { self.inherited_bytes.min(most_bytes) }
+    }
+
+    /// Whether keys may still have their modest parts, whatever others hold.
+    fn has_room_for_modest_keys(&self) -> bool {
+        let modest_bytes = |bytes: &u64| (*bytes).min(self.limit_bytes / MODEST_ONE_IN);
+        let most_bytes = self.limit_bytes / ALL_MODEST_ONE_IN;
+        self.held_bytes < most_bytes
+            || self.by_tenant.values().map(modest_bytes).sum::<u64>() < most_bytes
     }
 
     /// Whether `tenant` may have `more`, for a reservation that then comes to `total_bytes`, and whose
@@ -411,12 +422,15 @@ impl Reservation {
         let own_bytes = || ledger.by_tenant.get(&self.tenant).copied().unwrap_or(0);
         // Inherited receipts cannot be refused, nor can what a backlog turns out to take. So another key
         // may have overfilled their pools.
-        let spares_modest_keys = match self.pool {
+        let is_modest = || own_bytes() + more <= ledger.limit_bytes / MODEST_ONE_IN;
+        let is_spared = match self.pool {
             Pool::Requests => false,
-            Pool::Backlogs => !self.governor.is_short(),
-            Pool::Receipts => true,
+            Pool::Backlogs => {
+                is_modest() && !self.governor.is_short() && ledger.has_room_for_modest_keys()
+            }
+            Pool::Receipts => is_modest(),
         };
-        if spares_modest_keys && own_bytes() + more <= ledger.limit_bytes / MODEST_ONE_IN {
+        if is_spared {
             return Ok(());
         }
         let after = self.charged(before.saturating_add(more));

@@ -146,6 +146,20 @@ fn nor_does_one_that_overfills_the_pool_of_backlogs() {
     assert!(fill(&governor, 2, MIB).is_empty());
 }
 
+#[test]
+fn many_modest_keys_take_the_backlogs_only_a_little_past_their_pool() {
+    for (greedy_bytes, most_bytes) in [(0, 256 * MIB), (400 * MIB, (400 + 64) * MIB)] {
+        let governor = Governor::new(0, 256 * MIB);
+        let greedy = governor.reserve(Pool::Backlogs, Tenant(1));
+        greedy.force(greedy_bytes);
+        let _modest = Vec::from_iter((2..300).map(|key| {
+            let memory = governor.reserve(Pool::Backlogs, Tenant(key));
+            (memory.grow(2 * MIB), memory)
+        }));
+        assert!(governor.held_bytes(Pool::Backlogs) <= most_bytes);
+    }
+}
+
 /// A new owner must keep every receipt, however many it inherits.
 #[test]
 fn receipts_that_one_key_inherits_leave_another_room_for_a_thirtieth_of_the_pool() {
