@@ -216,7 +216,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | A node of 1 GiB has 682 reads of records under way, where it had 1,792, and a very large read takes more round trips. While memory is tight, queries are charged for nearly all that they pin | [scattered_reads_fill_memory](bugs/scattered_reads_fill_memory.md) |
 | Limit | That is now 224 reads of records and 128 of blocks on 1 GiB, and nodes of up to 6 GiB have fewer than before. Under 2 GiB a large cold search takes two to eight times the round trips. Under 1 GiB the pools are smaller, and under 200 MiB a node does not start | [small_nodes_pass_their_limit](bugs/small_nodes_pass_their_limit.md), [scattered_reads_fill_memory](bugs/scattered_reads_fill_memory.md) |
 | Limit | A node with an empty cache is short of memory sooner. Very long strings and highlights are charged more, and a partial write by filter does fewer rows on a small node | [cache_fills_a_full_node](bugs/cache_fills_a_full_node.md), [errors_quote_long_strings](bugs/errors_quote_long_strings.md), [highlights_copy_the_score](bugs/highlights_copy_the_score.md), [partial_write_too_large](bugs/partial_write_too_large.md) |
-| Limit | Deep pages over many segments, and long shortlists, are charged more. A node that cannot hold an earlier owner's last entry collects nothing in that namespace | [uncharged_lists_add_up](bugs/uncharged_lists_add_up.md), [old_entry_fills_a_small_node](bugs/old_entry_fills_a_small_node.md) |
+| Limit | Deep pages over many segments, and long shortlists, are charged more. An overfull pool of backlogs spares modest keys only until about 16 have their part | [uncharged_lists_add_up](bugs/uncharged_lists_add_up.md), [modest_keys_fill_the_node](bugs/modest_keys_fill_the_node.md) |
 | Time | A merge can be begun again when a smaller indexer joins | [job_outgrows_a_late_indexer](bugs/job_outgrows_a_late_indexer.md) |
 | Requests | A commit or an opening reads uncached ids a window at a time, in more round trips, and large ones take turns | [scattered_ids_fill_memory](bugs/scattered_ids_fill_memory.md) |
 | Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |

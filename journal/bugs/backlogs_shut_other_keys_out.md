@@ -18,8 +18,10 @@ A key may have a sixty-fourth of that pool whatever others hold, as it may of th
 
 ## Cost
 
-Each key can go that far beyond a full pool, which is 4 MiB on 1 GiB.
+Each key can go that far beyond a full pool, which is 4 MiB on 1 GiB, until all of them together have a quarter of the pool.
 
 ## Attempts to break it
 
 The test fails with the fix undone. In the first case, and in three like it, the other tenant's writes now succeed.
+
+Someone else found that at first nothing bounded that sum, so that [300 keys made a node short of memory](modest_keys_fill_the_node.md).

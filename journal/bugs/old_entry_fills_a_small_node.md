@@ -18,8 +18,8 @@ It asks for room as they do, and the check fails for now if there is none.
 
 ## Cost
 
-A node that can never hold such an entry collects nothing in that namespace, which waits for a larger owner.
+None that lasts. At first, a node that could never hold such an entry [did not collect it](small_owner_collects_nothing.md).
 
 ## Attempts to break it
 
-The test fails on a build of `384653b0`, whose node takes 291 MiB. With an entry of 110 MB, a real node peaked at 265 MiB without the fix and at 157 with it. Nobody else has tried to break it.
+The test fails on a build of `384653b0`, whose node takes 291 MiB. With an entry of 110 MB, a real node peaked at 265 MiB without the fix and at 157 with it. Someone else then found that deleted rows stayed, as above.

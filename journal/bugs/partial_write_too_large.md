@@ -23,3 +23,5 @@ It takes more calls on a small node. On 1 GiB, one call deletes at most 262,144 
 ## Attempts to break it
 
 The test fails with the fix undone. The first case now deletes 262,144 rows a call. A filter that matched one row in fifty, and a partial patch, were applied too, and the node's peak was 581 MiB.
+
+Someone else repeated a partial delete and a partial patch of 108,000 string ids on a node of 256 MiB, with a few rows of 40 KB among the patched ones. They took 3 and 7 calls. After each, a count agreed with the rows affected, and `rows_remaining` was true exactly while rows remained.

@@ -34,3 +34,5 @@ One key's cold deletes in 16 namespaces of a million ids made another tenant's 1
 
 So turns are now shared among keys, those of queries too. The next goes to the key that holds least, and while one key has them all, one more is kept for the others. The test fails without that turn.
 In the same attack the other tenant's deletes then took 0.7 s, and 0.5 s alone.
+
+Someone else had 30 clients of six keys hang up on 1,075 cold exact searches, at random moments, on a node of 512 MiB. Afterwards no memory was reserved, four such searches at once were answered, and an answer was as before. Turns for ids, which have the same code, were only read.

@@ -30,3 +30,6 @@ After those, on development builds and a very busy machine, three rounds of the 
 Two runs of crowds of heavy requests over four million rows peaked at 246 and 218 MiB on 256. Someone else found that ordinary use now passes on 256 and 512 MiB.
 
 **At 256 MiB the margin is thin.** It rests on a watch that looks 20 times a second, and under those attacks such a node refuses nearly every heavy request.
+
+Someone else sent 16 cold queries to real nodes of 8 GiB, 1 GiB and 256 MiB: vector searches, orders, a glob, a text search and a sum, over up to four million rows. Every answer was the same on each, but that the smallest node gave three a 413: 300 rows with vectors of 4,096 dimensions, and pages of 5,000 and 10,000 rows.
+By reading, `freshet dev` now does not start if its nodes' shares are under 200 MiB each, as with three nodes on a machine of under 800 MiB.

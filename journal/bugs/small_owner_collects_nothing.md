@@ -1,0 +1,26 @@
+# Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_end_of_an_entry_shows_its_own_claim_and_no_other` in `crates/storage/src/log/entry.rs`
+
+## How it showed
+
+A node of 4 GiB took one write of 125 MB, and was killed once that was indexed. Its successor had 256 MiB, and deleted the namespace. With a grace period of 8 s, the entry and all its rows were still in the bucket a minute later.
+
+## Cause
+
+An owner holds the last entry of each earlier epoch against its head before it collects what it inherited. [That read asks for room](old_entry_fills_a_small_node.md), and so failed every time.
+
+## Fix
+
+The check needs only the entry's claim, which is stored last. Of an entry of over 64 KiB it first reads the last 16 bytes. If they have the head's claim, the whole entry could not have spoken against the head, whether it is sound or damaged.
+Otherwise it is read whole, as before, so a head is still ruled out only by an entry whose checksum holds. The format is unchanged.
+
+## Cost
+
+One more small read where the end does not show the claim. A node that cannot hold such an entry still collects no orphan in that namespace. That takes an entry that is damaged or foreign, or a compressed one in which the claim's random bytes happen to repeat earlier ones.
+
+## Attempts to break it
+
+The first test fails on a build without the fix. In the first case the entry is now gone 18 s after the deletion, and the node's peak is 53 MiB, where it was 171. The second test has plain and compressed entries with claims of every encoded length. No real process was given a large compressed or foreign entry.
