@@ -24,4 +24,4 @@ A node whose cache is empty is tight, and short, up to 136 MiB sooner on 1 GiB.
 
 The test fails with the fix undone. The attack was run again, with its searches beginning at 720 MiB, since the node no longer came near the 900 that it waited for. The peak was 898 MiB.
 
-Someone else sent a few small writes and searches to nodes of 200 MiB to 64 GiB, with empty caches of up to seven eighths of their memory. None was refused, and no node was short of memory. Followers, and a full cache of that size, were not tried.
+Someone else sent a few small writes and searches to nodes of 200 MiB to 64 GiB, with empty caches of up to seven eighths of their memory. None was refused, and no node was short of memory. Nodes of 256 MiB and 1 GiB followed a small namespace too. A full cache of that size was not tried.

@@ -23,4 +23,4 @@ One more small read where the end does not show the claim. A node that cannot ho
 
 ## Attempts to break it
 
-The first test fails on a build without the fix. In the first case the entry is now gone 18 s after the deletion, and the node's peak is 53 MiB, where it was 171. The second test has plain and compressed entries with claims of every encoded length. No real process was given a large compressed or foreign entry.
+The first test fails on a build without the fix. In the first case the entry is now gone 18 s after the deletion, and the node's peak is 53 MiB, where it was 171. The second test has plain and compressed entries with claims of every encoded length. A real node also collected an entry of 126 MB that was compressed to 0.5 MB. None was given a large foreign entry.
