@@ -34,7 +34,7 @@ In an upgraded cluster, a request to a name that was never used takes one listin
 
 ## What failed
 
-A request that waits for the listing was built on the branch `claim-lists`, and closes what is left. A first write took 2.59 s for 1.39 s, and a 404 4.6 s for 0.19 s. Two fault tests of copies failed, and while listings were refused no namespace could be created or taken over.
+A request that waits for the listing was built, and closes what is left. A first write took 2.59 s for 1.39 s, and a 404 4.6 s for 0.19 s. Two fault tests of copies failed, and while listings were refused no namespace could be created or taken over.
 [wrong_head](wrong_head.md#what-failed) names the tests, has the other figures, and says why a listing in the background and an earlier census were left out too.
 
 An earlier form listed only for unused names. It too breaks the promise that no write or query lists the bucket, and adds a round trip to every 404 and first write, against a loss of three particular objects at once. The condition is `may_lack_floor` in `Registry::acquire`.

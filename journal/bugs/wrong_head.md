@@ -38,7 +38,7 @@ A namespace of an earlier build has no floor until this build first opens it, an
 
 ## What failed
 
-A claim that waits for the listing was built, on the branch `claim-lists`. The listing starts before the head is read, the claim runs beside it, and a handover makes none.
+A claim that waits for the listing was built. The listing starts before the head is read, the claim runs beside it, and a handover makes none.
 Both expected failures, this one and that of [missing_head](missing_head.md), then passed. These are from the simulation, with 100-200 ms to the bucket and ten times that for a listing.
 They are medians of nine seeds, or of three for cold queries. The last two rows are single runs.
 
@@ -63,10 +63,10 @@ Beside the one that asserts that nothing is listed, seven scenarios failed:
 
 The tests of real processes were not run with it. One of them has a takeover succeed while listings take hours, which it cannot pass.
 
-A listing in the background after every claim and every 404 was built too, on the branch `background-lists`. In the simulation it gave a 500 five seconds after the first request, in each of six cases.
+A listing in the background after every claim and every 404 was built too. In the simulation it gave a 500 five seconds after the first request, in each of six cases.
 It was left out because it breaks, in everyday use, the promise that no write, query or takeover lists the bucket, and still leaves this bug. Three sound tests would have had to change.
 
-Heads are put back while every process is stopped, so a census at once after a full stop was built as well, on the branch `early-census`, with sweeps that come sooner after a restart. No request lists there.
+Heads are put back while every process is stopped, so a census at once after a full stop was built as well, with sweeps that come sooner after a restart. No request lists there.
 In the simulation it gave a 500 about a minute after the start, in the same six cases. But it reads every head, and so fails `a_released_namespace_costs_no_request_until_its_purge_is_due`, which allows no request for 500 s after a restart.
 That test is sound and the bug would stay open, so this too was left out. The guide has operators run `verify` before they start, which finds the same.
 
