@@ -27,6 +27,8 @@ Nothing that only a head records is shown until the floor has reached it.
 
 All six tests failed without the fix. The first two are the cases that first showed it.
 
+At first that copy waited until the floor's write gave up, even in an outage. It now stops as other requests do, and `a_copy_stops_waiting_for_its_first_floor_in_an_outage` fails without that.
+
 A head of `2dae3d4` has no floor, and is shown at once, as before. That is part of [what is left of a wrong head](wrong_head.md).
 
 ## Cost

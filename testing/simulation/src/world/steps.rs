@@ -227,6 +227,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: true })
     }
 
+    /// Holds those swaps up instead, likewise.
+    pub fn hold_floor_swaps(self: &Arc<Self>, sender: usize, key: &str) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::FloorWrite], Some(key.into()));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Lets its reads and swaps of floors take effect, and loses their replies, likewise.
     pub fn lose_floor_replies(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Floor];

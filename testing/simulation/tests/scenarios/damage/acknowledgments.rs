@@ -190,6 +190,29 @@ fn nor_is_the_resend_of_a_copy() {
     });
 }
 
+/// The outage begins when the copy has nothing left to wait for but the new name's first floor.
+#[test]
+fn a_copy_stops_waiting_for_its_first_floor_in_an_outage() {
+    tell_afresh(async |rig| {
+        rig.append("source", 0..1).await;
+        rig.index("source").await;
+        let _held = rig.world.hold_floor_swaps(NODE, FLOOR);
+        let body = json!({"branch_from_namespace": "source"}).to_string();
+        let request = http::Request::post("/v2/namespaces/tenant").body(body.into()).unwrap();
+        let (node, computer) = (rig.fleet.node(NODE).unwrap(), rig.fleet.computer(NODE).unwrap());
+        let reply = computer.host().spawn(async move { node.handle(request).await });
+        let mut reply = std::pin::pin!(reply);
+        tokio::time::timeout(ms(1_500), &mut reply).await.unwrap_err();
+        let _outage = rig.world.sever(Place::Processes, Place::Bucket);
+        let began = rig.world.now();
+        let reply = reply.await;
+        let waited = rig.world.now() - began;
+        assert!(reply.status() == 503 && String::from_utf8_lossy(reply.body()).contains("floor"));
+        // An outage is three seconds of silence, and a waiting request looks twice a second.
+        assert!(waited <= ms(3_500), "{waited:?}");
+    });
+}
+
 /// Its first owner stored the entry, and died before it could raise the floor.
 #[test]
 fn the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged() {
