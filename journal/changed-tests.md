@@ -88,10 +88,6 @@ These are the changes since `2dae3d4`.
 | the tests of deadly requests do not count time spent waiting for a core | A load or an index had 600 s. It now has 600 s beside the time in which a thread of the node or the indexer was ready to run and did not, and at most 6,000 s | As strict about memory, which is what these tests are for, and about time where cores are free, by reading. On a full machine the limit is up to ten times longer, and one waiting thread of either process stretches it. Work that never ends still fails the test, but may take 100 minutes to. A third reading found it looser, and **it was undone**. The old limit did depend on the machine, but the new one was never shorter, and a process whose own threads crowd its cores stretched it too. The tests have 600 s again, and can fail on a machine with many times more work than cores |
 | the simulation's client of followers knows the new way in which one forwards | A follower that has lost its snapshot says so, where it used to name the owner. The client counts both as refusals | As strict, by reading: both places that give that reason used to name the owner, which was the same refusal, and the router takes both to the owner. No other error is excused. A third reading agrees |
 | legal indexes have version 5 | One number, and a comment | As strict, by reading: both versions are still pinned. A second reader agrees, and saw indexes of version 4 rebuilt |
-| Test five promises that had no test of their own; Show that a listing is held too long (not marked as changes of tests) | The test of an export that meets a new type, and that of a listing of very many deleted namespaces, share their setups with new tests. Their steps and assertions are meant to be the same | Not yet checked by anyone else |
-| the tests of deadly requests do not count time spent waiting for a core | A load or an index had 600 s. It now has 600 s beside the time in which a thread of the node or the indexer was ready to run and did not, and at most 6,000 s | As strict about memory, which is what these tests are for, and about time where cores are free, by reading. On a full machine the limit is up to ten times longer, and one waiting thread of either process stretches it. Work that never ends still fails the test, but may take 100 minutes to |
-| the simulation's client of followers knows the new way in which one forwards | A follower that has lost its snapshot says so, where it used to name the owner. The client counts both as refusals | As strict, by reading: both places that give that reason used to name the owner, which was the same refusal, and the router takes both to the owner. No other error is excused |
-| legal indexes have version 5 | One number, and a comment | As strict, by reading: both versions are still pinned |
 | Test five promises that had no test of their own; Show that a listing is held too long (not marked as changes of tests) | The test of an export that meets a new type, and that of a listing of very many deleted namespaces, share their setups with new tests. Their steps and assertions are meant to be the same | As strict, by a second reading. The export still meets the same two writes after its first line, must fail with the same words on its standard error, and has its output refused by the import. Those words must now also be valid UTF-8. The listing has the same 40,000 names, latency and two assertions. Neither was run for this reading |
 | a probe may read the pulse | Reads of pulses were among the requests of which there had to be none. There may now be two for each probe, and still none without a probe | As strict, by reading: with no probe the bound is still zero, and the other counts are the same |
 | the waiter that nobody may overtake wants a whole turn | The waiter asks for all that came free, where it asked for an eighth | As strict about overtaking, by reading: the assertions are the same, and a smaller waiter now leaves room that a newcomer may have |

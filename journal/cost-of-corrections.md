@@ -244,6 +244,8 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | On Azure and Google, the batches of a large deletion follow one another, where up to four or ten ran at once. The time that this adds was not measured | [large_deletions_time_out](bugs/large_deletions_time_out.md) |
 | Availability | Deleting a namespace that is damaged or set aside takes a listing and a read of its backlog, and gets a 503 for up to five minutes if those fail | [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
 | Requests | A GET and a PUT in each hour that has dead pulses | [sleeper_loses_its_pulse](bugs/sleeper_loses_its_pulse.md) |
+| Availability | A deletion no longer excuses a foreign entry that it did not see, once its node has stopped in good order | [copy_deletes_our_entries](bugs/copy_deletes_our_entries.md) |
+| Availability | If a seal is lost, a deposed owner writes in its place, and the namespace moves again before that entry is collected, it needs the manual repair | [entries_behind_a_copys_seal](bugs/entries_behind_a_copys_seal.md) |
 | Requests | A claim makes one more GET, beside its swap | [wrong_head](bugs/wrong_head.md) |
 | Requests | While deletions fail, a collector's pass makes up to 32 failed calls where it made one | [one_key_holds_up_collection](bugs/one_key_holds_up_collection.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 246: 13 open, 17 partly fixed, 215 fixed, 1 refuted.
+There are 248: 13 open, 18 partly fixed, 216 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -22,6 +22,7 @@ There are 246: 13 open, 17 partly fixed, 215 fixed, 1 refuted.
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [evicted_witnesses_forget](evicted_witnesses_forget.md) | partly fixed | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
+| [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [listing_takes_too_long](listing_takes_too_long.md) | open | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
@@ -40,10 +41,12 @@ There are 246: 13 open, 17 partly fixed, 215 fixed, 1 refuted.
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
+| [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
 | [damaged_put](damaged_put.md) | fixed | lost data | A PUT that was damaged on its way was saved and acknowledged |
 | [data_folder_loses_files](data_folder_loses_files.md) | fixed | lost data | `freshet dev` and `freshet emulator` deleted and overwrote other programs' files in their `--data` folder |
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
+| [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
@@ -165,7 +168,6 @@ There are 246: 13 open, 17 partly fixed, 215 fixed, 1 refuted.
 | [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
-| [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |

@@ -1,8 +1,9 @@
 # A deletion did not repair another cluster's entry that it could not read, or that landed later
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Test:** `so_it_does_if_the_deletion_does_not_meet_that_entry` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Left:** If another cluster's entry lands in a deleted namespace's log, and the node that deleted it has since stopped in good order, the head is taken for a copy's. Requests to that name then get a 500 until the guide's manual repair, and nothing is lost. `so_it_does_if_that_entry_lands_after_the_node_has_stopped` is expected to fail.
 
 ## How it showed
 
@@ -23,9 +24,9 @@ The test failed without the fix, and passes with it. It also lands the entry bef
 ## Cost
 
 A head that was ever deleted has one more optional field, which earlier builds keep. A listing that meets such an entry reads the roster.
-After an adoption, earlier deletions count only if they saw the entry, as before. A copy that runs under the same name without being adopted has the same id, so its deleted head and floor would get our entries collected.
+After an adoption, earlier deletions count only if they saw the entry, as before. A listing also needs the pulse of the node that deleted, for the reason below.
 A foreign object that no deletion covers [still needs the manual repair](ruled_out_cannot_be_deleted.md).
 
 ## Attempts to break it
 
-None by anyone else yet.
+A copy that runs without being adopted has the same id. Someone else staged that, and [its deleted head and floor got our entries collected](copy_deletes_our_entries.md). The fix for that brought back the case that is left.

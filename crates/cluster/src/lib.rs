@@ -27,8 +27,8 @@ pub use errors::{JoinError, NoProof};
 pub use features::{FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
 pub use process::{
-    AdoptError, Adoption, Cluster, adopt, is_roster_behind_floor, is_roster_from_before_adoption,
-    retire_pulses,
+    AdoptError, Adoption, Cluster, PulseMark, adopt, is_roster_behind_floor,
+    is_roster_from_before_adoption, retire_pulses,
 };
 pub use roster::{
     CORRECTIONS, HEADS_PREFIX, Incarnation, Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY,

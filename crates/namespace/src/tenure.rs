@@ -254,6 +254,12 @@ impl Tenure {
         Err(no_longer_owner())
     }
 
+    /// Whether the claim that began this tenure found an earlier epoch's log to end at `slot`.
+    pub(crate) fn has_sealed(&self, slot: Position) -> bool {
+        let is_end = |end| slot == end || slot > end && slot == slot.epoch.start();
+        slot.epoch < self.epoch && self.inherited_end.is_some_and(is_end)
+    }
+
     /// Whether the swap of a handover may have been sent.
     pub fn is_in_overlap(&self) -> bool {
         self.overlap.get().is_some()

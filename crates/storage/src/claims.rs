@@ -131,6 +131,11 @@ impl Claims {
         end.slot.0 > 0 && later.find_map(|it| it.inherited_end).is_some_and(|found| found < end)
     }
 
+    /// Whether a later owner found the log of the slot's epoch to end just there, and so left a seal.
+    pub(crate) fn have_sealed(&self, slot: Position) -> bool {
+        self.rule_out(slot.next()) && !self.rule_out(slot)
+    }
+
     /// A fresh id for an object of the latest claim's owner, which has applied the log up to `applied`.
     pub fn object_id(&self, applied: Position, token: u128) -> ObjectId {
         let Some(stamp) = self.stamp() else { return applied.epoch.object_id(token) };

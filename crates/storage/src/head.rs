@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
-use freshet_cluster::Incarnation;
+use freshet_cluster::{Incarnation, PulseMark};
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
 use freshet_host::planted;
@@ -134,6 +134,9 @@ pub enum Aspect {
 pub struct Deletion {
     /// See [`freshet_cluster::Roster::cluster_id`].
     pub cluster: u64,
+    /// That of the process which deleted it. A copy that was never adopted has the same id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pulse: Option<PulseMark>,
     /// The end of the log.
     pub end: Position,
 }

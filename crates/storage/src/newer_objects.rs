@@ -4,12 +4,13 @@
 //! published. But its id [shows](crate::claims) who made it, and how far the log had come by then. A true
 //! orphan's entries are still in the log, or the head has passed them. If neither is so, the head is not
 //! the latest, and the object may be all that is left of acknowledged writes. The same goes for the log
-//! of an epoch that the head has not reached, or that another claim began.
+//! of an epoch that the head has not reached, or that another claim began, and for an entry in a slot that
+//! one of the head's claims sealed.
 //!
 //! A slot that the head's own history has filled is different. No forgotten owner's entry can have been
 //! there, so another claim's has taken the place of garbage, unless the head and its floor are both
 //! another cluster's. So it is excused only if the epoch's first entry fits the head, if the namespace
-//! has since been deleted in this cluster, or if the owner that deleted it had
+//! is shown to have been deleted in this very store, or if the owner that deleted it had
 //! [met such an entry](has_foreign_entry) in its own log.
 
 use std::collections::BTreeMap;
@@ -24,8 +25,10 @@ use futures::future::try_join_all;
 use crate::claims::{Claims, Provenance};
 use crate::errors::{damaged, report_damage, unreachable};
 use crate::floor::{Floor, SavedFloor};
-use crate::head::{Head, SavedHead};
-use crate::log::{Record, Room, SEAL_BYTES, ends_with_claim, read_record, read_record_within};
+use crate::head::{Deletion, Head, SavedHead};
+use crate::log::{
+    Entry, Record, Room, SEAL_BYTES, ends_with_claim, read_record, read_record_within,
+};
 use crate::old_entries::OldEntries;
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position, Slot};
@@ -149,7 +152,8 @@ pub(crate) async fn find_newer(
     judge_entries(host, bucket, name, head, &entries, room).await
 }
 
-/// Holds the last of each epoch's `entries`, which are in order and have their sizes, against the claims of `head`.
+/// Holds some of the `entries`, which are in order and have their sizes, against the claims of `head`: each
+/// epoch's last, and any in the place of a seal.
 async fn judge_entries(
     host: &Host,
     bucket: &Bucket,
@@ -158,6 +162,11 @@ async fn judge_entries(
     entries: &[(Position, u64)],
     room: &Room,
 ) -> Result<Option<Part>, Error> {
+    for &(sealed, _) in entries.iter().filter(|(slot, _)| head.claims.have_sealed(*slot)) {
+        if holds_entry(host, bucket, name, sealed, room, |_| true).await? {
+            return Ok(Some(Part::Log(sealed)));
+        }
+    }
     let is_foreign = |(position, bytes): (Position, u64)| async move {
         // A larger node may have written more than this one can hold, which must not stop collection.
         if let Some(stamp) = head.claims.stamp_of(position.epoch)
@@ -182,13 +191,14 @@ async fn judge_entries(
     Ok(None)
 }
 
-/// Whether `head` has filled the slot, and has then been deleted in this very cluster.
+/// Whether `head` has filled the slot, and has then been deleted in this very cluster, and not in a copy.
 async fn was_deleted_here(bucket: &Bucket, head: &Head, slot: Position) -> Result<bool, Error> {
     let deletion = head.deletion.filter(|it| slot < it.end && head.has_filled(slot));
-    let Some(deletion) = deletion else { return Ok(false) };
+    let Some(Deletion { cluster, pulse: Some(pulse), .. }) = deletion else { return Ok(false) };
     let roster = bucket.get(ROSTER_KEY).await.map_err(unreachable)?;
     let roster = roster.and_then(|it| envelope::decode::<Roster>(&it.body).ok());
-    Ok(roster.is_some_and(|roster| roster.cluster_id() == deletion.cluster))
+    Ok(roster.is_some_and(|roster| roster.cluster_id() == cluster)
+        && pulse.is_in(bucket).await.map_err(unreachable)?)
 }
 
 /// Whether a listing would hold any of an owner's own `entries`, which are in order, against its `claims`.
@@ -214,12 +224,23 @@ async fn is_foreign(
     (position, claims): (Position, &Claims),
     room: &Room,
 ) -> Result<bool, Error> {
+    // A misplaced entry of an earlier build says nothing against the head.
+    let is_other = |entry: &Entry| entry.check_claim(name, claims, &OldEntries::default()).is_err();
+    holds_entry(host, bucket, name, position, room, is_other).await
+}
+
+/// Whether the slot holds an entry that `is_meant`.
+async fn holds_entry(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    room: &Room,
+    is_meant: impl Fn(&Entry) -> bool + Copy,
+) -> Result<bool, Error> {
     let read = || async move {
         match read_record_within(host, bucket, name, position, room).await {
-            // A misplaced entry of an earlier build says nothing against the head.
-            Ok(Some(Record::Entry(entry))) => {
-                Ok(entry.check_claim(name, claims, &OldEntries::default()).is_err())
-            }
+            Ok(Some(Record::Entry(entry))) => Ok(is_meant(&entry)),
             Ok(_) | Err(Error::Damaged(_)) => Ok(false),
             Err(error) => Err(error),
         }

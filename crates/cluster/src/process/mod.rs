@@ -33,7 +33,7 @@ use tokio::sync::watch;
 pub use self::adoption::{AdoptError, Adoption, adopt};
 use self::messages::{Reply, Request};
 use self::pulse::Pulse;
-pub use self::pulse::retire_pulses;
+pub use self::pulse::{PulseMark, retire_pulses};
 pub use self::roster_floor::{is_roster_behind_floor, is_roster_from_before_adoption};
 use self::state::{Shared, Trust};
 use crate::peer_clocks::MAX_READING_AGE;
@@ -144,6 +144,11 @@ impl Cluster {
     /// endpoint may lead to a copy of the bucket, and what was just written may be only there.
     pub async fn is_on_same_store(&self) -> Result<bool, Unreachable> {
         pulse::check(&self.shared).await
+    }
+
+    /// How far this process's pulse is known to have come.
+    pub fn pulse_mark(&self) -> PulseMark {
+        PulseMark::latest(&self.shared)
     }
 
     /// Returns once a rollback of the roster to before `version` would be noticed by every member.

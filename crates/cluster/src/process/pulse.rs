@@ -64,6 +64,27 @@ pub(super) fn key(token: u64) -> String {
     format!("{PULSES_PREFIX}{token:016x}")
 }
 
+/// How far one process's pulse had come: its token and its count. Unlike the roster's secret, it tells
+/// the store on which that process ran from a copy that was made earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PulseMark(u64, u64);
+
+impl PulseMark {
+    pub(super) fn latest(shared: &Shared) -> Self {
+        Self(shared.first_token, shared.lock().0.pulse.saved)
+    }
+
+    /// Whether `bucket` shows that the pulse came this far there. It no longer does once the process has
+    /// stopped in good order.
+    pub async fn is_in(self, bucket: &Bucket) -> Result<bool, Unreachable> {
+        let Self(token, count) = self;
+        match bucket.get(&key(token)).await? {
+            Some(it) => Ok(envelope::decode::<Beat>(&it.body).is_ok_and(|it| it.count >= count)),
+            None => retired_pulses::has(bucket, &key(token), count).await,
+        }
+    }
+}
+
 /// What a process knows of its own object.
 #[derive(Default)]
 pub(super) struct Pulse {
@@ -115,10 +136,11 @@ impl Pulse {
                 None if self.tag.is_none() => saved,
                 None => {
                     shared.miss_pulse();
+                    let is_retired = || retired_pulses::has(&shared.bucket, &key, saved);
                     match ask_peers(shared).await {
                         Some(Verdict::SameStore { .. }) => saved,
                         Some(Verdict::OtherStore) => continue,
-                        None if retired_pulses::has(&shared.bucket, &key, saved).await => saved,
+                        None if is_retired().await.unwrap_or(false) => saved,
                         None => {
                             reader::report(MISSING);
                             return Ok(());

@@ -37,9 +37,9 @@ pub(super) async fn add(bucket: &Bucket, pulses: Vec<(String, u64)>) -> Result<(
     }
 }
 
-/// Whether the pulse at `key` is seen to have been deleted with a count of at least `saved`.
-pub(super) async fn has(bucket: &Bucket, key: &str, saved: u64) -> bool {
-    let Ok(Some(found)) = bucket.get_once(RETIRED_PULSES_KEY).await else { return false };
-    envelope::decode::<RetiredPulses>(&found.body)
-        .is_ok_and(|it| it.counts.iter().any(|(retired, count)| retired == key && *count >= saved))
+/// Whether the pulse at `key` was deleted with a count of at least `saved`.
+pub(super) async fn has(bucket: &Bucket, key: &str, saved: u64) -> Result<bool, Unreachable> {
+    let Some(found) = bucket.get_once(RETIRED_PULSES_KEY).await? else { return Ok(false) };
+    Ok(envelope::decode::<RetiredPulses>(&found.body)
+        .is_ok_and(|it| it.counts.iter().any(|(retired, count)| retired == key && *count >= saved)))
 }

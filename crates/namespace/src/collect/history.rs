@@ -71,6 +71,8 @@ impl History {
         let Tenure { context, name, claims, .. } = &*self.tenure;
         let (host, bucket) = (&context.host, &context.bucket);
         let room = &Room::new(host, &context.memory);
+        // An entry there came after our claim. The bucket lost the seal, and a deposed owner wrote on.
+        let is_replayed = |it| is_replayed(it) || self.tenure.has_sealed(it);
         let checked =
             check_none_is_newer(host, bucket, name, (head, listed), is_replayed, room).await;
         if let Err(damage @ Error::Damaged(_)) = &checked {

@@ -43,6 +43,11 @@ fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
         };
         let (attempt, ()) = tokio::join!(late_write, succeed(client, other, READ));
         assert!(!is_answered(&attempt), "its successor never reads that entry");
+        // Nor does the listing before its first collection hold the entry against its head.
+        succeed(client, other, Operation::Delete).await;
+        sleep(SWEEPING_TIME * 3).await;
+        assert!(world.storage.read(&slot(NAME, 1, 0)).is_none(), "the log was not collected");
+        succeed(client, other, READ).await;
     });
 }
 

@@ -3,6 +3,7 @@
 
 use freshet_storage::claims::MAX_CLAIMS;
 use freshet_storage::head::HeadSummary;
+use freshet_storage::log::SEAL_BYTES;
 
 use super::*;
 
@@ -303,6 +304,142 @@ fn so_it_does_if_the_deletion_does_not_meet_that_entry() {
                 check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
             });
         }
+    }
+}
+
+/// A process that stops in good order takes its pulse with it.
+#[test]
+#[should_panic(expected = "known bug deletion_misses_foreign_entry")]
+fn so_it_does_if_that_entry_lands_after_the_node_has_stopped() {
+    let key = slot(NAME, 1, 0);
+    let other = super::log::entry_of_another_cluster(&key);
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..1).await;
+        assert_eq!(rig.delete(NAME).await, 200);
+        rig.fleet.stop(NODE).await;
+        rig.kill_all_and_let_requests_land().await;
+        rig.replace(&key, other);
+        assert!(rig.damage().await.is_empty(), "known bug deletion_misses_foreign_entry");
+    });
+}
+
+/// Such a copy has our secret. Either side may be the one whose processes ran on while it was made.
+#[test]
+fn the_deleted_head_and_floor_of_an_unadopted_copy_get_no_entry_collected() {
+    for is_deleter_older in [false, true] {
+        let delete = async |rig: &Rig| {
+            rig.append(NAME, 10..14).await;
+            assert_eq!(rig.delete(NAME).await, 200);
+            rig.objects()
+        };
+        let (common, mut other) = tell_afresh(async |rig| {
+            rig.kill_indexer();
+            let common = rig.objects();
+            sleep(ms(2_000)).await;
+            (common, delete(rig).await)
+        });
+        let without_indexer = |plan: &mut Plan| plan.indexers = 0;
+        if !is_deleter_older {
+            other = tell_adjusted(7, &common, without_indexer, delete).unwrap();
+        }
+        let told = tell_adjusted(8, &common, without_indexer, async |rig| {
+            rig.append(NAME, 0..3).await;
+            let expected = rig.rows(NAME).await;
+            rig.kill_all_and_let_requests_land().await;
+            let (exact, before) = (rig.objects(), rig.keys("namespaces/"));
+            for key in [HEAD, FLOOR, "names/tenant"] {
+                rig.replace(key, Some(other[key].clone()));
+            }
+            rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            assert!(rig.keys("namespaces/").is_superset(&before), "entries were collected");
+            assert_eq!(rig.rows(NAME).await, Err(500));
+
+            // The guide's steps, where the wrong head's owner has sealed a longer log than ours.
+            rig.kill_all_and_let_requests_land().await;
+            for key in [HEAD, FLOOR] {
+                rig.replace(key, Some(exact[key].clone()));
+            }
+            assert!(rig.damage().await.iter().any(|it| it.contains("is missing")));
+            assert_eq!(rig.replace(&slot(NAME, 1, 4), None).unwrap().len() as u64, SEAL_BYTES);
+            move_out_what_verify_names(rig).await;
+            rig.restart_node().await;
+            check_repaired(rig, expected).await;
+        });
+        told.unwrap();
+    }
+}
+
+/// Our entries have the stamp of a claim that the copy shares. Its next owner sealed the log before them.
+#[test]
+fn the_head_and_floor_of_a_copy_that_was_made_within_our_epoch_get_no_entry_collected() {
+    for is_deleted in [true, false] {
+        let begin = async |rig: &Rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..1).await;
+            rig.objects()
+        };
+        let other = tell_from(7, &tell_afresh(begin), async |rig| {
+            rig.append(NAME, 10..11).await;
+            rig.index(NAME).await;
+            if is_deleted {
+                assert_eq!(rig.delete(NAME).await, 200);
+            }
+            rig.objects()
+        });
+        let other = other.unwrap();
+        tell_afresh(async |rig| {
+            begin(rig).await;
+            rig.append(NAME, 1..4).await;
+            rig.kill_all_and_let_requests_land().await;
+            for (key, body) in other.iter().filter(|(key, _)| key.contains(NAME)) {
+                if !key.contains("/log/") {
+                    rig.replace(key, Some(body.clone()));
+                }
+            }
+            rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            let is_kept = |place| rig.world.storage.read(&slot(NAME, 1, place)).is_some();
+            assert!((0..4).all(is_kept), "entries were collected");
+            assert_eq!(rig.rows(NAME).await, Err(500));
+            assert!(rig.damage().await.iter().any(|it| it.contains("rules out")));
+        });
+    }
+}
+
+/// Only the true head says that the namespace is read-only. Where the name is started anew, the bucket
+/// holds the same as in the next test: a head, its floor, its entry, and another claim's segment.
+#[test]
+fn a_deletion_through_a_head_that_is_ruled_out_does_not_pass_over_a_hold() {
+    for is_started_anew in [true, false] {
+        tell_afresh(async |rig| {
+            rig.append(NAME, 0..1).await;
+            rig.index(NAME).await;
+            let older = rig.objects();
+            rig.append(NAME, 1..2).await;
+            rig.index(NAME).await;
+            assert_eq!(rig.set_read_only(NAME, true).await, 200);
+            let expected = rig.rows(NAME).await;
+            rig.kill_all_and_let_requests_land().await;
+            let exact = rig.objects();
+            for key in [HEAD, FLOOR, "names/tenant"] {
+                rig.replace(key, older.get(key).filter(|_| !is_started_anew).cloned());
+            }
+            let unswept = rig.world.refuse_listings(NODE);
+            rig.restart_node().await;
+            rig.append(NAME, 5..6).await;
+            drop(unswept);
+            rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            let status = rig.delete(NAME).await;
+            rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            let mut segments = exact.keys().filter(|key| key.contains("/segments/"));
+            let is_kept = segments.all(|key| rig.world.storage.read(key).is_some());
+            assert_eq!((status, is_kept), (500, true));
+            follow_the_guide(rig, &exact, true).await;
+            assert_eq!(rig.rows(NAME).await, expected);
+        });
     }
 }
 
