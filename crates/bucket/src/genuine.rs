@@ -128,6 +128,7 @@ impl HttpService for CheckedClient {
             uncommitted::ask_for(&mut request).map_err(failure)?;
             self.signer.sign_again(&mut request).await.map_err(failure)?;
         }
+        let may_be_typed = has_extension(request.uri().path());
         let response = self.client.execute(request).await?;
         expected.inspect(|expected| expected.note(response.headers()));
         let Some(call) = call else { return Ok(response) };
@@ -141,8 +142,10 @@ impl HttpService for CheckedClient {
         if lists_uncommitted && let Ok(listing) = std::str::from_utf8(&body) {
             body = uncommitted::complete(listing).into();
         }
-        let is_damaged =
-            call == Call::Get && status == 200 && is_damaged_object(&head.headers, &body);
+        let is_damaged = call == Call::Get
+            && status == 200
+            && may_be_typed
+            && is_damaged_object(&head.headers, &body);
         if is_damaged || self.dialect.accepts(call, status.as_u16(), has_tag, &body) {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
@@ -211,6 +214,12 @@ fn is_object(response: &HttpResponse) -> bool {
 /// version in two bytes. No page has that zero byte. The envelope's checksum decides the rest.
 fn is_envelope(body: &[u8]) -> bool {
     matches!(body, [b'F', b'R', _, _, _, 0, ..])
+}
+
+/// Whether a restore could guess a type from the key. It cannot from a slot of the log, where a blank page
+/// that passed for damage would fill every empty slot.
+fn has_extension(path: &str) -> bool {
+    path.rsplit('/').next().is_some_and(|name| name.contains('.'))
 }
 
 /// Whether it is what damage has left of an envelope: too short or too binary for a page, and with the

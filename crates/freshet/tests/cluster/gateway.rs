@@ -163,6 +163,30 @@ async fn a_head_is_read_whatever_type_a_restore_has_given_it() {
     assert!(store(&bucket).get("heads/cases.json", None).await.is_err());
 }
 
+#[tokio::test]
+async fn a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_have_typed_one() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    // The tag is the MD5 of nothing.
+    let headers = "content-type: text/html\r\netag: \"d41d8cd98f00b204e9800998ecf8427e\"\r\n";
+    proxy.forge("", Forgery { status: 200, headers, body: "" });
+    let store = store(&bucket);
+    assert_eq!(store.get("floors/cases.html", None).await.unwrap().unwrap().body, "");
+    for key in ["namespaces/cases.html/log/0000000001/000000000000", "heads/cases", "roster"] {
+        assert!(store.get(key, None).await.is_err(), "{key}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug blank_page_is_damage")]
+async fn nor_does_a_blank_page_without_a_type() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    proxy.forge("", EMPTY_FILE);
+    let slot = store(&bucket).get("namespaces/cases/log/0000000001/000000000000", None).await;
+    assert!(slot.is_err(), "known bug blank_page_is_damage");
+}
+
 /// The note is all that leads a sweep to the parts, which may hold rows that are to be purged.
 #[tokio::test]
 async fn the_note_of_an_upload_stays_if_its_abort_gets_a_forged_reply() {
