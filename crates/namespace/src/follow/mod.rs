@@ -17,6 +17,7 @@ mod catch_up;
 mod doubt;
 mod knowledge;
 mod listen;
+mod lookahead;
 mod probe;
 mod rounds;
 

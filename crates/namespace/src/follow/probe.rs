@@ -6,6 +6,8 @@
 //!    log at all. So the head must have our generation, and must still need our *first* slot.
 //!    The process's pulse is read beside it, in case all this was read from a copy of the bucket.
 //!
+//! The log must reach as far as the floor, and any [later entries](super::lookahead), show it to go.
+//!
 //! In that order it assumes nothing about clocks, and takes two round trips. Nothing is collected
 //! until a grace period after the head has passed it, so the reads may also go side by side, if
 //! they end well within that period. A process that trusts no clock keeps the order.
@@ -22,7 +24,7 @@ use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
-use freshet_storage::log::{Onward, Peeked, Record, confirmed_from, peek_onward, read_record};
+use freshet_storage::log::{Onward, Peeked, Record, peek_onward, read_record};
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
@@ -30,6 +32,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::knowledge::Knowledge;
+use super::lookahead::Lookahead;
 use super::rounds::{Pace, Rounds};
 use crate::feed::Applied;
 use crate::replica::Committed;
@@ -82,6 +85,7 @@ pub(super) struct Prober {
     knowledge: Arc<Knowledge>,
     /// What a slot holds never changes, so the next probe need read only from the end of this.
     furthest: Mutex<Option<Stretch>>,
+    lookahead: Lookahead,
 }
 
 impl Stretch {
@@ -100,7 +104,7 @@ impl Stretch {
 
 impl Prober {
     pub fn new(knowledge: Arc<Knowledge>) -> Self {
-        Self { knowledge, furthest: Mutex::default() }
+        Self { knowledge, furthest: Mutex::default(), lookahead: Lookahead::default() }
     }
 
     pub async fn run(self, rounds: Arc<Rounds<Arc<Probe>>>) {
@@ -126,9 +130,13 @@ impl Prober {
         let known = self.furthest.lock().clone().and_then(|furthest| furthest.after(from));
         let known =
             known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
-        let (mut log, head) = self.read(&known).await?;
+        let rest_of_epoch = known.end..known.end.epoch.next().start();
+        let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
+        let expected = known.newly_found.max(fed);
+        let look = self.lookahead.look(&self.knowledge, known.end, expected);
+        let (mut log, head, stored_end) = self.read(known.end, expected).await?;
         check_head(&head, from, log.end)?;
-        self.check_end(&head, &mut log).await?;
+        self.check_end(&mut log, look.await?.max(Some(stored_end))).await?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
         if known.entries.len() + log.entries.len() > MAX_ENTRIES_IN_DOUBT {
@@ -141,26 +149,30 @@ impl Prober {
         Ok(Arc::new(Probe { from, in_doubt, possible: OnceCell::new() }))
     }
 
-    /// The log after `known`, and a head that would show it if any of that had been collected.
-    async fn read(&self, known: &Stretch) -> Result<(Onward<Peeked>, Arc<Head>), Error> {
+    /// The log from `from`, and a head that would show it if any of that had been collected.
+    /// Also how far the floor showed the log to go. That is read beside the log, since later it would
+    /// count entries that came too late to matter.
+    async fn read(
+        &self,
+        from: Position,
+        expected: usize,
+    ) -> Result<(Onward<Peeked>, Arc<Head>, Position), Error> {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
         let (host, mut limit) = (&context.host, context.cluster.trusted_grace() / 2);
         if planted("probe-no-grace") {
             limit = Duration::MAX;
         }
-        let rest_of_epoch = known.end..known.end.epoch.next().start();
-        let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
-        let log = peek_onward(&context.bucket, name, known.end, known.newly_found.max(fed));
-        if limit.is_zero() {
-            return Ok((log.await?, self.read_head().await?));
-        }
+        let log = peek_onward(&context.bucket, name, from, expected, 0);
         let began = host.now();
         let (log, head) = futures::try_join!(log, self.read_head())?;
+        let stored_end = head.stored_end();
         if host.now() - began < limit {
-            return Ok((log, head));
+            return Ok((log, head, stored_end));
         }
-        metrics::counter!("freshet_follower_slow_probes_total").increment(1);
-        Ok((log, self.read_head().await?))
+        if !limit.is_zero() {
+            metrics::counter!("freshet_follower_slow_probes_total").increment(1);
+        }
+        Ok((log, self.read_head().await?, stored_end))
     }
 
     /// The head, unless our endpoint has come to lead to a copy of the bucket, whose log ends too soon.
@@ -169,42 +181,28 @@ impl Prober {
         Ok(futures::try_join!(self.knowledge.read_head(), store)?.0)
     }
 
-    /// Looks again at the slot that ends `log`, if `head` or a later slot suggests that it was filled. That
-    /// has probably happened since, but the reply may have been wrong, so what is found is in doubt too.
-    async fn check_end(&self, head: &Head, log: &mut Onward<Peeked>) -> Result<(), Error> {
-        // An entry that was collected during a slow probe looks lost, so this would hide that bug.
-        if planted("probe-no-grace") {
-            return Ok(());
-        }
-        // So does a seal that is taken for the end.
-        if planted("seal-is-the-end") {
+    /// Looks again at the slot that ends `log`, if the log is known to have been `filled` further, or its
+    /// later slots show that. It probably has been since, but the reply may have been wrong, so what is
+    /// found is in doubt too. If that still falls short, the bucket has lost something.
+    async fn check_end(
+        &self,
+        log: &mut Onward<Peeked>,
+        filled: Option<Position>,
+    ) -> Result<(), Error> {
+        // An entry that was collected during a slow probe looks lost, and so does a seal that is taken
+        // for the end. So this would hide those bugs.
+        if planted("probe-no-grace") || planted("seal-is-the-end") {
             return Ok(());
         }
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
-        let mut is_suspect = log.end < head.stored_end() || log.beyond.is_some();
-        while is_suspect {
-            let rest = peek_onward(&context.bucket, name, log.end, 0).await?;
-            if rest.end == log.end {
-                return self.check_not_lost(head, &rest).await;
+        let filled = filled.max(log.take_evidence(&context.host, name).await?);
+        if Some(log.end) < filled {
+            let rest = peek_onward(&context.bucket, name, log.end, log.entries.len(), 0).await?;
+            if Some(rest.end) < filled {
+                return Err(unavailable("the log ends before a slot that was filled"));
             }
             log.entries.extend(rest.entries);
-            (log.end, is_suspect) = (rest.end, rest.end < head.stored_end());
-        }
-        Ok(())
-    }
-
-    /// Fails if the slot that ends `log` is empty because the bucket has lost it. The floor may have gone
-    /// back too, so later entries are asked as well. They also overtake each other, so a gap alone is no loss.
-    async fn check_not_lost(&self, head: &Head, log: &Onward<Peeked>) -> Result<(), Error> {
-        let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
-        let confirmed = match log.beyond {
-            Some(first) if log.end >= head.stored_end() => {
-                confirmed_from(&context.host, &context.bucket, name, first).await?
-            }
-            _ => Some(head.stored_end()),
-        };
-        if Some(log.end) < confirmed {
-            return Err(unavailable("the log ends before a slot that was filled"));
+            log.end = rest.end;
         }
         Ok(())
     }

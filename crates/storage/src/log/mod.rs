@@ -12,7 +12,7 @@ mod unloaded;
 
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES, read_entries, read_record};
 pub(crate) use entry::{ends_with_claim, read_record_within};
-pub use onward::{Onward, Peeked, confirmed_from, peek_onward, read_onward};
+pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry, seal};
 pub use room::{Room, short_of_memory};

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_host::{Host, planted};
+use freshet_host::{Host, Lane, planted};
 use freshet_model::{Error, Name};
 use futures::TryFutureExt;
 use futures::future::try_join_all;
@@ -30,8 +30,8 @@ pub struct Onward<T> {
     pub entries: Vec<T>,
     /// The slot after them.
     pub end: Position,
-    /// If that was empty, the first later slot that was seen to be filled.
-    pub beyond: Option<Position>,
+    /// If that was empty, the later slots that were seen to be filled.
+    beyond: Vec<(Position, Found<T>)>,
 }
 
 /// An entry that is known to be in the bucket.
@@ -47,6 +47,40 @@ enum Found<T> {
     Entry(T),
     Seal,
     Nothing,
+}
+
+impl Onward<Peeked> {
+    /// The last entry beyond the end whose evidence takes a download.
+    pub fn last_large_beyond(&self) -> Option<Position> {
+        let is_large = |found: &_| matches!(found, Found::Entry(Peeked { body: None, .. }));
+        self.beyond.iter().rfind(|(_, found)| is_large(found)).map(|(slot, _)| *slot)
+    }
+
+    /// How far the other records beyond the end show the log to have been filled. Entries overtake each
+    /// other, so the gap alone is no loss.
+    pub async fn take_evidence(
+        &mut self,
+        host: &Host,
+        name: &Name,
+    ) -> Result<Option<Position>, Error> {
+        if self.beyond.is_empty() {
+            return Ok(None);
+        }
+        let (beyond, name) = (std::mem::take(&mut self.beyond), name.clone());
+        let confirms = move |(slot, found): (Position, _)| match found {
+            Found::Entry(Peeked { body: Some(body), .. }) => {
+                Record::decode_stored(&body, &name, slot)
+                    .map(|record| record.confirms())
+                    .map_err(|_| unavailable("an entry beyond the end of the log cannot be read"))
+            }
+            Found::Seal => Ok(slot),
+            _ => Ok(slot.epoch.start()),
+        };
+        let furthest = move || {
+            beyond.into_iter().map(confirms).try_fold(None, |most, it| Ok(most.max(Some(it?))))
+        };
+        host.compute(Lane::Write, furthest).await
+    }
 }
 
 /// Reads from `from` to the first empty slot, or to `until`, which is the start of an epoch.
@@ -67,15 +101,17 @@ pub async fn read_onward(
             None => Found::Nothing,
         })
     };
-    walk(from, Some(until), expected, read).await
+    walk(from, Some(until), (expected, 0), read).await
 }
 
 /// Likewise finds the entries up to the first empty slot, but downloads only the start of each.
+/// It reads at least `lookahead` slots beyond that one, and as many of the next epoch.
 pub async fn peek_onward(
     bucket: &Bucket,
     name: &Name,
     from: Position,
     expected: usize,
+    lookahead: u64,
 ) -> Result<Onward<Peeked>, Error> {
     let peek = |position| async move {
         let key = Part::Log(position).key(name);
@@ -91,33 +127,24 @@ pub async fn peek_onward(
         }
         Ok(Found::Entry(Peeked { position, body: (bytes < PEEK_BYTES).then_some(start) }))
     };
-    walk(from, None, expected, peek).await
-}
-
-/// How far the log is shown to have been filled by the last of the records that follow on from `first`.
-pub async fn confirmed_from(
-    host: &Host,
-    bucket: &Bucket,
-    name: &Name,
-    first: Position,
-) -> Result<Option<Position>, Error> {
-    let log = peek_onward(bucket, name, first, 0).await?;
-    let last = log.entries.last().map_or(first, |entry| entry.position);
-    Ok(read_record(host, bucket, name, last).await?.map(|record| record.confirms()))
+    walk(from, None, (expected, lookahead), peek).await
 }
 
 async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
     from: Position,
     until: Option<Position>,
-    expected: usize,
+    (expected, lookahead): (usize, u64),
     read: impl Fn(Position) -> Read,
 ) -> Result<Onward<T>, Error> {
-    let mut log = Onward { entries: Vec::new(), end: from, beyond: None };
+    let mut log = Onward { entries: Vec::new(), end: from, beyond: Vec::new() };
     let mut window = MAX_WINDOW.min(MIN_WINDOW + expected + expected / 2);
     for _ in 0..MAX_ROUNDS {
         // The next epoch's first slot is read too, so that meeting a seal costs no round trip.
-        let slots = (0..window as u64).map(|index| log.end.advance(index));
-        let slots = slots.chain([log.end.epoch.next().start()]).filter(|slot| Some(*slot) != until);
+        let (window_end, next_epoch) =
+            (log.end.advance(window as u64), log.end.epoch.next().start());
+        let slots = (0..window as u64 + lookahead).map(|index| log.end.advance(index));
+        let slots = slots.chain((0..=lookahead).map(|index| next_epoch.advance(index)));
+        let slots = slots.filter(|slot| Some(*slot) != until);
         let reads = slots.map(|slot| read(slot).map_ok(move |found| (slot, found)));
         let mut window_read = try_join_all(reads).await?.into_iter();
         while let Some((slot, found)) = window_read.next() {
@@ -130,9 +157,11 @@ async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
                 }
                 Found::Seal if planted("seal-is-the-end") && until.is_none() => return Ok(log),
                 Found::Seal => log.end = slot.epoch.next().start(),
+                // The next round starts here, and shows what lies beyond.
+                Found::Nothing if slot >= window_end && slot != next_epoch => break,
                 Found::Nothing => {
-                    let filled = window_read.find(|(_, found)| !matches!(found, Found::Nothing));
-                    return Ok(Onward { beyond: filled.map(|(slot, _)| slot), ..log });
+                    let filled = window_read.filter(|(_, found)| !matches!(found, Found::Nothing));
+                    return Ok(Onward { beyond: filled.collect(), ..log });
                 }
             }
         }

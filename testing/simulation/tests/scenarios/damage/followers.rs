@@ -1,6 +1,7 @@
 //! A follower that probes the bucket is misled by nothing that a new owner would notice.
 
 use super::*;
+use crate::followers::edit_roster;
 
 const FLOOR: &str = "floors/tenant";
 
@@ -47,19 +48,41 @@ fn a_follower_notices_a_lost_entry_by_later_ones_though_the_floor_has_gone_back(
     }
 }
 
-/// A new owner reads 26 slots beyond an empty one, and a probe only one.
+/// Rows are deleted one by one. The bucket then loses all those entries but the last, and the floor goes back.
+async fn lose_a_run(client: &Client, owner: usize, length: u64, last: Operation) {
+    let storage = &client.fleet.world.storage;
+    let floor = storage.read(FLOOR);
+    for id in 0..length {
+        succeed(client, owner, remove(id)).await;
+    }
+    succeed(client, owner, last).await;
+    (1..=length).for_each(|place| storage.overwrite(&slot(NAME, 1, place), None));
+    storage.overwrite(FLOOR, floor);
+}
+
+#[test]
+fn so_it_does_a_run_of_lost_entries() {
+    // A peek does not read all of a large entry.
+    for (length, last) in [(2, 19), (18, 19), (1, BALLAST_ID), (2, BALLAST_ID)] {
+        tell_of_deaf_follower(async |client, owner, follower| {
+            edit_roster(client, |roster| roster.features.clear());
+            sleep(ms(2_000)).await;
+            lose_a_run(client, owner, length, upsert(client, [last], 1)).await;
+            for _ in 0..3 {
+                assert!(!answers(client, follower).await, "deleted rows are returned");
+            }
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "known bug lost_last_entry")]
-fn so_it_does_two_lost_entries_in_a_row() {
+fn even_if_they_were_written_and_lost_just_after_its_last_probe() {
     tell_of_deaf_follower(async |client, owner, follower| {
-        let storage = &client.fleet.world.storage;
-        let floor = storage.read(FLOOR);
-        for id in 0..3 {
-            succeed(client, owner, remove(id)).await;
-        }
-        sleep(ms(2_000)).await;
-        (1..3).for_each(|place| storage.overwrite(&slot(NAME, 1, place), None));
-        storage.overwrite(FLOOR, floor);
+        client.fleet.world.storage.set_weather(Weather::fair(1..=1));
+        sleep(ms(1_000)).await;
+        assert!(answers(client, follower).await);
+        lose_a_run(client, owner, 2, remove(19)).await;
         assert!(!answers(client, follower).await, "known bug lost_last_entry: a stale answer");
     });
 }
@@ -73,8 +96,8 @@ fn one_false_404_for_an_entry_does_not_end_a_followers_log() {
     });
 }
 
-#[test]
-fn a_follower_notices_a_lost_seal_though_the_floor_has_gone_back() {
+/// A successor deletes rows. The bucket then loses the `lost` slots, which leave its last entry, and the floor goes back.
+fn check_loss_at_a_takeover(lost: &[(u32, u64)]) {
     tell_of_deaf_follower(async |client, owner, follower| {
         let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
         let (floor, third) = (storage.read(FLOOR), 3 - owner - follower);
@@ -82,13 +105,27 @@ fn a_follower_notices_a_lost_seal_though_the_floor_has_gone_back() {
         fleet.kill(owner);
         fleet.start(owner);
         fleet.settle().await;
-        succeed(client, third, remove(1)).await;
+        for id in 0..=lost.iter().filter(|(epoch, _)| *epoch == 2).count() as u64 {
+            succeed(client, third, remove(1 + id)).await;
+        }
         sleep(ms(2_000)).await;
         assert_eq!(fleet.followers(NAME), [follower]);
-        storage.overwrite(&slot(NAME, 1, 1), None);
+        lost.iter().for_each(|&(epoch, place)| storage.overwrite(&slot(NAME, epoch, place), None));
         storage.overwrite(FLOOR, floor);
         assert!(!answers(client, follower).await, "the deleted row is returned");
     });
+}
+
+#[test]
+fn a_follower_notices_a_lost_seal_though_the_floor_has_gone_back() {
+    check_loss_at_a_takeover(&[(1, 1)]);
+}
+
+#[test]
+fn so_it_does_the_loss_of_a_successors_first_entries() {
+    check_loss_at_a_takeover(&[(2, 0)]);
+    check_loss_at_a_takeover(&[(2, 0), (2, 1)]);
+    check_loss_at_a_takeover(&[(1, 1), (2, 0)]);
 }
 
 #[test]
@@ -103,6 +140,29 @@ fn a_follower_answers_beside_an_entry_that_has_overtaken_the_one_before() {
         assert!(answers(client, follower).await);
         drop(held);
     });
+}
+
+#[test]
+fn a_gap_that_a_paused_owner_left_costs_a_probe_no_round_trip() {
+    // Without a lease the owner gets 300 ms first.
+    for (lease, limit) in [(ms(1_000), ms(260)), (ms(0), ms(720))] {
+        tell(
+            |plan| (plan.lease, plan.settings.grace, plan.indexers) = (lease, ms(30_000), 0),
+            async |client| {
+                let (world, (owner, follower)) =
+                    (&client.fleet.world, create_with_follower(client).await);
+                let _held = world.hold_append(owner, slot(NAME, 1, 1));
+                for id in 0..4 {
+                    client.try_once(owner, NAME, remove(id), ms(250)).await;
+                }
+                assert!(world.storage.read(&slot(NAME, 1, 3)).is_some());
+                let _pause = client.fleet.computer(owner).unwrap().pause();
+                let began = world.now();
+                assert!(answers(client, follower).await);
+                assert!(world.now() - began < limit, "it took {:?}", world.now() - began);
+            },
+        );
+    }
 }
 
 #[test]
