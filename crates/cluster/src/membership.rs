@@ -76,6 +76,10 @@ impl Membership {
         self.is_leaving = true;
     }
 
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+
     /// Takes in a newer roster, and returns our incarnation if it shows one.
     pub(crate) fn on_roster(&mut self, roster: &Roster, now: Instant) -> Option<Incarnation> {
         match self.phase {

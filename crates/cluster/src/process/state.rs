@@ -377,8 +377,11 @@ impl Shared {
         if is_confirmed || self.is_on_our_store(member).await? {
             return Ok(());
         }
-        // The failure detector will now drop it from our copy of the roster, which does it no harm.
-        tracing::error!(member = member.name, "a member runs on another store: ours is a copy");
+        // A process that leaves deletes its pulse, so that its absence shows nothing.
+        if !self.state.lock().membership.is_leaving() {
+            // The failure detector will now drop it from our copy of the roster, which does it no harm.
+            tracing::error!(member = member.name, "a member runs on another store: ours is a copy");
+        }
         Err(CallError::NotDelivered("it runs on another store".into()))
     }
 

@@ -633,3 +633,31 @@ fn a_node_that_was_replaced_in_its_sleep_answers_nothing_when_it_wakes_on_an_old
         );
     }
 }
+
+/// It tells every member that it has left, while it deletes the pulse that they would know it by.
+#[test]
+fn a_process_that_leaves_does_not_report_that_its_store_is_a_copy() {
+    let (report, errors) = std::sync::mpsc::channel();
+    let log = tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR);
+    let log = log.with_writer(move || report.send(()).map(|()| std::io::sink()).unwrap());
+    let _logging = tracing::subscriber::set_default(log.finish());
+    let told = world::run(0, async |world| {
+        let fleet = Fleet::launch(&world, Plan::default());
+        fleet.settle().await;
+        let broken = world.break_link(INDEXER, 0);
+        fleet.kill(0);
+        fleet.start(0);
+        fleet.settle().await;
+        let newcomer = fleet.cluster(0).unwrap().view().me.unwrap();
+        let (cluster, host) =
+            (fleet.cluster(INDEXER).unwrap(), fleet.computer(INDEXER).unwrap().host());
+        let leave = async move {
+            cluster.leave().await;
+            drop(broken);
+            cluster.call(newcomer, freshet_cluster::Service::Cluster, Default::default()).await
+        };
+        format!("{:?}", host.spawn(leave).await)
+    });
+    assert!(told.as_ref().unwrap().contains("another store"), "{told:?}");
+    assert_eq!(errors.try_iter().count(), 0);
+}
