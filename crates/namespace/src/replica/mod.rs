@@ -157,9 +157,16 @@ impl Replica {
     /// has stopped since. The update is done, so no error says that nothing was.
     pub(crate) fn summary_after_update(&self) -> Result<Summary, Error> {
         let last = || self.last_summary.get().cloned();
-        let summary = self.read(Summary::of).ok().or_else(last).and_then(|it| it.ok().flatten());
-        let mut summary =
-            summary.ok_or_else(|| Error::Unsettled("the update could not be read back".into()))?;
+        // An unknown outcome has a keyed update sent again, which helps only if another owner could do better.
+        let mut summary = match self.read(Summary::of).ok().or_else(last) {
+            Some(Ok(Some(summary))) => summary,
+            Some(Ok(None)) => return Err(Error::Ambiguous),
+            Some(Err(error)) => {
+                let reason = "the update has taken effect, but the namespace cannot be described";
+                return Err(Error::Damaged(format!("{reason}: {error}")));
+            }
+            None => return Err(Error::Unsettled("the update could not be read back".into())),
+        };
         summary.metadata.recall = self.measurements.measured(&summary.metadata.schema);
         Ok(summary)
     }

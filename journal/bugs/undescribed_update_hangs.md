@@ -1,0 +1,28 @@
+# An update whose namespace could not be described hung, and was reported as of unknown outcome
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `lifting_the_hold_of_a_damaged_namespace_is_answered_at_once_and_says_that_it_worked` in `testing/simulation/tests/scenarios/damage/deleting.rs`
+
+## How it showed
+
+On real processes, in [a cluster of two builds](../suspicions.md#a-cluster-of-two-builds), and then with one. The guide says to lift `read_only` from a damaged namespace before deleting it.
+That worked, but got "the write may or may not have been applied". With an `Idempotency-Key` it got no reply in the 8 s that its client waited.
+The resend of a keyed update that `f357e41` had answered hung likewise once its namespace was deleted.
+
+## Cause
+
+The reply to an update describes the namespace. With no description to give, the owner called the outcome unknown, and the router sends a keyed change of unknown outcome again until its time is up.
+
+## Fix
+
+A damaged namespace's owner gives a 500, which says that the update has taken effect and names the damage. If the namespace is gone and no description was kept, the resend gets at once the 503 that tells a client not to try again.
+The test failed without the fix and passes with it. Both cases that first showed it are now answered at once.
+
+## Cost
+
+None. Lifting the hold still gets no 200, since there is nothing true to describe.
+
+## Attempts to break it
+
+None yet by anyone else.
