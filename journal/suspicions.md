@@ -53,3 +53,14 @@ and bring the attribute back. The model ruled out each such order, and printed o
 So no wrong answer was found. The first set cannot be replayed, so this is its likely cause and not a proven one.
 
 The one refusal that the model lacked was of a write whose whole text is a stop word with `last_as_prefix`. That is stricter than it need be, changes nothing, and was left.
+
+## A cluster of two builds
+
+With `f357e41` and `9fc89dfd` mixed under kills, stops and pauses, eight updates of a schema or of metadata got no reply for 90 s, and one process logged that its bucket was a copy.
+
+Two more runs had eight such requests. Each had a key, and a staged case then hung in the same way every time: `f357e41` answers an update, the namespace is deleted, and the update is sent again.
+That is [a bug of `f357e41` that was since fixed](bugs/resent_update_describes_the_present.md), but its receipts made later builds hang too. The same steps from `2dae3d4` got a 404 at once.
+The same code also held up the repair of a damaged namespace that is read-only. [Both are fixed](bugs/undescribed_update_hangs.md), and so is [the false error](bugs/leaver_reports_a_copy.md).
+
+The documented upgrades to `37355e4f` were then made under the same load, and followed by kills, stops and pauses: twice from `2dae3d4`, by stopping and by killing it, and once from `9fc89dfd`, one process at a time.
+Of 8,689 changes none hung or got a wrong status, every read after them was right, and `verify` found no damage. After the full stop, 77 resends were told that their outcome is unknown, which is all that the receipts of `2dae3d4` can show.

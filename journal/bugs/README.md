@@ -4,7 +4,11 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
+<<<<<<< HEAD
 There are 248: 13 open, 18 partly fixed, 216 fixed, 1 refuted.
+=======
+There are 250: 13 open, 17 partly fixed, 219 fixed, 1 refuted.
+>>>>>>> c9a0c904 (Bound the time and the memory of deleting a namespace that is not loaded)
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -126,6 +130,7 @@ There are 248: 13 open, 18 partly fixed, 216 fixed, 1 refuted.
 | [costly_pattern](costly_pattern.md) | fixed | crash or hang | One request of 1.5 KB with a regular expression or a glob hung nodes |
 | [deadly_job](deadly_job.md) | fixed | crash or hang | Acknowledged writes made jobs that killed each indexer in turn |
 | [deadly_request](deadly_request.md) | fixed | crash or hang | The router resent a deadly request until every node was dead |
+| [deletion_outgrows_node](deletion_outgrows_node.md) | fixed | crash or hang | Deleting a namespace that was set aside failed, and took its node past its memory |
 | [dev_overcommits_memory](dev_overcommits_memory.md) | fixed | crash or hang | Each node of `freshet dev` took all of the machine's memory for its own limit |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | fixed | crash or hang | A write of words that never repeat killed the indexer that folded it |
 | [errors_quote_long_strings](errors_quote_long_strings.md) | fixed | crash or hang | The error about a long string took twelve times its size, and killed a node |
@@ -157,6 +162,7 @@ There are 248: 13 open, 18 partly fixed, 216 fixed, 1 refuted.
 | [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
 | [two_deadly_jobs](two_deadly_jobs.md) | fixed | crash or hang | Two jobs that killed indexers were never set aside for long |
 | [uncharged_lists_add_up](uncharged_lists_add_up.md) | fixed | crash or hang | Orders over many segments, and long shortlists, kept lists that nothing counted |
+| [undescribed_update_hangs](undescribed_update_hangs.md) | fixed | crash or hang | An update whose namespace could not be described hung, and was reported as of unknown outcome |
 | [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
 | [work_that_counted_nothing](work_that_counted_nothing.md) | fixed | crash or hang | Empty gzip blocks, long comparisons and nested scores could not be stopped |
 | [article_reads_many_rows](article_reads_many_rows.md) | fixed | lost service | A legal token filter with the word `a` read thousands of rows, and could time out |
@@ -168,6 +174,11 @@ There are 248: 13 open, 18 partly fixed, 216 fixed, 1 refuted.
 | [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
+<<<<<<< HEAD
+=======
+| [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
+| [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
+>>>>>>> c9a0c904 (Bound the time and the memory of deleting a namespace that is not loaded)
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
@@ -237,6 +248,7 @@ There are 248: 13 open, 18 partly fixed, 216 fixed, 1 refuted.
 | [late_purge_after_a_storm](late_purge_after_a_storm.md) | fixed | broken promise | On crowded nodes, a purge waited for visits to namespaces that had nothing to purge |
 | [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |
 | [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
+| [leaver_reports_a_copy](leaver_reports_a_copy.md) | fixed | broken promise | A process that was stopping logged that its bucket was a copy |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
 | [outage_noticed_late](outage_noticed_late.md) | fixed | broken promise | After reads had been cut off, an outage was noticed up to 8 s late |

@@ -22,4 +22,4 @@ None.
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else read the fix, and found nothing. They staged no damage against it. Sound namespaces with followers raised no false alarm in [three upgrades under kills and pauses](../suspicions.md#a-cluster-of-two-builds).

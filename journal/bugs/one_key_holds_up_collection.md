@@ -23,4 +23,5 @@ While deletions fail, a pass makes up to 32 failed calls where it made one. An i
 
 ## Attempts to break it
 
-None by anyone else yet.
+Someone else locked a quarter to a half of a namespace's objects in the simulation, its markers and seals among them, through six rounds of writes, deletions and takeovers, in six seeds. No answer changed, and `verify` found no damage.
+That is `objects_that_cannot_be_deleted_never_make_a_namespace_look_damaged`. Locks during an outage were not tried.

@@ -24,4 +24,4 @@ One more GET for a probe or a look at the head. A node shares those, and makes a
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else read the fix, and found nothing. They staged no damage against it. Sound namespaces with followers raised no false alarm in [three upgrades under kills and pauses](../suspicions.md#a-cluster-of-two-builds).

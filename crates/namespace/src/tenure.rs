@@ -30,7 +30,7 @@ use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::claims::{Claims, LogEnds};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::failed_opens::FailedOpens;
-use freshet_storage::head::{Aspect, Head, SavedHead};
+use freshet_storage::head::{Aspect, Head, SavedHead, Unloaded};
 use freshet_storage::old_entries::OldEntries;
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
@@ -92,6 +92,8 @@ pub struct Tenure {
     inherited_end: Option<Position>,
     /// Those of the earlier epochs.
     log_ends: LogEnds,
+    /// If the claim could not load the namespace: the age since which no owner has added to its log.
+    pub(crate) unloaded_since: Age,
     pub(crate) clock: AgeClock,
     pub(crate) replica: Arc<Replica>,
     /// Held across a swap and the update of the replica that follows it.
@@ -136,9 +138,11 @@ impl Tenure {
         backlog.set_excess(state.excess_tail_bytes());
         let mut log_ends = saved.head.log_ends.clone();
         state.tail.iter().for_each(|entry| log_ends.note(entry.position.next()));
+        let unloaded = saved.head.unloaded.filter(|it| it.epoch.next() == saved.head.epoch);
         Self {
             floor,
             log_ends,
+            unloaded_since: unloaded.map_or(saved.head.age, |it| it.since),
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
             first_roster: context.cluster.view().roster.version,
@@ -362,7 +366,10 @@ impl Tenure {
     pub(crate) fn revise(&self, saved: &SavedHead) -> Head {
         // The owner of a damaged namespace has applied nothing, and must not hide what is missing.
         let end = |state: &State| state.documents.existing().is_ok().then_some(state.end);
-        let applied = self.replica.read(end).ok().flatten().or(saved.head.applied);
+        let end = self.replica.read(end);
+        let unloaded = Unloaded { since: self.unloaded_since, epoch: self.epoch };
+        let unloaded = matches!(end, Ok(None)).then_some(unloaded);
+        let applied = end.ok().flatten().or(saved.head.applied);
         // We have outlived opening it, unless we never tried.
         let is_aside =
             |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside { .. }));
@@ -383,6 +390,7 @@ impl Tenure {
             },
             age: self.age(),
             applied,
+            unloaded,
             stored: None,
             ahead_of_floor: None,
             effort_hint: None,

@@ -105,6 +105,9 @@ pub struct Head {
     /// The latest deletion of the namespace.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deletion: Option<Deletion>,
+    /// Since when the namespace has been damaged or set aside, if it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unloaded: Option<Unloaded>,
     /// The unindexed entries of earlier builds, as the first owner to read them found them.
     #[serde(default, skip_serializing_if = "OldEntries::is_empty")]
     pub old_entries: OldEntries,
@@ -139,6 +142,15 @@ pub struct Deletion {
     pub pulse: Option<PulseMark>,
     /// The end of the log.
     pub end: Position,
+}
+
+/// A run of owners, none of which could load the namespace, and so none of which added to its log.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unloaded {
+    /// When the first began.
+    pub since: Age,
+    /// The epoch of the last. Any later owner may have served the namespace without saying so.
+    pub epoch: Epoch,
 }
 
 /// What a head says of an object that holds receipts.
@@ -245,6 +257,7 @@ impl Head {
             log_ends: LogEnds::default(),
             foreign_log_before: None,
             deletion: None,
+            unloaded: None,
             old_entries: OldEntries::default(),
             copies: Copies::default(),
             unknown: Unknown::NONE,
@@ -266,6 +279,7 @@ impl Head {
         self.effort_hint = None;
         self.properties = Properties::default();
         self.failed_opens = FailedOpens::default();
+        self.unloaded = None;
         self.raise_generation();
     }
 

@@ -168,6 +168,16 @@ impl Receipt {
         }
     }
 
+    /// One of the least size, which stops a resend all the same, but may leave its outcome unknown.
+    /// A description stops none, and so leaves nothing.
+    pub(crate) fn without_answer(self) -> Option<Self> {
+        match &self.applied {
+            Applied::Encrypted { request, .. } if *request == self.hash => None,
+            _ if self.memory_bytes() == size_of::<Self>() => Some(self),
+            _ => Some(Self { applied: Applied::Keyed(WriteOutcome::default()), ..self }),
+        }
+    }
+
     /// About the memory that it takes.
     pub fn memory_bytes(&self) -> usize {
         let held_bytes = match &self.applied {

@@ -6,7 +6,6 @@ use freshet_format::ObjectId;
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share, planted};
 use freshet_model::Error;
-use freshet_storage::age::Age;
 use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::log::read_unloaded_receipts;
 use freshet_storage::receipts::{Receipt, read_receipts};
@@ -60,15 +59,13 @@ pub(super) async fn load_receipts(
     Ok(context.host.compute(Lane::Write, fill).await)
 }
 
-/// The receipts that are still owed in the log of a namespace that is damaged or set aside. The
-/// tenure `began` at that age, and none was issued since.
-pub(super) async fn find_unloaded_receipts(
-    tenure: &Tenure,
-    began: Age,
-) -> Result<Vec<Receipt>, Error> {
+/// The receipts that are still owed in the log of a namespace that is damaged or set aside.
+pub(super) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receipt>, Error> {
     let Context { host, memory, bucket, settings, .. } = &*tenure.context;
     let window = settings.idempotency_window;
-    if tenure.replica.documents()?.existing().is_ok() || began + window <= tenure.age() {
+    if tenure.replica.documents()?.existing().is_ok()
+        || tenure.unloaded_since + window <= tenure.age()
+    {
         return Ok(Vec::new());
     }
     let head = tenure.head.lock().await.head.clone();

@@ -33,7 +33,7 @@ use super::writer::Writer;
 use crate::call::Call;
 use crate::collect::Output;
 use crate::description::Description;
-use crate::failure::{Failure, unsettled};
+use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::head_change::{HeadChange, change_head};
 use crate::purge;
 use crate::replica::Update;
@@ -68,9 +68,14 @@ impl Writer {
     /// Deletes the namespace. That is how a damaged one is repaired, so it also drops any receipts
     /// that cannot be read, which would fail every later write that has to be judged by them.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
-        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure, self.began));
+        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
         let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
-        let found = self.tenure.context.host.until(call.deadline, found).await;
+        // A damaged namespace is soon released, and its receipts age only while it has an owner.
+        let found = tokio::select! {
+            biased;
+            _ = self.tenure.ended() => return Err(no_longer_owner().into()),
+            found = self.tenure.context.host.until(call.deadline, found) => found,
+        };
         let (lost, unloaded_receipts) =
             found.map_err(|_| unavailable("the receipts could not be read"))??;
         let allowed = |state: &State| match state.documents {

@@ -11,7 +11,6 @@ use freshet_host::{Elapsed, Instant, Share, planted};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, WriteOutcome};
 use freshet_search::Snapshot;
-use freshet_storage::age::Age;
 use freshet_storage::errors::unavailable;
 use freshet_storage::receipts::Refusal;
 use tokio::sync::mpsc::error::TrySendError;
@@ -51,7 +50,6 @@ const RECEIPTS_GO_WITHIN: Duration = Duration::from_secs(3600);
 /// The only way to add to a namespace's log.
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
-    pub(super) began: Age,
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
@@ -68,7 +66,6 @@ impl Writer {
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);
         let writer = Self {
             tenure: tenure.clone(),
-            began: tenure.age(),
             queue,
             lookups: Lookups::default(),
             group_commit: group_commit.clone(),

@@ -3,10 +3,10 @@
 //! A namespace that is damaged or set aside can be deleted. The latest receipts are in its log, and
 //! without them a resend would create it again, with rows that were deleted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use freshet_bucket::{Bucket, Listed};
-use freshet_governor::Governor;
+use freshet_governor::{Governor, Pool};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 use futures::future::try_join_all;
@@ -21,9 +21,14 @@ use crate::receipts::Receipt;
 /// What is read at once, unless one entry is larger. The log may be far larger than the node's memory.
 const MAX_BATCH_BYTES: u64 = 16 << 20;
 const MAX_BATCH_ENTRIES: usize = 256;
+/// Whole answers are kept up to one part in this many of what a key may have, since saving makes copies.
+const ANSWERS_ONE_IN: usize = 4;
 
 /// The receipts in the sealed epochs that `head` needs. An entry that is damaged, or that alone is too
 /// large for the node, is passed over, since the deletion is the way out of both.
+///
+/// A far larger node may have issued them. So they lose their answers once those take much of this node's
+/// memory for receipts, and the oldest go if even that is not enough.
 pub async fn read_unloaded_receipts(
     (host, memory): (&Host, &Governor),
     bucket: &Bucket,
@@ -45,11 +50,25 @@ pub async fn read_unloaded_receipts(
             Err(error) => Err(error),
         }
     };
-    let mut receipts = Vec::new();
+    let limit_bytes = memory.largest_bytes(Pool::Receipts) as usize;
+    let (mut kept, mut kept_bytes) = (VecDeque::new(), 0);
     for batch in list_in_batches(bucket, name, head).await? {
-        receipts.extend(try_join_all(batch.into_iter().map(read)).await?.into_iter().flatten());
+        for receipt in try_join_all(batch.into_iter().map(read)).await?.into_iter().flatten() {
+            let fits = kept_bytes + receipt.memory_bytes() <= limit_bytes / ANSWERS_ONE_IN;
+            let Some(receipt) = (if fits { Some(receipt) } else { receipt.without_answer() })
+            else {
+                continue;
+            };
+            kept_bytes += receipt.memory_bytes();
+            kept.push_back(receipt);
+            while kept_bytes > limit_bytes
+                && let Some(oldest) = kept.pop_front()
+            {
+                kept_bytes -= oldest.memory_bytes();
+            }
+        }
     }
-    Ok(receipts)
+    Ok(kept.into())
 }
 
 /// The entries that count. Only a listing finds those behind one that is lost, and gives their sizes.

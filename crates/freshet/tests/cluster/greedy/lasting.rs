@@ -177,6 +177,40 @@ async fn a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_lar
     assert!(peak <= 200 * MIB as u64, "it has taken {} MiB", peak >> 20);
 }
 
+/// Each keyed update of a schema keeps the whole of that for its resends.
+#[tokio::test]
+async fn a_small_node_deletes_a_namespace_whose_log_is_full_of_a_larger_nodes_receipts() {
+    let site = Site::start(&["--cache-memory=16MiB"]).await;
+    site.stop_indexer().await;
+    let (node, path) = (site.cluster.node(0), format!("/v1/namespaces/{NAME}/schema"));
+    node.set_variable("FRESHET_MEMORY", "8GiB");
+    node.set_variable("FRESHET_BACKLOG_LIMIT", "512MiB");
+    node.restart().await.unwrap();
+    let keyed = |key: usize| site.client.clone().with_header("idempotency-key", &key.to_string());
+    let mut row = json!({"id": 1});
+    (0..1_000).for_each(|number| row[format!("{number:0>124}")] = 1.into());
+    site.load(NAME, &json!({"upsert_rows": [row]})).await;
+    let update = async |key: usize| {
+        let body = json!({"t": {"type": "string", "filterable": key.is_multiple_of(2)}});
+        settled(async || keyed(key).send("POST", &path, body.to_string()).await).await
+    };
+    for round in 0..150 {
+        let replies = join_all((0..8).map(|it| update(round * 8 + it))).await;
+        assert!(replies.iter().all(|reply| reply.status == 200));
+    }
+    let last = json!({"upsert_rows": [{"id": 2}], "return_affected_ids": true});
+    settled(async || keyed(9_999).write(NAME, &last).await).await.ok().unwrap();
+    node.kill().await;
+    node.set_variable("FRESHET_MEMORY", "200MiB");
+    node.set_variable("FRESHET_BACKLOG_LIMIT", "256MiB");
+    node.start().await.unwrap();
+    settled(async || site.client.delete(NAME).await).await.ok().unwrap();
+    keyed(9_999).write(NAME, &last).await.unwrap();
+    assert_eq!(settled(async || site.client.metadata(NAME).await).await.status, 404);
+    let peak = node.usage().unwrap().peak_resident_bytes;
+    assert!(peak <= 200 * MIB as u64, "it has taken {} MiB", peak >> 20);
+}
+
 #[tokio::test]
 async fn a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node() {
     let site = left_with_a_backlog("200MiB").await;

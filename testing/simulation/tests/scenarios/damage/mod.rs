@@ -1,6 +1,7 @@
 //! When the bucket loses or spoils an object, requests get errors, and nothing else is destroyed.
 
 mod acknowledgments;
+mod deleting;
 mod every_object;
 mod followers;
 mod heads;

@@ -1,0 +1,95 @@
+//! Deleting a damaged namespace is its repair, so nothing may keep that from working for long.
+
+use super::*;
+
+/// Leaves the namespace without its segment, and with a keyed write of the row 2 in its log.
+async fn lose_the_segment(rig: &Rig, is_read_only: bool) {
+    rig.append(NAME, 1..2).await;
+    rig.index(NAME).await;
+    rig.kill_indexer();
+    assert_eq!(rig.try_write(NAME, &[2], &[], Some("logged")).await, 200);
+    assert_eq!(rig.set_read_only(NAME, is_read_only).await, 200);
+    rig.keys("namespaces/tenant/segments/").iter().for_each(|key| drop(rig.replace(key, None)));
+    rig.restart_node().await;
+    assert_eq!(rig.rows(NAME).await, Err(500));
+}
+
+/// Its owner opens it afresh every few seconds, which must not start the five minutes again.
+#[test]
+fn a_damaged_namespace_is_deleted_within_five_minutes_though_its_log_cannot_be_listed() {
+    tell_afresh(async |rig| {
+        lose_the_segment(rig, false).await;
+        let (_refused, began) = (rig.world.refuse_listings(NODE), rig.world.now());
+        while rig.delete(NAME).await != 200 {
+            assert!(rig.world.now() < began + ms(330_000), "it still cannot be deleted");
+        }
+        let taken = rig.world.now() - began;
+        assert!((ms(290_000)..ms(330_000)).contains(&taken), "it took {taken:?}");
+    });
+}
+
+/// The time for which the first was damaged says nothing of the receipts of the second.
+#[test]
+fn a_namespace_that_is_damaged_again_after_its_deletion_keeps_its_new_receipts() {
+    tell_afresh(async |rig| {
+        lose_the_segment(rig, false).await;
+        for _ in 0..80 {
+            assert_eq!(rig.rows(NAME).await, Err(500));
+            sleep(ms(5_000)).await;
+        }
+        assert_eq!(rig.delete(NAME).await, 200);
+        rig.append(NAME, 3..5).await;
+        assert_eq!(rig.try_write(NAME, &[5], &[], Some("later")).await, 200);
+        let log = rig.keys("namespaces/tenant/log/");
+        rig.replace(log.iter().nth_back(1).unwrap(), Some("spoilt".into()));
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, Err(500));
+        assert_eq!(rig.delete(NAME).await, 200);
+        assert_eq!(rig.try_write(NAME, &[5], &[], Some("later")).await, 200);
+        assert_eq!(rig.rows(NAME).await, Err(404));
+    });
+}
+
+#[test]
+fn lifting_the_hold_of_a_damaged_namespace_is_answered_at_once_and_says_that_it_worked() {
+    for key in [Some("lift"), None] {
+        tell_afresh(async |rig| {
+            lose_the_segment(rig, true).await;
+            let (path, lift) = ("/v1/namespaces/tenant/metadata", json!({"read_only": false}));
+            let began = rig.world.now();
+            let (status, reply) = rig.call("PATCH", path, lift.clone(), key).await;
+            assert!(status == 500 && reply.to_string().contains("has taken effect"), "{reply}");
+            assert_eq!(rig.delete(NAME).await, 200);
+            // The rig makes twenty attempts, half a second apart.
+            assert_ne!(rig.call("PATCH", path, lift, key).await.0, 200);
+            assert!(rig.world.now() < began + ms(20_000), "it took {:?}", rig.world.now() - began);
+        });
+    }
+}
+
+#[test]
+fn objects_that_cannot_be_deleted_never_make_a_namespace_look_damaged() {
+    for seed in 0..6 {
+        let story = async |rig: &Rig| {
+            let mut locked = BTreeSet::new();
+            for round in 0..6 {
+                rig.append(NAME, round * 10..round * 10 + 4).await;
+                let keys = rig.keys("").into_iter().filter(|key| key.contains(NAME));
+                locked.extend(keys.skip(seed as usize % 3).step_by(2 + seed as usize / 2));
+                rig.world.storage.lock_against_deletion(locked.clone());
+                if (round + seed) % 3 == 0 {
+                    assert_eq!(rig.delete(NAME).await, 200);
+                }
+                let expected = rig.rows(NAME).await;
+                rig.restart_node().await;
+                sleep(SWEEPING_TIME).await;
+                assert!(expected != Err(500) && rig.rows(NAME).await == expected);
+                assert_eq!(rig.damage().await, [""; 0]);
+            }
+            rig.world.storage.lock_against_deletion(BTreeSet::new());
+            sleep(ms(3_600_000)).await;
+            assert_eq!(rig.damage().await, [""; 0]);
+        };
+        tell_from(seed, &Objects::new(), story).unwrap();
+    }
+}
