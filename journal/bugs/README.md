@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 252: 13 open, 18 partly fixed, 220 fixed, 1 refuted.
+There are 252: 12 open, 18 partly fixed, 221 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -32,7 +32,6 @@ There are 252: 13 open, 18 partly fixed, 220 fixed, 1 refuted.
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
-| [options_parsed_inexactly](options_parsed_inexactly.md) | open | broken promise | Options and constants with many digits are read slightly wrong |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
 | [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
 | [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
@@ -243,6 +242,7 @@ There are 252: 13 open, 18 partly fixed, 220 fixed, 1 refuted.
 | [leaver_reports_a_copy](leaver_reports_a_copy.md) | fixed | broken promise | A process that was stopping logged that its bucket was a copy |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
+| [options_parsed_inexactly](options_parsed_inexactly.md) | fixed | broken promise | Options and constants with many digits are read slightly wrong |
 | [outage_noticed_late](outage_noticed_late.md) | fixed | broken promise | After reads had been cut off, an outage was noticed up to 8 s late |
 | [outage_waits](outage_waits.md) | fixed | broken promise | In an outage of the bucket, queries were held for 5 to 10 s and not refused at once |
 | [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |

@@ -1,9 +1,8 @@
 # Options and constants with many digits are read slightly wrong
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
 - **Test:** `a_text_option_keeps_its_last_digit` in `crates/api/tests/wire/schemas.rs`
-- **Left:** A number with 16 or 17 digits, or a large exponent, can change in its last digit if it is a text's `k1`, `b` or `k3`, a constant in a score, or a weight of a fusion. An export with such an option can import back with another. The values of attributes and the operands of filters are exact. `a_text_option_keeps_its_last_digit` is expected to fail.
 
 ## How it showed
 
@@ -16,4 +15,8 @@ These numbers go through serde_json, which [does not round correctly](../api.md)
 
 ## Fix
 
-None has been tried. That feature is the likely one.
+The whole workspace has that feature. The test was expected to fail, and now passes. On real processes, none of the 200 numbers changes any more, and 60 exports imported back with the same schema.
+
+## Cost
+
+Reading such a number takes a little longer, which was not timed. Vectors and the values of attributes have their own parser. An option that an earlier build has rounded stays as it was stored.

@@ -64,7 +64,6 @@ fn options_change_in_place_and_those_left_out_stay() {
 
 /// It compares text, since to parse the reply would round it again.
 #[test]
-#[should_panic(expected = "known bug options_parsed_inexactly")]
 fn a_text_option_keeps_its_last_digit() {
     let comes_back = |k1: f64| {
         let mut namespace = Namespace::with(LIBRARY);
@@ -74,7 +73,7 @@ fn a_text_option_keeps_its_last_digit() {
         String::from_utf8_lossy(&described).contains(&format!(r#""k1":{k1},"#))
     };
     assert!(comes_back(1.25));
-    assert!(comes_back(1.208_899_598_058_064_1), "known bug options_parsed_inexactly");
+    assert!(comes_back(1.208_899_598_058_064_1));
 }
 
 #[test]
