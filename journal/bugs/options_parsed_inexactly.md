@@ -20,3 +20,7 @@ The whole workspace has that feature. The test was expected to fail, and now pas
 ## Cost
 
 Reading such a number takes a little longer, which was not timed. Vectors and the values of attributes have their own parser. An option that an earlier build has rounded stays as it was stored.
+
+## Attempts to break it
+
+Someone else had `9fc89dfd` store 100 attributes with such options, and opened them with the fix. Their indexes stayed up to date. Sending the schema again worked, and so did going back to the old build.
