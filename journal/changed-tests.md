@@ -90,7 +90,10 @@ These are the changes since `2dae3d4`.
 | legal indexes have version 5 | One number, and a comment | As strict, by reading: both versions are still pinned. A second reader agrees, and saw indexes of version 4 rebuilt |
 | Test five promises that had no test of their own; Show that a listing is held too long (not marked as changes of tests) | The test of an export that meets a new type, and that of a listing of very many deleted namespaces, share their setups with new tests. Their steps and assertions are meant to be the same | As strict, by a second reading. The export still meets the same two writes after its first line, must fail with the same words on its standard error, and has its output refused by the import. Those words must now also be valid UTF-8. The listing has the same 40,000 names, latency and two assertions. Neither was run for this reading |
 | a probe may read the pulse | Reads of pulses were among the requests of which there had to be none. There may now be two for each probe, and still none without a probe | As strict, by reading: with no probe the bound is still zero, and the other counts are the same |
+| Test five promises that had no test of their own; Show that a listing is held too long (not marked as changes of tests) | The test of an export that meets a new type, and that of a listing of very many deleted namespaces, share their setups with new tests. Their steps and assertions are meant to be the same | Not yet checked by anyone else |
+| a probe may read the pulse | Reads of pulses were among the requests of which there had to be none. There may now be two for each probe, and still none without a probe | As strict, by reading: with no probe the bound is still zero, and the other counts are the same. A second reader compiled and ran it, and agrees |
 | the waiter that nobody may overtake wants a whole turn | The waiter asks for all that came free, where it asked for an eighth | As strict about overtaking, by reading: the assertions are the same, and a smaller waiter now leaves room that a newcomer may have |
 | a text's readings are charged when it is bound | A text is parsed and bound within 384 KiB, where it was parsed within 512. Its padding is punctuation, where it was 4,000 words | As strict that readings are charged, by reading, and the cases that must fit have less room. The new padding has no tokens, so this test does not show what the tokens of each reading are charged |
 | the successor of a large entry waits for its first sweep | The grace is 8 s and the wait 14 s, where they were 30 and 8. The entry has 120 MiB for 110, and the successor is sent no write | Stricter, by reading: the limit is the same, and the sweep now falls within the wait. But on a slow machine it could still pass before any sweep, and it passed on a node that never collected the entry. It now waits until the entry is gone, and failed on that build |
 | lifting the hold of a damaged namespace gets a 500 | The reply had to be a 503 of unknown outcome, or none. It now has to be the 500 of [the fix](bugs/undescribed_update_hangs.md). The deletions before and after are judged as they were | Not yet checked by anyone else |
+| probes may look far ahead | Reads of the log and the head were at most 8 for each probe. There may now also be 110 for each look ahead, which reads 55 slots that may each be hedged, and no more looks than probes. With no probe there must still be none | Not yet checked by anyone else |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 252: 12 open, 18 partly fixed, 221 fixed, 1 refuted.
+There are 254: 12 open, 19 partly fixed, 222 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -22,6 +22,7 @@ There are 252: 12 open, 18 partly fixed, 221 fixed, 1 refuted.
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [evicted_witnesses_forget](evicted_witnesses_forget.md) | partly fixed | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
+| [blank_page_is_damage](blank_page_is_damage.md) | partly fixed | lost service | A proxy's blank page passes for a damaged object, so a sound namespace answers 500 for a while |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [listing_takes_too_long](listing_takes_too_long.md) | open | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
@@ -248,6 +249,7 @@ There are 252: 12 open, 18 partly fixed, 221 fixed, 1 refuted.
 | [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |
 | [pins_pass_their_limit](pins_pass_their_limit.md) | fixed | broken promise | Pins that came together all passed a key's limit |
+| [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |

@@ -2,8 +2,8 @@
 
 - **Status:** open
 - **Harm:** broken promise
-- **Test:** `under_a_lease_a_warm_query_reads_no_object_though_the_owner_is_slow`, `a_follower_answers_a_keyword_query_though_the_owner_died_amid_a_write_of_text` in `testing/simulation/tests/scenarios/followers.rs`
-- **Left:** Even under a lease, a warm query on a follower reads the bucket if the owner is slow. If the owner dies amid a write that could change a query's answer, as any write of text does to keyword scores, that query waits for the takeover. Both cost only time. `under_a_lease_a_warm_query_reads_no_object_though_the_owner_is_slow` and `a_follower_answers_a_keyword_query_though_the_owner_died_amid_a_write_of_text` are expected to fail.
+- **Test:** `under_a_lease_a_warm_query_reads_no_object_though_the_owner_is_slow`, `a_follower_answers_a_keyword_query_though_the_owner_died_amid_a_write_of_text`, `a_probe_takes_two_round_trips_though_an_owner_that_it_cannot_hear_goes_on_writing` in `testing/simulation/tests/scenarios/followers.rs`
+- **Left:** Even under a lease, a warm query on a follower reads the bucket if the owner is slow. If the owner dies amid a write that could change a query's answer, as any write of text does to keyword scores, that query waits for the takeover. And while an owner that it cannot hear goes on writing, a follower may need several round trips to find the end of the log. All three cost only time. `under_a_lease_a_warm_query_reads_no_object_though_the_owner_is_slow`, `a_follower_answers_a_keyword_query_though_the_owner_died_amid_a_write_of_text` and `a_probe_takes_two_round_trips_though_an_owner_that_it_cannot_hear_goes_on_writing` are expected to fail.
 
 ## How it showed
 
@@ -18,6 +18,8 @@ By comparing the documents with their history, for promises F3 and F6 of [the li
 
 A follower must learn what has been acknowledged before it answers. If the owner does not say, only the log in the bucket can. An entry there that the owner has not confirmed may or may not count,
 until the next owner has sealed the log. So the follower answers only what comes out the same either way.
+
+A probe that expects no entry reads 2 slots, then 16, then 128. Under 50 writes a second that it had not been fed, a query took about 700 ms with a lease, on a bucket of 100 to 200 ms.
 
 ## Fix
 

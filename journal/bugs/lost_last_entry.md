@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
-- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `so_is_its_loss_together_with_every_object_that_mentions_it`. Beside an old floor, a follower that cannot reach the owner also misses the loss of two entries in a row: `so_it_does_two_lost_entries_in_a_row`.
+- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `so_it_does_a_run_of_lost_entries`, `so_it_does_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
+- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `so_is_its_loss_together_with_every_object_that_mentions_it`. Beside an old floor, a follower that cannot reach the owner can also miss, for up to a second, entries that were written and lost within a quarter of a second of its last probe: `even_if_they_were_written_and_lost_just_after_its_last_probe`.
 
 ## How it showed
 
@@ -25,7 +25,8 @@ in the same way, and so does a resend that gets an earlier attempt's answer.
 **What remains cannot be noticed.** If the entry is lost and the floor goes back too, the bucket holds exactly what it would had the owner died before sending the entry, and then the shorter log is the right one.
 A third object would only move the limit to the loss of those three.
 
-A follower's probe could notice two lost entries in a row beside an old floor, by reading 26 slots ahead as a new owner does. That was not built: a follower makes up to 40 probes a second, and it takes three damages at once.
+A follower's probes missed two lost entries in a row beside an old floor. They now share a look 26 slots ahead, as far as a new owner's, in the log's epoch and the next. Both tests failed without it.
+A look makes 55 GETs, so one serves for up to a second, while probes follow each other within 250 ms. A look for every probe would leave no exception, but would make over 2,000 GETs a second for one busy follower. That was not built.
 
 The case that first showed the bug passes on a development build.
 

@@ -14,15 +14,19 @@ If the floor said that an empty slot was filled, the probe looked again. Finding
 
 ## Fix
 
-What the second look finds is in doubt, like any other entry. A filled slot beyond the empty one also prompts that look. If the slot is still empty, the probe reads on to the last of the entries beyond it, and refuses if that one shows the slot to have been applied.
+What the second look finds is in doubt, like any other entry. That look is also prompted by a record beyond the empty slot which shows the slot to have been applied. If the second look falls short too, the probe refuses.
 A probe only refuses more, so the model of followers is unchanged. The first three tests, which are the cases that showed it, failed without the fix. The last shows that a gap between entries in flight stops nothing.
 
-A probe reads only one slot beyond an empty one, so beside an old floor it [misses two lost entries in a row](lost_last_entry.md).
+Probes also share [a look much further ahead](lost_last_entry.md).
 
 ## Cost
 
-A probe that meets a gap between entries in flight takes one more round trip, and three or more if the gap stays. A second look makes three GETs where it made one.
+A second look makes three or more GETs where it made one.
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+Someone else ran it in the simulation, under 100 writes a second with an owner that was unheard, paused or killed, with and without a lease. No query was falsely refused. But a gap between entries in flight
+[cost three or more round trips](probe_slowed_by_a_gap.md), and the second look was a loop. There is now at most one.
+
+By reading, the model still covers a probe: the first look is the model's, and the rest only adds entries in doubt or refuses. The check is off under the planted bug `seal-is-the-end`, since every acknowledged
+entry is in the floor, and the check would refuse just the answers that show that bug. The seeds catch it, and the four other planted bugs of a probe.
