@@ -19,6 +19,7 @@ An empty object is damage, and its reply differs from that page in nothing. The 
 ## Fix
 
 That fix now applies only to a key that ends in a name with a dot, from which a restore can guess a type. No slot of the log does. For the head of such a namespace, that page is still a 500 while it lasts.
+The steps of the first test failed without that limit, and the case that showed it passes.
 
 Nothing was tried for a page without such a type. Refusing an empty reply that does not name its MD5 would turn an emptied object on S3 under KMS into an outage.
 

@@ -15,7 +15,7 @@ A reply with the type of a page is [accepted only if it begins as an envelope do
 ## Fix
 
 For a key that ends in a name with a dot, it is also accepted if it names the MD5 of its own body, and that is either the first few bytes of an envelope or not text. Its reader then reports the damage.
-The first test is of that rule alone, and the second goes through the client. The case that showed it passes.
+The first test is of that rule alone, and the second goes through the client. The steps of the second failed with the rule switched off, and the case that showed it passes.
 
 A store that names no such digest, as S3 under KMS, gives nothing by which to tell that reply from a proxy's. It stays a 503, whose text quotes the reply.
 
