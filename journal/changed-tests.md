@@ -89,8 +89,6 @@ These are the changes since `2dae3d4`.
 | the simulation's client of followers knows the new way in which one forwards | A follower that has lost its snapshot says so, where it used to name the owner. The client counts both as refusals | As strict, by reading: both places that give that reason used to name the owner, which was the same refusal, and the router takes both to the owner. No other error is excused. A third reading agrees |
 | legal indexes have version 5 | One number, and a comment | As strict, by reading: both versions are still pinned. A second reader agrees, and saw indexes of version 4 rebuilt |
 | Test five promises that had no test of their own; Show that a listing is held too long (not marked as changes of tests) | The test of an export that meets a new type, and that of a listing of very many deleted namespaces, share their setups with new tests. Their steps and assertions are meant to be the same | As strict, by a second reading. The export still meets the same two writes after its first line, must fail with the same words on its standard error, and has its output refused by the import. Those words must now also be valid UTF-8. The listing has the same 40,000 names, latency and two assertions. Neither was run for this reading |
-| a probe may read the pulse | Reads of pulses were among the requests of which there had to be none. There may now be two for each probe, and still none without a probe | As strict, by reading: with no probe the bound is still zero, and the other counts are the same |
-| Test five promises that had no test of their own; Show that a listing is held too long (not marked as changes of tests) | The test of an export that meets a new type, and that of a listing of very many deleted namespaces, share their setups with new tests. Their steps and assertions are meant to be the same | Not yet checked by anyone else |
 | a probe may read the pulse | Reads of pulses were among the requests of which there had to be none. There may now be two for each probe, and still none without a probe | As strict, by reading: with no probe the bound is still zero, and the other counts are the same. A second reader compiled and ran it, and agrees |
 | the waiter that nobody may overtake wants a whole turn | The waiter asks for all that came free, where it asked for an eighth | As strict about overtaking, by reading: the assertions are the same, and a smaller waiter now leaves room that a newcomer may have |
 | a text's readings are charged when it is bound | A text is parsed and bound within 384 KiB, where it was parsed within 512. Its padding is punctuation, where it was 4,000 words | As strict that readings are charged, by reading, and the cases that must fit have less room. The new padding has no tokens, so this test does not show what the tokens of each reading are charged |

@@ -26,6 +26,6 @@ One more GET for a probe or a look at the head. A node shares those, and makes a
 
 Someone else read the fix, and found nothing. They staged no damage against it. Sound namespaces with followers raised no false alarm in [three upgrades under kills and pauses](../suspicions.md#a-cluster-of-two-builds).
 
-Someone else deleted a probing follower's pulse in the simulation. It refused for two or three seconds, until a peer had vouched for the store, as a process without its pulse is meant to.
+Another deleted a probing follower's pulse in the simulation. It refused for two or three seconds, until a peer had vouched for the store, as a process without its pulse is meant to.
 With writes of pulses throttled to one in 20 s, it answered every query. By reading, reads of the pulse that fail or hang do stop
 probes and looks at the head, as they stop writes. That was not run.
