@@ -2,18 +2,53 @@
 
 [The corrections](../CHANGELOG.md#corrections) that followed `2dae3d4` put right answers before speed. Two of them cost the most: by default
 [every query waits for the bucket](bugs/frozen_clock.md), and [a search scores every row that matches](bugs/starting_effort.md).
-**At `51ff9eaa` the nodes take over twice the CPU, and writes over twice the time. Four nodes on one 32-core machine carry 11,000 queries a second, where they carried 32,000 or more.** Recall rose from 0.93-0.96 to 0.999.
+**At `2d285d2a` the nodes take 1.9 to 2.5 times the CPU, and writes over twice the time. Four nodes on one 32-core machine carry 11,000 queries a second, where they carried 32,000 or more.** Recall rose from 0.93-0.96 to 0.999.
 
 ## Measured
 
-`2dae3d4` and `51ff9eaa` ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated in memory, at 100-200 ms a request.
+In each comparison, `2dae3d4` and the newer build ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated in memory, at 100-200 ms a request.
 Each cell gives all three runs, in order, from each run's `report.json`. One namespace took 4,000 batches a second throughout, and the others 100 between them. A miss counts as infinitely slow.
+
+### At `2d285d2a`
+
+**No answer was wrong, and no query or write was missed: none failed, went unsent, or got a 413, a 429 or a 503.** Latencies, requests and the nodes' cores are much the same as [at `51ff9eaa`](#at-51ff9eaa).
+The indexers took more in five of six measurements, 3.1-4.1 cores against 1.4-2.7 on a host that was not starved. Their figure varies widely in every build, and the cause was not looked into.
+The virtual CPUs waited for the host's for 64, 9 and 6 s in the old build's runs of one minute, and for 39, 9 and 10 s in the new build's runs of four.
+
+    freshet bench headline --keep FOLDER --query-rate 5000 --seconds 15 --node-flags "--lease LEASE"
+
+| 5,000 queries a second | `2dae3d4`, `--lease 1s` | `2d285d2a`, default (`--lease 0`) | `2d285d2a`, `--lease 1s` |
+|---|---|---|---|
+| Query p50, ms | 1.30; 1.20; 1.23 | 158; 156; 158 | 1.62; 1.49; 1.58 |
+| Query p99, ms | 7.17; 5.70; 6.08 | 311; 320; 311 | 19.7; 17.9; 20.0 |
+| Write p50 in the busiest namespace, ms | 190; 186; 186 | 430; 426; 434 | 430; 426; 418 |
+| Write p99 there, ms | 250; 248; 248 | 582; 573; 590 | 582; 565; 557 |
+| Recall under the worst kind of filter | 0.948; 0.947; 0.937 | 1.000; 1.000; 1.000 | 0.999; 1.000; 1.000 |
+| Cores of the nodes | 5.76; 5.18; 5.19 | 12.5; 12.8; 12.3 | 11.2; 10.3; 11.0 |
+| Cores of the indexers | 4.32; 2.09; 2.17 | 3.13; 1.36; 3.51 | 4.14; 3.28; 3.81 |
+| GETs a second | 659; 645; 601 | 1,424; 1,429; 1,425 | 1,430; 1,431; 1,449 |
+| PUTs a second | 377; 380; 352 | 556; 565; 562 | 566; 564; 565 |
+
+Then a cluster was started on the default's folder, warmed at 3,000 queries a second, and taken straight to 11,000. The nodes' cores are those of their fourth busiest second. The indexers, the bucket and the generator share the same 32.
+
+    freshet dev --nodes 4 --indexers 2 --latency 100-200 --lease LEASE --data FOLDER
+    freshet bench headline --urls URLS --api-key KEY --keep FOLDER --query-rate RATE --warm-up 1 --seconds 8
+
+| `2d285d2a`, default | Query p50, ms | Query p99, ms | Write p50, ms | Write p99, ms | Cores of the nodes |
+|---|---|---|---|---|---|
+| 3,000 a second | 158; 156; 156 | 303; 320; 291 | 422; 406; 422 | 565; 549; 565 | 9; 8; 8 |
+| **11,000 a second** | 164; 176; 166 | 328; 369; 328 | 434; 459; 434 | 573; 614; 582 | 23; 22; 21 |
+
+**Not measured again:** any rate over 11,000, and so the highest; any rate but 5,000 with a lease or on the old build; and the CPU of a single query. Those figures are still `51ff9eaa`'s, below.
+**Measured on neither build:** longer vectors, larger namespaces, nodes of three cores, rows on disk, and cold queries. The fixes that came after `2d285d2a` are in no figure. They include the exact reading of every float in a request, and probes that look further ahead.
+
+### At `51ff9eaa`
+
+The commands were the same.
 **No answer was wrong, and no query or write failed, timed out, or got a 413 or a 503.** The only 429s came at rates that filled the machine.
 
 **The host starved the last run of `51ff9eaa`.** The virtual CPUs waited for the host's for 47, 7 and 1,220 s in that build's runs of six to eight minutes, and for 200, 14 and 7 s in the old build's runs of three.
 That run's first measurement, the default at 5,000 a second, agrees with the others. All its later ones are far worse. It was not repeated, so the highest rate rests on two runs.
-
-    freshet bench headline --keep FOLDER --query-rate 5000 --seconds 15 --node-flags "--lease LEASE"
 
 | 5,000 queries a second | `2dae3d4`, `--lease 1s` | `51ff9eaa`, default (`--lease 0`) | `51ff9eaa`, `--lease 1s` |
 |---|---|---|---|
@@ -32,10 +67,6 @@ That run's first measurement, the default at 5,000 a second, agrees with the oth
 With so many writes, a lease saves few reads. The default's p99 is 100 ms higher than [at `70d140a`](#earlier-at-70d140a-and-491b3ee), and the cause was not looked into.
 
 For the highest rate, a cluster was started on that folder and warmed at 3,000 queries a second. The rate then rose until p99 was over a second. A rate is *carried* if nothing was missed and p99 stayed under that.
-The nodes' cores are those of their fourth busiest second. The indexers, the bucket and the generator share the same 32.
-
-    freshet dev --nodes 4 --indexers 2 --latency 100-200 --lease LEASE --data FOLDER
-    freshet bench headline --urls URLS --api-key KEY --keep FOLDER --query-rate RATE --warm-up 1 --seconds 8
 
 | Build and setting | Queries a second | Query p50, ms | Query p99, ms | Write p99, ms | Cores of the nodes | Queries refused with a 429 |
 |---|--:|---|---|---|---|---|
@@ -67,107 +98,16 @@ Steps of 8 s do not show that a rate can be kept up for hours. The old build was
 | A million rows | 1.14; 1.40; 1.25 | 5.84; 5.29; 6.71 | 4.94; 4.74; 6.84 |
 | The medians, over the old build's | | 2.2 and 4.7 | 1.8 and 4.0 |
 
-**Not measured:** longer vectors, larger namespaces, nodes of three cores, rows on disk, cold queries, and the fixes that came after `51ff9eaa`.
-
 ### Earlier, at `70d140a` and `491b3ee`
 
-Those builds did not yet make the greatest effort in every search. None of these figures is today's.
-
-The old and the new build ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated, at 100-200 ms a request.
-Each cell gives all three runs, in order, from each run's `report.json`. **No query or write was refused, failed or left unsent in any of them,** and no answer was wrong.
-One namespace took 4,000 batches a second throughout, and the others 100 between them.
-
-    freshet bench headline --query-rate 5000 --seconds 15 [--node-flags "--lease 0"]
-
-| 5,000 queries a second | `2dae3d4`, `--lease 1s` | `70d140a`, default (`--lease 0`) | `70d140a`, `--lease 1s` |
-|---|---|---|---|
-| Query p50, ms | 1.58; 1.1; 1.1 | 156; 156; 156 | 1.41; 1.34; 1.28 |
-| Query p99, ms | 10.8; 5.25; 5.12 | 217; 207; 211 | 16; 15.6; 14.6 |
-| Write p50, ms | 188; 182; 184 | 426; 426; 426 | 430; 418; 422 |
-| Write p99, ms | 252; 246; 244 | 573; 598; 590 | 573; 565; 582 |
-| Recall under the worst of 17 kinds of filter | 0.965; 0.938; 0.938 | 0.997; 0.996; 0.998 | 0.997; 0.996; 0.998 |
-| Cores of the nodes | 6.48; 4.93; 4.71 | 11.4; 10.5; 10.8 | 9.48; 9.70; 9.04 |
-| Cores of the indexers | 5.47; 1.07; 1.73 | 1.72; 4.01; 2.05 | 3.69; 2.09; 1.86 |
-| GETs a second | 641; 609; 623 | 1,452; 1,431; 1,411 | 1,381; 1,395; 1,391 |
-| PUTs a second | 362; 354; 367 | 576; 561; 550 | 547; 551; 565 |
-
-The host was busy during the first pair: the virtual CPUs waited for it for 100 s and 35 s, and for 3-10 s in the others. With so many writes, a lease saves few reads.
-
-    freshet bench headline --nodes 1 --namespaces 1 --rows ROWS --write-rate 0 --query-rate 500 --warm-up 3 --seconds 5
-
-| All of a node's CPU for each query of 128 dimensions, ms. The two sizes ran at once | `2dae3d4`, `--lease 1s` | `70d140a`, `--lease 1s` |
-|---|---|---|
-| 130,000 rows | 0.70; 0.65; 0.67 | 1.07; 0.90; 0.96 |
-| A million rows | 1.43; 1.12; 1.27 | 4.01; 3.90; 3.74 |
-
-For higher rates, a cluster was started on a copy of the loaded data, and warmed for 6 s at 3,000 queries a second.
-
-    freshet dev --nodes 4 --indexers 2 --latency 100-200 --lease LEASE
-    freshet bench headline --urls URLS --api-key KEY --keep FOLDER --query-rate RATE --warm-up 1 --seconds 5
-
-| In ms | `2dae3d4`, `--lease 1s` | `491b3ee`, default (`--lease 0`) | `491b3ee`, `--lease 1s` |
-|---|---|---|---|
-| While warming: query p99 | 152; 22.5; 48.6 | 291; 291; 270 | 54.3; 48.6; 75.8 |
-| 9,000 a second: query p50 | | 160; 158; 162 | 1.41; 1.31; 1.28 |
-| Query p99 | | 307; 311; 324 | 15.6; 15.1; 14.5 |
-| 12,000 a second: query p50 | | 164; 166; 162 | 2.46; 2.18; 2.69 |
-| Query p99 | | 324; 336; 324 | 28.9; 25.6; 30.5 |
-| Write p99 | | 606; 573; 606 | 565; 565; 541 |
-| 20,000 a second: query p50 | 1.63; 1.1; 0.99 | | |
-| Query p99 | 24.1; 4.86; 4.48 | | |
-| Write p99 | 270; 252; 250 | | |
-
-**Not measured:** any rate over 12,000 a second on the new build, so its highest rate is not known. Nor were longer vectors, larger namespaces, nodes of three cores, rows on disk,
-cold queries, or the fixes that came after these commits. Why the default's p99 is 100 ms higher in the last table than in the first was not looked into.
+Those builds did not yet make the greatest effort in every search, so none of these figures is today's. This page had every run of them, and of the next section, at `2d285d2a`.
+At 5,000 queries a second, `70d140a` had a query p99 of 207-217 ms by default and 15-16 ms with a lease, and a write p99 of 565-598 ms, on 9-11.4 cores.
+At 12,000, the highest rate tried, `491b3ee` had a query p99 of 324-336 ms by default and 26-31 ms with a lease. Nothing was missed, and no answer was wrong.
 
 ### Earlier, at `e1baeb3a`
 
-That build had a cheaper search, and its writes took one round trip. None of these figures is today's.
-
-    freshet bench scorecard --parts headline,capacity                             # 2dae3d4; e1baeb3a with --lease 1s
-    freshet bench scorecard --parts headline,capacity --node-flags "--lease 0"    # e1baeb3a with its default
-
-The three ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated in memory, at 100-200 ms
-a request. Each cell gives all three runs, in order. The percentiles of answered queries, the kinds of miss, the requests and the steps come from each run's `report.json`.
-
-| | `2dae3d4`, whose default was `--lease 1s` | `e1baeb3a`, default (`--lease 0`) | `e1baeb3a`, `--lease 1s` |
-|---|---|---|---|
-| **[The headline](../docs/benchmarks.md#the-scorecard):** 400,000 queries and 80,000 write batches in 20 s | | | |
-| Query p50, ms | 61.4; 7.3; 2.98 | 795; 1,180; 1,081 | 557; 260; 967 |
-| Query p99, ms, with a miss as infinitely slow | 3,047; 244; 41.5 | ∞; ∞; ∞ | ∞; ∞; ∞ |
-| p99 of the queries that were answered, ms | the same | 5,180; 5,640; 5,770 | 5,570; 6,680; 5,830 |
-| Queries refused with a 429 | 0; 0; 0 | 31,464; 0; 4,265 | 7,239; 4,954; 497 |
-| Queries that the generator never sent, with too many in flight | 0; 0; 0 | 1,373; 25,755; 11,644 | 8,821; 6,153; 17,433 |
-| Queries that failed or got a 503; wrong answers | none | none | none |
-| Write p99, ms | 3,539; 459; 299 | 3,506; ∞; 5,636 | ∞; ∞; ∞ |
-| Writes missed, all of them never sent | 0; 0; 0 | 0; 11,146; 0 | 1,603; 3,557; 14,352 |
-| Recall under the worst of 17 kinds of filter | 0.937; 0.940; 0.941 | 0.996; 0.998; 0.997 | 0.997; 0.997; 0.997 |
-| Cores of the nodes | 19.9; 18.0; 17.3 | 22.0; 21.4; 23.2 | 23.5; 24.3; 23.3 |
-| Cores of the indexers | 4.43; 5.66; 5.41 | 3.70; 4.03; 2.93 | 3.75; 3.50; 3.38 |
-| GETs a second | 712; 677; 692 | 971; 1,088; 1,044 | 716; 685; 746 |
-| PUTs a second | 384; 385; 381 | 522; 540; 521 | 529; 517; 513 |
-| Queries missed in the 5 s of warm-up before that | 0; 0; 0 | 6,507; 2,228; 6,538 | 5,012; 5,773; 4,912 |
-| **The same mix on four nodes of three cores,** for 3 s at each rate | | | |
-| Highest rate with p99 under 20 ms | none; 8,329; 9,496 | none | none |
-| Highest rate tried at which no query was missed | 7,800; 13,182; 13,182 | 2,000; 2,000; 2,000 | 6,000; 6,000; 7,800 |
-| 2,000 a second, for the first 6 s after a restart: p50, ms | 3.2; 1.04; 0.96 | 158; 152; 152 | 1.79; 1.49; 1.55 |
-| p99 of those answered, ms | 365; 356; 360 | 541; 524; 573 | 389; 422; 373 |
-| Missed | 0; 0; 0 | 0; 0; 0 | 0; 172; 0 |
-| 6,000 a second: p50 of those answered, ms | 1.34; 1.5; 1.02 | 156; 150; 154 | 2.27; 2.53; 2.08 |
-| p99 of those answered, ms | 21; 15.4; 7.23 | 1,230; 737; 836 | 442; 893; 385 |
-| Missed | 0; 0; 0 | 1,124; 493; 1,147 | 0; 0; 0 |
-| 7,800 a second: p50 of those answered, ms | 1.6; 0.99; 1.12 | 154; 154; 152 | 4.42; 4.93; 3.78 |
-| p99 of those answered, ms | 33.3; 7.04; 10.5 | 352; 311; 348 | 541; 401; 385 |
-| Missed | 0; 0; 0 | 2,235; 2,091; 2,175 | 10; 374; 0 |
-| Missed at 10,140 a second | 1,584; 0; 0 | 3,066; 3,362; 3,614 | 2,053; 2,595; 2,402 |
-| Missed at 13,182 a second | 3,304; 0; 0 | 4,699; 4,358; 4,448 | 4,246; 3,514; 2,186 |
-
-- **The host was busy.** The virtual CPUs waited for the host's for 242, 132 and 54 s in the old build's runs of two minutes, and for 225, 110 and 149 s in the new build's pairs of runs.
-  So even `2dae3d4` met a p99 of 150 ms in only one run. On another day, its ancestor `9abf4da` had 5.4-7.8 ms on 14 cores. Compare the columns with each other, and not with older pages.
-- **The new build's headline is that of an overloaded machine.** Its cores and latencies do not say what a query costs, or what a write takes on a cluster with room.
-- **The default misses queries at a rate that the lease carries:** 3-6% at 6,000 a second. The kind of those misses was not kept. [The likely cause](bugs/bursts_stay_overloaded.md) has been fixed since.
-- **Not measured:** any rate between 2,000 and 6,000 a second, or a light load on warm nodes. So the rate at which the lease gives a p99 under 150 ms is not known. Nor were restarts,
-  rows on disk or cold queries measured again. The fixes that came after `e1baeb3a` are not in these figures, such as [a call between peers](bugs/frozen_router.md) for each change that is passed on, and [a second pass](bugs/lucky_estimates.md) in some searches.
+That build had a cheaper search, and its writes took one round trip. At 20,000 queries a second on a busy host it was overloaded under either setting: it missed 3-8% of the queries, and those answered had a p99 of 5-7 s.
+`2dae3d4` missed none there, with a p99 of 42-3,047 ms. On four nodes of three cores, the default missed 3-6% of 6,000 queries a second, and the lease none. [The likely cause](bugs/bursts_stay_overloaded.md) has been fixed since.
 
 ## What changed
 
@@ -183,6 +123,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
+| Time | A write that creates a namespace takes eight round trips, or seven with a lease, where it took five. That was timed on one node at `9fc89dfd`, on a bucket that took exactly 300 ms | [The measurement](promise-checks.md#checked-by-hand-again) |
 | Time | Each change of the roster needs a read of its floor, which can make a failover one round trip longer | [old_roster](bugs/old_roster.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
 | Availability | If every pulse is deleted, the cluster refuses until one process is restarted | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
@@ -225,6 +166,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | Up to eight nodes are told that a resend was served, where four were, and one that misses it is told again | [witness_misses_acquittal](bugs/witness_misses_acquittal.md) |
 | Availability | A job that keeps being lost waits until some indexer has lived as long as its pause, and one restart no longer ends a long pause | [two_deadly_jobs](bugs/two_deadly_jobs.md) |
 | Availability | A process that keeps receiving segments but cannot read the roster is evicted up to 8 s later. Reads that are cut off on a narrow link start again | [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md) |
+| Requests | A top-10 query with its index in memory and its rows in the bucket makes about 94 GETs of segments, where it made 15. That is the mean of 50 queries at `9fc89dfd`, on 130,000 generated rows of 768 dimensions | [The measurement](promise-checks.md#checked-by-hand-again) |
 | Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |
 | Requests | While requests wait for a proof, a node reads the roster's floor as often as the roster. That is a new object | [old_roster](bugs/old_roster.md) |
 | Requests | A change that changes nothing reads the pulse and the roster, and a change of the head reads the roster, with a lease too | [unconfirmed_answers](bugs/unconfirmed_answers.md) |
