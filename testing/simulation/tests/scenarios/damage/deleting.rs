@@ -1,5 +1,7 @@
 //! Deleting a damaged namespace is its repair, so nothing may keep that from working for long.
 
+use freshet_governor::Gauge;
+
 use super::*;
 
 /// Leaves the namespace without its segment, and with a keyed write of the row 2 in its log.
@@ -92,4 +94,55 @@ fn objects_that_cannot_be_deleted_never_make_a_namespace_look_damaged() {
         };
         tell_from(seed, &Objects::new(), story).unwrap();
     }
+}
+
+/// An entry of 5 MiB is indexed, but is still there when its owner dies. The next owner has `memory_bytes`
+/// to spare, and deletes the namespace, whose name stays in use.
+/// Says whether the entry then leaves the bucket within an hour.
+fn is_large_entry_collected(is_cut_short: bool, memory_bytes: u64) -> bool {
+    let as_by_default = |plan: &mut Plan| plan.settings = Default::default();
+    let told = tell_adjusted(0, &Objects::new(), as_by_default, async |rig| {
+        let key = slot(NAME, 1, 0);
+        rig.world.storage.lock_against_deletion([key.clone()].into());
+        let dice = world::Dice::new(0);
+        let text = String::from_iter((0..1 << 16).map(|_| format!("{:016x}", dice.bits())));
+        let rows = Vec::from_iter((0..5).map(|id| json!({"id": id, "text": text})));
+        let schema = json!({"text": {"type": "string", "filterable": false}});
+        let body = json!({"schema": schema, "upsert_rows": rows});
+        assert_eq!(rig.call("POST", "/v2/namespaces/tenant", body, None).await.0, 200);
+        rig.index(NAME).await;
+
+        let unswept = rig.world.refuse_listings(NODE);
+        rig.restart_node().await;
+        rig.world.storage.lock_against_deletion(BTreeSet::new());
+        let entry = rig.world.storage.read(&key).unwrap();
+        rig.replace(&key, Some(entry.slice(..entry.len() - usize::from(is_cut_short))));
+        rig.fleet.node(NODE).unwrap().namespaces().memory().set_gauge(Gauge {
+            resident_bytes: || Some(0),
+            crowded_limit_bytes: memory_bytes,
+            limit_bytes: memory_bytes,
+        });
+        drop(unswept);
+        assert_eq!(rig.delete(NAME).await, 200);
+        // An unused name is claimed again and again, until its head has forgotten the entry's claim.
+        rig.append(NAME, 7..8).await;
+        for _ in 0..12 {
+            sleep(ms(300_000)).await;
+            rig.rows(NAME).await.unwrap();
+        }
+        rig.world.storage.read(&key).is_none()
+    });
+    told.unwrap()
+}
+
+#[test]
+fn a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node() {
+    assert!(is_large_entry_collected(true, 1 << 30));
+    assert!(is_large_entry_collected(false, 4 << 20));
+}
+
+#[test]
+#[should_panic(expected = "known bug small_owner_collects_nothing")]
+fn so_it_does_an_entry_that_is_both_damaged_and_too_large() {
+    assert!(is_large_entry_collected(true, 4 << 20), "known bug small_owner_collects_nothing");
 }
