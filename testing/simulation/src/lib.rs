@@ -25,5 +25,5 @@ pub mod world;
 pub use aftermath::{dead_cache_files, purge_deadline};
 pub use plan::Plan;
 pub use seeds::{Failure, LONG_FAULTS_PERIOD, Summary, run_seed, run_seeds};
-pub use tally::{Tally, unreached_marks};
+pub use tally::{Counters, Tally, unreached_marks};
 pub use wire::BALLAST_ID;

@@ -72,11 +72,13 @@ pub fn unreached_marks(tally: &Tally) -> Vec<String> {
     marks.filter(|mark| !tally.contains_key(mark)).collect()
 }
 
+/// Records the counters of every process on one thread.
 #[derive(Default)]
-pub(crate) struct Counters(Mutex<BTreeMap<Key, Arc<AtomicU64>>>);
+pub struct Counters(Mutex<BTreeMap<Key, Arc<AtomicU64>>>);
 
 impl Counters {
-    pub(crate) fn tally(&self) -> Tally {
+    /// Those that have moved, each by its name and the values of its labels.
+    pub fn tally(&self) -> Tally {
         let line = |(key, count): (&Key, &Arc<AtomicU64>)| {
             let words: Vec<_> =
                 [key.name()].into_iter().chain(key.labels().map(|it| it.value())).collect();

@@ -455,3 +455,39 @@ fn small_changes_of_a_wide_schema_fill_the_backlog_before_and_after_a_takeover()
         assert_eq!(toggle(other, turn).await, 429);
     });
 }
+
+/// Its successor has collected the log by the time that it reads it.
+#[test]
+#[should_panic(expected = "known bug deposed_claimant_raises_alert")]
+fn a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage() {
+    let counters = freshet_simulation::Counters::default();
+    let _recording = metrics::set_default_local_recorder(&counters);
+    tell(
+        |plan| (plan.indexers, plan.weather) = (0, Weather::fair(1..=5)),
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let (owner, other) = create(client).await;
+            let claimants = [other, 3 - owner - other];
+            let held = claimants.map(|node| world.hold_log_reads(node));
+            fleet.kill(owner);
+            let head = world.storage.read("heads/tenant");
+            let succession = async {
+                let is_claimed = || world.storage.read("heads/tenant") != head;
+                world.wait_for(ms(10_000), is_claimed).await.unwrap();
+                let _paused = claimants.map(|node| fleet.computer(node).unwrap().pause());
+                claimants.into_iter().for_each(|node| world.evict(node));
+                fleet.start(owner);
+                world.wait_for(ms(10_000), || fleet.node(owner).is_some()).await.unwrap();
+                succeed(client, owner, Operation::Delete).await;
+                let entry = "namespaces/tenant/log/0000000001/000000000000";
+                let is_collected = || world.storage.read(entry).is_none();
+                world.wait_for(ms(10_000), is_collected).await.unwrap();
+                drop(held);
+            };
+            tokio::join!(client.try_once(other, NAME, READ, CALM_PATIENCE), succession);
+            sleep(ms(10_000)).await;
+        },
+    );
+    let is_reported = counters.tally().contains_key("freshet_damaged_namespaces_total");
+    assert!(!is_reported, "known bug deposed_claimant_raises_alert");
+}
