@@ -93,5 +93,6 @@ These are the changes since `2dae3d4`.
 | the waiter that nobody may overtake wants a whole turn | The waiter asks for all that came free, where it asked for an eighth | As strict about overtaking, by reading: the assertions are the same, and a smaller waiter now leaves room that a newcomer may have |
 | a text's readings are charged when it is bound | A text is parsed and bound within 384 KiB, where it was parsed within 512. Its padding is punctuation, where it was 4,000 words | As strict that readings are charged, by reading, and the cases that must fit have less room. The new padding has no tokens, so this test does not show what the tokens of each reading are charged |
 | the successor of a large entry waits for its first sweep | The grace is 8 s and the wait 14 s, where they were 30 and 8. The entry has 120 MiB for 110, and the successor is sent no write | Stricter, by reading: the limit is the same, and the sweep now falls within the wait. But on a slow machine it could still pass before any sweep, and it passed on a node that never collected the entry. It now waits until the entry is gone, and failed on that build |
-| lifting the hold of a damaged namespace gets a 500 | The reply had to be a 503 of unknown outcome, or none. It now has to be the 500 of [the fix](bugs/undescribed_update_hangs.md). The deletions before and after are judged as they were | Not yet checked by anyone else |
-| probes may look far ahead | Reads of the log and the head were at most 8 for each probe. There may now also be 110 for each look ahead, which reads 55 slots that may each be hedged, and no more looks than probes. With no probe there must still be none | Not yet checked by anyone else |
+| lifting the hold of a damaged namespace gets a 500 | The reply had to be a 503 of unknown outcome, or none. It now has to be the 500 of [the fix](bugs/undescribed_update_hangs.md). The deletions before and after are judged as they were | As strict, by a second reader, who ran it. One outcome is allowed, and no reply at all no longer passes. The status alone does not show that the hold was lifted, but the deletion after it does |
+| probes may look far ahead | Reads of the log and the head were at most 8 for each probe. There may now also be 110 for each look ahead, which reads 55 slots that may each be hedged, and no more looks than probes. With no probe there must still be none | As strict about a warm query that does not probe, by a second reading. Looser about a probe, which may now cost 118 reads for 8. That is the fix's [recorded cost](cost-of-corrections.md), with the same allowance for hedges as before. The bucket's counts cannot tell a look's reads from a probe's, so a few needless ones could hide in that allowance. Nor does the test require that probes share a look |
+| the tests of deadly requests have 600 s by the clock again | It undoes the change that left out the time spent waiting for a core | As strict as before that change, by a second reading: the file is the same again, byte for byte |

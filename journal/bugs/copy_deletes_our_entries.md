@@ -29,4 +29,4 @@ A deleted head has two more numbers. A listing that meets a foreign entry beneat
 ## Attempts to break it
 
 By reading, a copy that has the deleting process's pulse as it was in the second of the deletion still passes for the original, like [any copy that is exactly current](endpoint_leads_to_copy.md).
-Its author tried a copy that shares our claim, and found [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md). Nobody else has tried yet.
+Its author tried a copy that shares our claim, and found [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md). Someone else read the fix. The pulse is consulted only beneath a foreign entry, so it cannot stop a sound namespace.

@@ -26,4 +26,9 @@ A listing reads such a slot only if its size is not a seal's. The bucket looks t
 
 ## Attempts to break it
 
-Like [any wrong head beside its own floor](wrong_head.md), this one is believed until a listing. Nobody else has tried yet.
+Like [any wrong head beside its own floor](wrong_head.md), this one is believed until a listing.
+
+Someone else looked for a false alarm on a sound bucket, and found none. In 28 simulated stories, owners were killed, stopped, evicted, or paused with entries held back, twelve times each, amid pipelined writes, deletions and re-creations.
+One write to the bucket in 20 lost its reply, and 3 in 100 landed late. `verify` ran after each fault, and named nothing. Twenty of the histories were checked and passed, and eight had too many orders for the checker to reach a verdict.
+300 fresh seeds passed too. Two of them [reported a missing entry](deposed_claimant_raises_alert.md), which is an older bug.
+By reading, a recorded end is sealed before its owner can save a head, or else is the start of an epoch that was not yet begun. No seal is ever collected, and `384653b0` records the same ends. No earlier build was run.

@@ -28,4 +28,4 @@ The witness could ask that node, or the router could repeat the note. Neither wa
 
 ## Attempts to break it
 
-None yet by someone else.
+Someone else read it, and found nothing beyond the cost and the remainder above. They ran no new attack.

@@ -24,3 +24,5 @@ Once 16 keys have that much, a pool that is overfull refuses every key again, un
 ## Attempts to break it
 
 The test fails without the fix. In the first case every refused write now gets a 429 at once, the backlogs stop at 115 MiB, and the node is never short. The four cases of the earlier bug, with one key and with six, still leave the other tenant able to write.
+
+Someone else read it, and found nothing beyond its cost. They ran no new attack.

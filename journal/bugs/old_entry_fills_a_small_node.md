@@ -18,7 +18,7 @@ It asks for room as they do, and the check fails for now if there is none.
 
 ## Cost
 
-None that lasts. At first, a node that could never hold such an entry [did not collect it](small_owner_collects_nothing.md).
+At first, a node that could never hold such an entry [did not collect it](small_owner_collects_nothing.md). That is still so if the entry is damaged or foreign too.
 
 ## Attempts to break it
 

@@ -26,4 +26,8 @@ Without a lease, a probe reads the head, the floor and the pulse twice.
 
 ## Attempts to break it
 
-Nobody but its author has tried. A probe can still be slow [while an owner that it cannot hear goes on writing](followers_need_the_owner.md).
+A probe can still be slow [while an owner that it cannot hear goes on writing](followers_need_the_owner.md).
+
+Someone else queried followers, most of them cut off from their feed, throughout [28 stories of takeovers and deletions](entries_behind_a_copys_seal.md#attempts-to-break-it), with and without a lease, and with grace periods from 0.2 to 30 s.
+The build printed each refusal for a log that ends too soon, and there was none. The rest is by reading. A process that trusts no clock still reads the head after the log. Positions never go back, so a look from before a deletion or a new epoch stays true.
+A probe would refuse for as long as a successor has sealed a later epoch and not yet an earlier one, as it did before this fix. A look downloads at most one large entry at a time for each namespace, but does not ask the node for room.

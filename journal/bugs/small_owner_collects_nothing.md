@@ -1,8 +1,9 @@
 # Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
-- **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_end_of_an_entry_shows_its_own_claim_and_no_other` in `crates/storage/src/log/entry.rs`
+- **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_end_of_an_entry_shows_its_own_claim_and_no_other` in `crates/storage/src/log/entry.rs`; `a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node` in `testing/simulation/tests/scenarios/damage/deleting.rs`
+- **Left:** If an earlier owner's last entry is indexed but not yet collected, is too large for the present owner's memory, and is also another cluster's or damaged at its end, deleted rows stay in the bucket past their deadline. They leave once a larger node owns the namespace, or it has been claimed 32 more times. `so_it_does_an_entry_that_is_both_damaged_and_too_large` is expected to fail.
 
 ## How it showed
 
@@ -24,3 +25,7 @@ One more small read where the end does not show the claim. A node that cannot ho
 ## Attempts to break it
 
 The first test fails on a build without the fix. In the first case the entry is now gone 18 s after the deletion, and the node's peak is 53 MiB, where it was 171. The second test has plain and compressed entries with claims of every encoded length. A real node also collected an entry of 126 MB that was compressed to 0.5 MB. None was given a large foreign entry.
+
+Someone else read the check of the last bytes, and found no way to pass another claim's entry but a match of its random stamp. In the simulation, with the default settings, they cut one byte from an entry of 5 MiB and gave its next owner 4 MiB to spare.
+While the name stayed in use, the entry was still there an hour after the deletion, which breaks the promise of deletion. With the name unused it left after 33 minutes, because each sweep claims the namespace again, and a head forgets all but 32 claims.
+With either trouble alone it left in 65 s. No fix was tried. Only the whole entry's checksum tells a damaged entry from one that rules the head out, so a fix would have to check it in pieces.

@@ -24,4 +24,4 @@ A note has one more optional field. A node of an older build ignores it, and so 
 
 ## Attempts to break it
 
-None yet by someone else.
+Someone else read it, and found nothing. They ran no new attack.

@@ -25,4 +25,4 @@ None. Lifting the hold still gets no 200, since there is nothing true to describ
 
 ## Attempts to break it
 
-None yet by anyone else.
+Someone else read it, and found nothing. Each new reply comes after the change is saved, and none says that nothing was done. They ran no new attack.
