@@ -146,6 +146,12 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `06923ad2` | fourth | starved --pace 0.5 | 275879 | 46 | 38,106 | 14,334 | 7,981 | 11,477 | 58 | W7, D2 | B6 (1) |
 | `06923ad2` | fourth | long --pace 0.5 --seconds 240 | 818054 | 5 | 15,633 | 6,177 | 62,614 | 4,985 | 55 | B11, B14, W7, L7, L9, D2 | none |
 | `06923ad2` | fourth | tight --pace 0.5 --seconds 300 | 433855 | 41 | 33,679 | 12,932 | 2,758 | 5,633 | 57 | W7, L10, L11, D2 | none |
+| `59237c1a` | fourth | starved | 206385 | 51 | 64,906 | 16,952 | 8,803 | 19,531 | 59 | W7, D2 | none |
+| `59237c1a` | fourth | starved --lease 1s | 841472 | 58 | 67,727 | 18,078 | 9,067 | 18,061 | 58 | B14, W7, D2 | none |
+| `59237c1a` | fourth | tight | 232682 | 49 | 77,785 | 21,431 | 8,999 | 12,972 | 59 | W7, D2 | none |
+| `59237c1a` | fourth | storm | 963299 | 90 | 65,247 | 16,338 | 4,530 | 20,547 | 53 | B11, B14, W7, L9, L10, L11, D2 | W4 (5) |
+| `59237c1a` | fourth | keys | 702144 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `59237c1a` | fourth | long --lease 1s | 535194 | 9 | 62,815 | 16,940 | 56,239 | 12,156 | 54 | B11, B14, W7, L7, L9, D2 | B6 (1) |
 
 <!-- end of runs -->
 
