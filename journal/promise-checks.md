@@ -189,6 +189,8 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | B6, in `starved --lease 1s` 259477 and `tight --lease 1s` 598233 | In each, one attempt with no header landed after its resend and a later write: the first had gone to a node that was cut off from its clients, and the second to one behind a lossy link. That is [plain_resend](bugs/plain_resend.md). |
 | L7, in `starved --lease 1s` 259477 and `starved` 439758 | Three searches outlasted their snapshots during rolling restarts, as in [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). Those runs were of a build from before its fix. In the three runs of `starved` since, at half the load, L7 held. |
 | B6, in `starved --pace 0.5` 275879 | A delete with no header went twice to a node that was cut off from its clients, and landed after its resend and a later write when the link came back. That is [plain_resend](bugs/plain_resend.md). |
+| W4, in `storm` 963299 | One late resend of a copy, sent five times, was given up as deadly a minute after its call had ended. Several nodes had been killed during that call. One witness was cut off when it ended, and all the others were killed within five seconds. By reading, that is what is left of [witness_misses_acquittal](bugs/witness_misses_acquittal.md). Nothing was applied twice. |
+| B6, in `long --lease 1s` 535194 | A write with no header was sent three times, and showed again after a later delete. That is [plain_resend](bugs/plain_resend.md). |
 
 The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c0564387` are of a release build. They ran at once on all 32 cores, beside other work, at a load of 110 to 240.
 L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.

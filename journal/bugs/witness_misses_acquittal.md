@@ -49,3 +49,4 @@ The record does not show the witnesses' notes. The second test stages that cause
 
 Someone else then staged two ways in which that fix let a deadly request kill a third node: [witnesses that were evicted](evicted_witnesses_forget.md), and [an acquittal that nothing erased](third_node_after_an_excuse.md).
 Their fixes narrow two of the remedies above, since a death is worse than a refusal. The run of seed 311096 was not repeated after them. A witness that is out of reach for 70 s was staged too, and the harmless resend was refused.
+At `59237c1a`, W4 held in two runs of `starved`, and [broke once in a `storm`](../promise-checks.md), in which the router and all the witnesses that had heard of the answer were killed.
