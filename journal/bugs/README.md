@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 255: 13 open, 20 partly fixed, 221 fixed, 1 refuted.
+There are 255: 13 open, 19 partly fixed, 222 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -21,7 +21,6 @@ There are 255: 13 open, 20 partly fixed, 221 fixed, 1 refuted.
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | partly fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
-| [evicted_witnesses_forget](evicted_witnesses_forget.md) | partly fixed | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
 | [blank_page_is_damage](blank_page_is_damage.md) | partly fixed | lost service | A proxy's blank page passes for a damaged object, so a sound namespace answers 500 for a while |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
@@ -132,6 +131,7 @@ There are 255: 13 open, 20 partly fixed, 221 fixed, 1 refuted.
 | [dev_overcommits_memory](dev_overcommits_memory.md) | fixed | crash or hang | Each node of `freshet dev` took all of the machine's memory for its own limit |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | fixed | crash or hang | A write of words that never repeat killed the indexer that folded it |
 | [errors_quote_long_strings](errors_quote_long_strings.md) | fixed | crash or hang | The error about a long string took twelve times its size, and killed a node |
+| [evicted_witnesses_forget](evicted_witnesses_forget.md) | fixed | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
 | [filter_sets_fill_memory](filter_sets_fill_memory.md) | fixed | crash or hang | A filter of many parts killed a node, with a set of rows for each part |
 | [first_write_never_set_aside](first_write_never_set_aside.md) | fixed | crash or hang | A namespace whose first write killed nodes was never set aside, and could not be deleted |
 | [forwarded_crowd_fills_memory](forwarded_crowd_fills_memory.md) | fixed | crash or hang | Thousands of small writes that other nodes passed on killed their owner |

@@ -1,9 +1,8 @@
 # A deadly request killed a third node if its witnesses had been evicted
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** If a resend kills its node, and all its other witnesses were evicted and came back while it ran there, that death is not held against the next resend, which can kill a third node. `nor_if_they_are_evicted_and_return_while_a_resend_is_running` is expected to fail.
+- **Test:** `an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them` and `nor_if_they_are_evicted_and_return_while_a_resend_is_running` in `testing/simulation/tests/scenarios/deadly_requests.rs`
 
 ## How it showed
 
@@ -15,17 +14,17 @@ It came with the fix of [witness_misses_acquittal](witness_misses_acquittal.md),
 
 ## Fix
 
-A witness that returns drops only its notes of the nodes that are still members. The test was seen to fail without the fix, and to pass with it.
+That part of the earlier fix is undone: a witness keeps its notes through an eviction, as it did before. A node's death is worse than a harmless request's refusal. Both tests were seen to fail while witnesses dropped notes, and pass now.
 
 ## Cost
 
-A harmless request that was served while a witness was away keeps its note there, if that node has ended by the time the witness returns.
+A witness that was out of the roster when a resend was served keeps its note again, which is [the earlier bug](witness_misses_acquittal.md).
 
-## Why some of it remains
+## What failed
 
-A witness that returns and finds the noted node alive cannot tell a resend that is still running from one that was served meanwhile. To keep the note brings the earlier bug back, which needs no deadly request, and was seen twice on real processes.
+A witness that returned was first made to drop only its notes of the nodes that were still members. But it cannot tell a resend that is still running from one that was served meanwhile, and the second test showed a third death.
 The witness could ask that node, or the router could repeat the note. Neither was built.
 
 ## Attempts to break it
 
-Someone else read it, and found nothing beyond the cost and the remainder above. They ran no new attack.
+Someone else read the first fix, and ran no new attack. Nobody else has attacked the undoing.

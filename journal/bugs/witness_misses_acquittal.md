@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** A witness can keep the note of a resend that was served: if the router dies or cannot reach it for a minute, or if the noted node ends while the witness is out of the roster. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `so_is_a_witness_that_the_router_cannot_reach_for_over_a_minute` is expected to fail.
+- **Test:** `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** A witness can keep the note of a resend that was served: if the router dies or cannot reach it for a minute, or if the witness is out of the roster then. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted` and `so_is_a_witness_that_the_router_cannot_reach_for_over_a_minute` are expected to fail.
 
 ## How it showed
 
@@ -20,9 +20,9 @@ The record does not show which notes the witnesses held, so the test stages this
 Witnesses remember for five minutes which nodes had a request before it was served. A router drops a note if any witness says so of its node. A new attempt at that node erases the memory, so the new note counts.
 No clocks are compared, since the witness that was away may have been frozen.
 
-That was not enough once all who knew better had ended. A witness can miss the news in three ways, and each now has its remedy:
+That was not enough once all who knew better had ended. A witness can miss the news in three ways, and two now have a remedy:
 
-- It is out of the roster, where nobody tells it anything. So when it returns, it drops its notes of the nodes that are still members.
+- It is out of the roster, where nobody tells it anything. To drop its notes on its return was tried, [let a deadly request kill a third node](evicted_witnesses_forget.md), and was undone.
 - The message fails. So the router repeats it for a minute, with its age, by which it leaves newer notes alone.
 - Nodes that joined have displaced it as a witness. So the eight best-ranked nodes are told, and not four. The last four only drop their notes.
 
@@ -30,7 +30,7 @@ Each test fails without the fix and passes with it. The run that first showed th
 
 ## Cost
 
-A witness keeps up to 10,000 such memories, and forgets some at random beyond that. Witnesses that are evicted can [miss a death](evicted_witnesses_forget.md).
+A witness keeps up to 10,000 such memories, and forgets some at random beyond that.
 A witness that stays a member keeps its note if the router cannot reach it for that minute, or dies first. If the other witnesses then all end, one death counts that should not, as in [innocent_resend_refused](innocent_resend_refused.md).
 If a node has served some bytes, the same bytes kill it within five minutes, and a witness misses the note of that attempt, then that death does not count.
 
@@ -49,4 +49,4 @@ The record does not show the witnesses' notes. The second test stages that cause
 
 Someone else then staged two ways in which that fix let a deadly request kill a third node: [witnesses that were evicted](evicted_witnesses_forget.md), and [an acquittal that nothing erased](third_node_after_an_excuse.md).
 Their fixes narrow two of the remedies above, since a death is worse than a refusal. The run of seed 311096 was not repeated after them. A witness that is out of reach for 70 s was staged too, and the harmless resend was refused.
-At `59237c1a`, W4 held in two runs of `starved`, and [broke once in a `storm`](../promise-checks.md), in which the router and all the witnesses that had heard of the answer were killed.
+At `59237c1a`, W4 held in two runs of `starved`, and [broke once in a `storm`](../promise-checks.md), in which the router and all the witnesses that had heard of the answer were killed. Witnesses still dropped notes in that build.

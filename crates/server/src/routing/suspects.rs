@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Cluster, Incarnation, Role, Service};
-use freshet_host::{Host, Task};
+use freshet_host::Host;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -47,7 +47,6 @@ const SAMPLE_BYTES: usize = 4 << 10;
 /// A node's part in this, as a router and as a witness.
 pub(crate) struct Suspects {
     shared: Arc<Shared>,
-    _following: Task<()>,
 }
 
 struct Shared {
@@ -79,8 +78,7 @@ impl Suspects {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
         let survivors = Survivors::new(host.clone(), cluster.clone());
         let (witness, repeating) = (Mutex::default(), Semaphore::new(MAX_REPEATING));
-        let shared = Arc::new(Shared { host, cluster, witness, survivors, repeating });
-        Self { _following: shared.host.spawn(shared.clone().follow_roster()), shared }
+        Self { shared: Arc::new(Shared { host, cluster, witness, survivors, repeating }) }
     }
 
     pub(crate) fn survivors(&self) -> &Survivors {
@@ -264,16 +262,8 @@ impl Drop for Noted {
 }
 
 impl Shared {
-    /// The witness has to know who was a member when it returned, however much later it is next asked.
-    async fn follow_roster(self: Arc<Self>) {
-        let mut views = self.cluster.watch();
-        while views.changed().await.is_ok() {
-            self.witness.lock().follow(&self.cluster.view());
-        }
-    }
-
     fn witness(&self, note: Note) -> Recalled {
-        let mut recalled = self.witness.lock().hear(note, &self.cluster.view(), self.host.now());
+        let mut recalled = self.witness.lock().hear(note, self.host.now());
         if recalled.holders.iter().any(|(holder, _)| *holder != note.node) {
             self.add_losses(&mut recalled);
         }

@@ -1,15 +1,13 @@
 //! What a witness remembers of the resends that routers have told it of.
 //!
 //! Any message may be missed. So a witness remembers not only where a request is, but also where it was
-//! before it was served, which overrules the note of another witness that was away at the time. And
-//! nobody tells a witness anything while it is out of the roster, so on its return it drops the notes of
-//! the nodes that are still members.
+//! before it was served, which overrules the note of another witness that was away at the time.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, RosterVersion, View};
+use freshet_cluster::{Incarnation, RosterVersion};
 use freshet_host::Instant;
 
 use crate::forward::{Note, Recalled, Stage};
@@ -27,8 +25,6 @@ type Key = (u64, Incarnation);
 
 #[derive(Default)]
 pub(super) struct Witness {
-    /// The latest of ours that it has seen.
-    incarnation: Option<Incarnation>,
     notes: BTreeMap<Key, Kept>,
     past: BTreeMap<Key, Past>,
     next_pruning: Instant,
@@ -48,18 +44,8 @@ struct Past {
 }
 
 impl Witness {
-    /// A node that is still a member when we return has most likely answered meanwhile. One that is gone
-    /// may have died of the request, and to forget that could cost another node.
-    pub(super) fn follow(&mut self, view: &View) {
-        if view.me.is_some() && view.me != self.incarnation {
-            self.incarnation = view.me;
-            self.notes.retain(|(_, node), _| view.member(*node).is_none());
-        }
-    }
-
     /// Takes in `note`, and gives all that is known of its request.
-    pub(super) fn hear(&mut self, note: Note, view: &View, now: Instant) -> Recalled {
-        self.follow(view);
+    pub(super) fn hear(&mut self, note: Note, now: Instant) -> Recalled {
         self.prune(now);
         let (key, alike) = ((note.fingerprint, note.node), keys_of(note.fingerprint));
         match note.stage {
