@@ -113,3 +113,10 @@ These found nothing:
 | Cold searches while memory is tight, against `ed285d17` | Each got the right answer or a 429, never a 413. The node reached 1,002 MiB. It was not shown that any was large enough to have got a 413 before that commit |
 
 Indexers of under 1 GiB, clusters of more than three nodes and real stores were not tried. Two rebuilds of text indexes, over four million rows and over a thousand rare attributes, were watched for only 70 and 40 s, and had not ended.
+
+### Its last run
+
+The whole search was run again, unchanged and on seven cores of its own, against a release build of `59237c1a`, which has the fixes for all of the above. It was started by the author of one of those fixes, but its attacks and its criteria were the searcher's.
+**It found nothing in 806 verdicts.** Two peaks passed nine tenths of 1 GiB: 951 MiB under 96 branches at once, and 965 MiB under a crowd of filtered searches.
+
+One of its 65 cases proved nothing. It fills a node with wide schemas to make memory tight, and those now count against the backlog, so the node stayed at 529 MiB. A copy of that case with an indexer beside it did make memory tight, and passed with a peak of 967 MiB.
