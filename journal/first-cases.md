@@ -26,7 +26,7 @@ That covers every bug that has a case, in each of its forms, and the further cas
   Two of those were run again with only each other and one more case, and passed. Opening such a set alone took 4 to 7 s, and 6 to 11 s of CPU, so the margin is small. On `707c8d5` one run of five failed: 58 repaired namespaces were still opening.
   On `1c6e50c` one failed with the same 503s. Another proved nothing: its node was evicted while the namespaces were being written, and a connection broke. Both passed when run again without the other cases. No run gave a wrong answer.
   On `c0564387` all five passed, with none of their 2,394 cases failed.
-  On `37355e4f`, with nine times more work than cores, four of the five failed. The failures that were looked at were those same 503s, after a repair.
+  On `37355e4f`, with nine times more work than cores, four of the five failed. The failures that were looked at were those same 503s, after a repair. All five passed on `59237c1a`, at a load of 84.
 - **[keyed_writes_after_a_stop](bugs/keyed_writes_after_a_stop.md)** proved nothing on `707c8d5`, because some of its 4,000 writes a second failed before the stop. It does not say with which status.
   It was left out of the run on `1c6e50c`. A copy that prints such failures ran on a development build of that commit instead, and had none, but its slowest write took 18.8 s.
   On `69a4e38` it failed: the connections of 2 of 81,551 writes around the stop were closed unanswered. That was [small_port_fails_handover](bugs/small_port_fails_handover.md), which has since been fixed. On `c0564387` no write failed, and the slowest took 3.7 s.

@@ -152,6 +152,10 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `59237c1a` | fourth | storm | 963299 | 90 | 65,247 | 16,338 | 4,530 | 20,547 | 53 | B11, B14, W7, L9, L10, L11, D2 | W4 (5) |
 | `59237c1a` | fourth | keys | 702144 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
 | `59237c1a` | fourth | long --lease 1s | 535194 | 9 | 62,815 | 16,940 | 56,239 | 12,156 | 54 | B11, B14, W7, L7, L9, D2 | B6 (1) |
+| `59237c1a` | fourth | tight-lease0 | 69035 | 50 | 80,441 | 21,408 | 8,454 | 13,686 | 59 | W7, D2 | none |
+| `59237c1a` | fourth | default | 414135 | 49 | 72,920 | 20,411 | 9,308 | 11,935 | 56 | W7, L7, D1, D3, D4 | none |
+| `59237c1a` | fourth | storm --lease 1s | 970739 | 86 | 71,190 | 18,890 | 3,971 | 16,077 | 53 | B11, B14, W7, L9, L10, L11, D2 | B6 (1) |
+| `59237c1a` | fourth | long | 308174 | 9 | 55,161 | 14,044 | 65,222 | 15,890 | 55 | B11, B14, W7, L7, L9, D2 | none |
 
 <!-- end of runs -->
 
@@ -190,7 +194,7 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | L7, in `starved --lease 1s` 259477 and `starved` 439758 | Three searches outlasted their snapshots during rolling restarts, as in [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md). Those runs were of a build from before its fix. In the three runs of `starved` since, at half the load, L7 held. |
 | B6, in `starved --pace 0.5` 275879 | A delete with no header went twice to a node that was cut off from its clients, and landed after its resend and a later write when the link came back. That is [plain_resend](bugs/plain_resend.md). |
 | W4, in `storm` 963299 | One late resend of a copy, sent five times, was given up as deadly a minute after its call had ended. Several nodes had been killed during that call. One witness was cut off when it ended, and all the others were killed within five seconds. By reading, that is what is left of [witness_misses_acquittal](bugs/witness_misses_acquittal.md). Nothing was applied twice. |
-| B6, in `long --lease 1s` 535194 | A write with no header was sent three times, and showed again after a later delete. That is [plain_resend](bugs/plain_resend.md). |
+| B6, in `long --lease 1s` 535194 and `storm --lease 1s` 970739 | In each, a write with no header was resent, and showed again after a later delete. That is [plain_resend](bugs/plain_resend.md). |
 
 The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c0564387` are of a release build. They ran at once on all 32 cores, beside other work, at a load of 110 to 240.
 L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.
