@@ -156,6 +156,9 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `59237c1a` | fourth | default | 414135 | 49 | 72,920 | 20,411 | 9,308 | 11,935 | 56 | W7, L7, D1, D3, D4 | none |
 | `59237c1a` | fourth | storm --lease 1s | 970739 | 86 | 71,190 | 18,890 | 3,971 | 16,077 | 53 | B11, B14, W7, L9, L10, L11, D2 | B6 (1) |
 | `59237c1a` | fourth | long | 308174 | 9 | 55,161 | 14,044 | 65,222 | 15,890 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `d792df98` | fourth | tight | 805968 | 52 | 72,921 | 18,980 | 9,237 | 13,342 | 59 | W7, D2 | none |
+| `d792df98` | fourth | starved | 271269 | 50 | 65,407 | 17,040 | 9,748 | 19,359 | 59 | W7, D2 | none |
+| `d792df98` | fourth | storm | 471688 | 105 | 70,494 | 17,408 | 5,271 | 19,679 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
 
 <!-- end of runs -->
 
@@ -200,6 +203,7 @@ The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c056
 L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.
 The six of `9fc89dfd` ran in the same way, at a load of 100 to 200. They leave out `starved` and `keys`, and no commit between the two builds addresses what broke at `c0564387`.
 The later runs of `9fc89dfd` shared seven cores, three at a time. So did those of `3f29ff84` and `06923ad2`, which are of debug builds at half the load.
+The first three runs of `d792df98` (805968, 271269 and 471688) were started by an author of the fixes, with the check unchanged, and so were not independent. Someone who had written none of the product read their output and started the later ones.
 
 ## What the first version reports now
 
