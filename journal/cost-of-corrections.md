@@ -140,7 +140,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Format | A keyed update leaves a second receipt, which holds the whole schema. A head records the checksums of an earlier build's unindexed entries | [resent_update_describes_the_present](bugs/resent_update_describes_the_present.md), [older_objects_name_no_owner](bugs/older_objects_name_no_owner.md) |
 | Format | Vectors have a new rotation, and `legal` text indexes a new version. Affected segments are slow until they are rewritten | [rotation](bugs/rotation.md), [small_promises](bugs/small_promises.md) |
 | Format | A `legal` text index has a small second index of doubtful initials, and is rebuilt once more. A token filter with a lone letter reads the rows that have such initials and its other words | [two_initials_before_a_word](bugs/two_initials_before_a_word.md) |
-| Time | A keyword query with a word that ends with a sigma is read in two or three ways | [tokens_lowered_by_letter](bugs/tokens_lowered_by_letter.md) |
+| Time | A word that ends with a sigma is looked up twice, and BM25 merges its two lists where a segment has both. A token that joins over six such words is refused | [tokens_lowered_by_letter](bugs/tokens_lowered_by_letter.md) |
 | Protocol | Each frame between peers has a checksum. Attempts, jobs, assignments and copies have new fields, and there are new messages | [flipped_peer_frame](bugs/flipped_peer_frame.md), [mixed_leases](bugs/mixed_leases.md), [replicated_roster](bugs/replicated_roster.md), [deadly_request](bugs/deadly_request.md) |
 | Protocol | Without a lease, each change that is passed on takes one more call between peers, and each node calls up to 64 others 2.5 times a second | [frozen_router](bugs/frozen_router.md) |
 | Protocol | Clients get a 422 for another request under a used key, a 400 for a condition that would be ignored, and a 413 for what can never fit | [reused_key](bugs/reused_key.md), [condition_beside_filter](bugs/condition_beside_filter.md), [too_large_gets_429](bugs/too_large_gets_429.md) |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 255: 13 open, 19 partly fixed, 222 fixed, 1 refuted.
+There are 255: 13 open, 18 partly fixed, 223 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -18,7 +18,6 @@ There are 255: 13 open, 19 partly fixed, 222 fixed, 1 refuted.
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [pages_across_a_merge](pages_across_a_merge.md) | open | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
-| [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | partly fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [blank_page_is_damage](blank_page_is_damage.md) | partly fixed | lost service | A proxy's blank page passes for a damaged object, so a sound namespace answers 500 for a while |
@@ -111,6 +110,7 @@ There are 255: 13 open, 19 partly fixed, 222 fixed, 1 refuted.
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
+| [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |

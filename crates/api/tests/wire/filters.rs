@@ -367,14 +367,37 @@ fn a_word_that_ends_with_a_sigma_is_found_in_either_case() {
 }
 
 #[test]
-#[should_panic(expected = "known bug tokens_lowered_by_letter")]
 fn final_sigmas_are_found_in_a_text_that_mixes_their_cases() {
     let namespace = Namespace::with(
         r#"{"schema": {"text": {"type": "string", "full_text_search": true}},
             "upsert_rows": [{"id": 1, "text": "ΦΩΣ της"}]}"#,
     );
     let filter = bind(&namespace, r#"["text", "ContainsTokenSequence", "φως της"]"#).unwrap();
-    assert!(filter.matches(&namespace.documents[0]), "known bug tokens_lowered_by_letter");
+    assert!(filter.matches(&namespace.documents[0]));
+}
+
+#[test]
+fn every_token_filter_ignores_the_case_of_each_final_sigma() {
+    let table = r#"
+        ΦΩΣ της | "ContainsTokenSequence", "φως της"
+        ΦΩΣ της, της φως | "ContainsAllTokens", "φως ΤΗΣ"
+        ΦΩΣ της, της φως | "ContainsNear", [{"prefix": "ΦΩΣ"}, {"prefix": "της"}], {"within": 0}
+        ΦΩΣ.της | "ContainsAnyToken", "φως.ΤΗΣ""#;
+    let schema = r#"{"type": "string", "full_text_search": true}"#;
+    assert_matches(schema, "ΦΩΣ της, της φως, ΦΩΣ.της, φως", table);
+}
+
+#[test]
+fn a_token_with_too_many_final_sigmas_is_refused_unless_it_is_dropped() {
+    let namespace = Namespace::with(
+        r#"{"schema": {"text": {"type": "string", "full_text_search": true}},
+            "upsert_rows": [{"id": 1, "text": "a"}]}"#,
+    );
+    let is_taken = |words: usize| {
+        let filter = format!(r#"["text", "ContainsAnyToken", "{}"]"#, "ας.".repeat(words));
+        bind(&namespace, &filter).is_ok()
+    };
+    assert_eq!([6, 7, 100].map(is_taken), [true, false, true]);
 }
 
 #[test]

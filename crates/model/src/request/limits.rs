@@ -34,6 +34,9 @@ pub const MAX_PATCH_BY_FILTER_ROWS: usize = 50_000;
 pub const MAX_DELETE_BY_FILTER_ROWS: usize = 5_000_000;
 /// The characters of a text to search for.
 pub const MAX_QUERY_TEXT_CHARS: usize = 8192;
+/// The Greek words that end with a sigma in one token of such a text, as in a URL. Each doubles the
+/// spellings that are looked up.
+pub const MAX_FINAL_SIGMAS: usize = 6;
 /// Names in a page of the listing.
 pub const MAX_PAGE_SIZE: usize = 1000;
 

@@ -8,7 +8,7 @@ use freshet_governor::hold;
 
 use super::binder::{Binder, Purpose};
 use super::limits::{
-    MAX_GIVEN_TOKEN_BYTES, MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN,
+    MAX_FINAL_SIGMAS, MAX_GIVEN_TOKEN_BYTES, MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN,
     MAX_QUERY_TEXT_CHARS, RESIDENT_PER_QUERY_BYTE,
 };
 use super::{Literal, excerpt};
@@ -137,6 +137,7 @@ impl<'a> TextField<'a> {
     /// BM25, plus 1 for a match of the prefix if there is one.
     fn score(&self, text: &Literal, last_as_prefix: bool) -> Result<Score, Error> {
         let (tokens, prefix) = self.split_prefix(text, last_as_prefix)?;
+        self.check_sigmas(tokens.iter().map(|(token, _)| token))?;
         let mut counts = BTreeMap::new();
         tokens.into_iter().for_each(|(token, _)| *counts.entry(token).or_insert(0) += 1);
         let bm25 = Score::Bm25(Bm25 {
@@ -148,7 +149,7 @@ impl<'a> TextField<'a> {
         if prefix.is_none() {
             return Ok(bm25);
         }
-        let prefixed = self.filter(self.test(&[], Vec::from_iter(prefix), TokenRule::Any));
+        let prefixed = self.filter(self.test(&[], Vec::from_iter(prefix), TokenRule::Any))?;
         Ok(Score::Sum(vec![bm25, Score::Filter(prefixed)]))
     }
 
@@ -170,14 +171,15 @@ impl<'a> TextField<'a> {
             let mut filters = Vec::new();
             for reading in self.readings(text)? {
                 let (tokens, prefix) = self.split_prefix(&reading, *last_as_prefix)?;
-                filters.push(self.filter(self.test(&tokens, Vec::from_iter(prefix), rule.clone())));
+                let test = self.test(&tokens, Vec::from_iter(prefix), rule.clone());
+                filters.push(self.filter(test)?);
             }
             Ok(only_or(filters, Filter::Or))
         };
         match request {
             TokenRequest::Any(keywords) => of_words(keywords, TokenRule::Any),
             TokenRequest::All(keywords) => of_words(keywords, TokenRule::All),
-            TokenRequest::Sequence(text) => Ok(self.within(&[self.phrases(text)?], 0, true)),
+            TokenRequest::Sequence(text) => self.within(&[self.phrases(text)?], 0, true),
             TokenRequest::Near { operands, reach, ordered } => {
                 self.bind_near(&self.analyse_operands(operands)?, *reach, *ordered)
             }
@@ -194,7 +196,7 @@ impl<'a> TextField<'a> {
             Reach::Within(within) if within > MAX_NEAR_WITHIN.into() => {
                 refuse!("`within` may be at most {MAX_NEAR_WITHIN}")
             }
-            Reach::Within(within) => Ok(self.within(operands, within as u32, ordered)),
+            Reach::Within(within) => self.within(operands, within as u32, ordered),
             Reach::Same(_) if self.analysis.is_pre_tokenized() => {
                 refuse!("`same` cannot be used with `pre_tokenized_array`")
             }
@@ -202,12 +204,17 @@ impl<'a> TextField<'a> {
                 // The index knows no sentences. It finds the rows that have all the phrases.
                 let near = |ends| self.near(operands, MAX_NEAR_WITHIN, ordered, ends);
                 let in_fragment = ValueTest::InFragment(fragmenting, Arc::new(near(Ends::Kept)));
-                Ok(self.narrowed(near(Ends::Trimmed), in_fragment))
+                self.narrowed(near(Ends::Trimmed), in_fragment)
             }
         }
     }
 
-    fn within(&self, operands: &[Vec<Analysed>], within: u32, ordered: bool) -> Filter {
+    fn within(
+        &self,
+        operands: &[Vec<Analysed>],
+        within: u32,
+        ordered: bool,
+    ) -> Result<Filter, Error> {
         let most = |phrases: &Vec<Analysed>| phrases.iter().map(Analysed::dropped_at_ends).max();
         let dropped = operands.iter().filter_map(most).sum::<Position>() as u32;
         // The index knows neither dropped words nor where a text ends. It finds the rows in which
@@ -220,9 +227,9 @@ impl<'a> TextField<'a> {
     }
 
     /// The rows that pass `exact`, which are among those that the index finds for `weaker`.
-    fn narrowed(&self, weaker: TokenTest, exact: ValueTest) -> Filter {
+    fn narrowed(&self, weaker: TokenTest, exact: ValueTest) -> Result<Filter, Error> {
         let exact = Filter::Value(Field::Attribute(self.attribute), Arc::new(exact));
-        Filter::And(vec![self.filter(weaker), exact])
+        Ok(Filter::And(vec![self.filter(weaker)?, exact]))
     }
 
     fn analyse_operands(&self, operands: &[Vec<NearPhrase>]) -> Result<Vec<Vec<Analysed>>, Error> {
@@ -276,15 +283,12 @@ impl<'a> TextField<'a> {
         Ok(phrases)
     }
 
-    /// `text`, and other spellings of its [initials](other_readings) or its final sigmas if they have
-    /// other tokens and drop no more words, since a dropped word would match any.
+    /// `text`, and other spellings of its [initials](other_readings) if they have other tokens and drop
+    /// no more words, since a dropped word would match any.
     fn readings<'t>(&self, text: &'t Literal) -> Result<Vec<Cow<'t, Literal>>, Error> {
         let (analysis, mut readings) = (self.analysis, vec![Cow::Borrowed(text)]);
-        let Some(query) = as_str(text) else { return Ok(readings) };
-        let mut others = analysis.sigma_spellings(query);
-        if analysis.is_legal() {
-            others.extend(other_readings(query));
-        }
+        let Some(query) = as_str(text).filter(|_| analysis.is_legal()) else { return Ok(readings) };
+        let others = other_readings(query);
         if others.is_empty() {
             return Ok(readings);
         }
@@ -386,11 +390,24 @@ impl<'a> TextField<'a> {
     }
 
     /// A test that has nothing to look for matches nothing.
-    fn filter(&self, test: TokenTest) -> Filter {
+    fn filter(&self, test: TokenTest) -> Result<Filter, Error> {
         if test.terms.is_empty() && test.prefixes.is_empty() {
-            return Filter::Or(Vec::new());
+            return Ok(Filter::Or(Vec::new()));
         }
-        Filter::Tokens(self.attribute, Arc::new(test))
+        self.check_sigmas(test.terms.iter().chain(&test.prefixes))?;
+        Ok(Filter::Tokens(self.attribute, Arc::new(test)))
+    }
+
+    /// Bounds the [spellings](Analysis::spellings) of `terms` that an index is asked for.
+    fn check_sigmas<'t>(&self, mut terms: impl Iterator<Item = &'t String>) -> Result<(), Error> {
+        if terms.any(|term| self.analysis.final_sigma_count(term) > MAX_FINAL_SIGMAS) {
+            refuse!(
+                "{}: a token to search for may join at most {MAX_FINAL_SIGMAS} words that end \
+                 with a sigma",
+                self.context
+            );
+        }
+        Ok(())
     }
 
     /// The tokens of the finished words, and the unfinished last word if there is one.

@@ -185,25 +185,6 @@ impl Analysis {
         marks
     }
 
-    /// `query` with each form of the sigmas that end its words, if case is ignored. A word in capitals
-    /// is lowered letter by letter, so its token ends with `σ` where the same word in small letters has `ς`.
-    pub(crate) fn sigma_spellings(&self, query: &str) -> Vec<String> {
-        const SIGMAS: [char; 3] = ['Σ', 'σ', 'ς'];
-        if self.case_sensitive || !query.contains(SIGMAS) {
-            return Vec::new();
-        }
-        let spell = |form| {
-            let characters = query.char_indices().map(|(at, character)| {
-                let is_final = SIGMAS.contains(&character)
-                    && query[..at].ends_with(|it: char| !it.is_ascii() && !it.is_whitespace())
-                    && !query[at + character.len_utf8()..].starts_with(char::is_alphabetic);
-                if is_final { form } else { character }
-            });
-            characters.collect()
-        };
-        vec![spell('σ'), spell('ς')]
-    }
-
     /// The analysis of an unfinished word, which is only lowered and folded.
     pub(crate) fn for_prefix(self) -> Self {
         Self { max_token_length: None, stop_words: None, stemming: None, ..self }
@@ -216,7 +197,16 @@ impl Analysis {
         elements: impl IntoIterator<Item = &'a str>,
         mut found: impl FnMut(&str, Position),
     ) {
-        self.analyze(elements, false, |token, position, _, _| found(token, position));
+        self.spell_tokens(elements, |spelling, position| found(&self.token_of(spelling), position));
+    }
+
+    /// As [`Self::tokenize`], but gives the [spelling](Self::spellings) that an index stores.
+    pub fn spell_tokens<'a>(
+        &self,
+        elements: impl IntoIterator<Item = &'a str>,
+        mut found: impl FnMut(&str, Position),
+    ) {
+        self.analyze(elements, false, |spelling, position, _, _| found(spelling, position));
     }
 
     /// As [`Self::tokenize`], and also gives the bytes of its element that each token came from.
@@ -225,9 +215,12 @@ impl Analysis {
         elements: impl IntoIterator<Item = &'a str>,
         mut found: impl FnMut(&str, Position, Range<usize>),
     ) {
-        self.analyze(elements, true, |token, position, bytes, rewritten| match rewritten {
-            Some(rewritten) => found(token, position, rewritten.source_of(bytes)),
-            None => found(token, position, bytes),
+        self.analyze(elements, true, |spelling, position, bytes, rewritten| {
+            let token = self.token_of(spelling);
+            match rewritten {
+                Some(rewritten) => found(&token, position, rewritten.source_of(bytes)),
+                None => found(&token, position, bytes),
+            }
         });
     }
 

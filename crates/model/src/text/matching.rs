@@ -119,7 +119,7 @@ impl TokenTest {
             spend(self.prefixes.len() as u64);
             let whole = self.terms.binary_search_by(|term| term.as_str().cmp(token));
             let prefixes = self.prefixes.iter().zip(self.terms.len()..);
-            let begun = prefixes.filter(|(prefix, _)| token.starts_with(*prefix));
+            let begun = prefixes.filter(|(prefix, _)| self.analysis.has_prefix(token, prefix));
             for term in whole.into_iter().chain(begun.map(|(_, term)| term)) {
                 memory.grow(FOUND_TOKEN_BYTES);
                 positions[term].push(position);

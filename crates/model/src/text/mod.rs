@@ -14,6 +14,7 @@ mod matching;
 mod options;
 mod pattern;
 mod proximity;
+mod sigmas;
 
 pub use self::analysis::{Analysis, Language, Position, Tokenizer};
 pub(crate) use self::doubts::Doubts;

@@ -27,6 +27,16 @@ fn tokens_stay_as_stored_indexes_have_them() {
     }
 }
 
+/// If the spellings change, so must `Analysis::VERSION`.
+#[test]
+fn a_final_sigma_has_one_token_and_is_stored_as_it_was_lowered() {
+    let (analysis, mut stored) = (TextOptions::parse("true", None).unwrap().analysis(), Vec::new());
+    analysis.spell_tokens(["ΦΩΣ φως"], |spelling, _| stored.push(spelling.to_owned()));
+    assert_eq!(stored, ["φωσ", "φως"]);
+    assert_eq!(Vec::from_iter(analysis.spellings("φωσ")), stored);
+    assert_eq!(tokens("true", "ΦΩΣ φως"), "0:φωσ 1:φωσ");
+}
+
 #[test]
 fn one_language_does_not_leave_its_stems_to_the_next() {
     let stem =

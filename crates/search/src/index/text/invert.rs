@@ -112,7 +112,7 @@ impl Inverter {
             return;
         }
         let analysis = self.analysis;
-        analysis.tokenize(elements.clone(), |token, position| {
+        analysis.spell_tokens(elements.clone(), |token, position| {
             length += 1;
             // No query asks for a longer one, and every prefix that one can ask for is kept.
             let is_cut = token.len() > MAX_GIVEN_TOKEN_BYTES && self.analysis.is_pre_tokenized();

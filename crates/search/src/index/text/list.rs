@@ -162,6 +162,13 @@ impl List {
         out.extend(bytes);
     }
 
+    /// A list without positions, of `postings` that ascend among so many `rows`.
+    pub fn of(postings: &[Posting], rows: u32) -> Result<Self, Damaged> {
+        let mut stored = Vec::new();
+        Self::write(postings, 0, &mut stored);
+        Self::read(&Extent::copy_of(&stored), &mut 0, rows)
+    }
+
     /// Reads the list at `offset` in `stored`, of an index of `rows` rows, and moves `offset` past it.
     pub fn read(stored: &Extent, offset: &mut usize, rows: u32) -> Result<Self, Damaged> {
         let preamble = stored.get(*offset..stored.len().min(*offset + MAX_PREAMBLE_BYTES))?;

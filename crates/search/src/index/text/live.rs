@@ -82,7 +82,8 @@ impl Remembered {
 impl Base {
     fn count(&self, list: &List) -> Result<u32, Damaged> {
         let counts = || self.counts.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_long = list.groups().len() >= MIN_REMEMBERED_GROUPS;
+        // A list that unites several has no positions, by which it could be known again.
+        let is_long = list.groups().len() >= MIN_REMEMBERED_GROUPS && !list.positions.is_empty();
         if is_long && let Some(count) = counts().get(&list.positions.start) {
             return Ok(*count);
         }

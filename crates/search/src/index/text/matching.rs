@@ -29,13 +29,21 @@ pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>
         return Ok(vec![0; bitmap::words_for(index.rows())]);
     };
     let mut round = Round::default();
-    let whole = round.attempt(index.lists(test.terms.iter()))?.unwrap_or_default();
+    let analysis = &test.analysis;
+    let whole = round.attempt(index.lists(analysis, test.terms.iter()))?.unwrap_or_default();
     let mut memory = Scratch::of(whole.iter().map(List::resident_bytes).sum());
     let mut prefixed = Vec::new();
     for prefix in &test.prefixes {
-        prefixed.extend(round.attempt(index.lists_with_prefix(prefix))?);
+        let mut spellings = Vec::new();
+        for spelling in analysis.spellings(prefix) {
+            spellings.extend(round.attempt(index.lists_with_prefix(&spelling))?);
+        }
+        prefixed.push(spellings.into_iter().flatten());
     }
     round.finish()?;
+    // A term has a list for each of its spellings.
+    let mut rest = &whole[..];
+    let terms = test.terms.iter().filter_map(|it| rest.split_off(..analysis.spelling_count(it)));
     let everything = vec![u64::MAX; bitmap::words_for(index.rows())];
     let proximity = match &test.rule {
         TokenRule::Any => {
@@ -43,7 +51,7 @@ pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>
             return Ok(holding_any(lists, &everything)?);
         }
         TokenRule::All => {
-            let candidates = holding_all(whole.chunks(1).collect(), everything)?;
+            let candidates = holding_all(terms.collect(), everything)?;
             let narrow = |candidates: Vec<u64>, lists| holding_any(lists, &candidates);
             return Ok(prefixed.into_iter().try_fold(candidates, narrow)?);
         }
@@ -55,11 +63,11 @@ pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>
     for lists in prefixed {
         kept.push(lists.map(|list| list.inspect(&mut charge)).collect::<Result<Vec<_>, _>>()?);
     }
-    // A term is one list, or for a prefix any number.
-    let terms = Vec::from_iter(whole.chunks(1).chain(kept.iter().map(Vec::as_slice)));
+    let terms = Vec::from_iter(terms.chain(kept.iter().map(Vec::as_slice)));
     if let [phrases] = &proximity.operands[..]
         && let [phrase] = &phrases[..]
         && kept.is_empty()
+        && whole.len() == terms.len()
     {
         return holding_phrase(index, phrase, &whole);
     }
@@ -247,6 +255,8 @@ fn lists_with_any<'a>(lists: &'a [List], candidates: &[u64]) -> Result<Vec<&'a L
 /// Where the candidates hold one term.
 enum TermPositions<'a> {
     OfList(Box<ListPositions<'a>>),
+    /// A common word may have two spellings, whose positions are too many to gather.
+    OfTwo(Box<[ListPositions<'a>; 2]>),
     /// A prefix may have thousands of lists, too many to ask about each row. This has all their rows
     /// and positions, last first.
     Gathered(Vec<(u32, Position)>),
@@ -261,6 +271,10 @@ impl<'a> TermPositions<'a> {
     ) -> Result<Self, Damaged> {
         if let ([list], [stored]) = (lists, stored) {
             return Ok(Self::OfList(Box::new(ListPositions::new(list, stored))));
+        }
+        if lists.len() == 2 {
+            let readers = [0, 1].map(|it| ListPositions::new(lists[it], &stored[it]));
+            return Ok(Self::OfTwo(Box::new(readers)));
         }
         let (mut gathered, mut rows) = (Vec::new(), Vec::new());
         for (list, stored) in lists.iter().zip(stored) {
@@ -286,6 +300,10 @@ impl<'a> TermPositions<'a> {
     fn read(&mut self, row: u32, positions: &mut Vec<Position>) -> Result<(), Damaged> {
         match self {
             Self::OfList(reader) => reader.read(row, positions)?,
+            Self::OfTwo(readers) => {
+                readers.iter_mut().try_for_each(|reader| reader.read(row, positions))?;
+                positions.sort_unstable();
+            }
             Self::Gathered(rest) => {
                 while let Some((_, position)) = rest.pop_if(|(other, _)| *other == row) {
                     positions.push(position);

@@ -26,7 +26,6 @@ use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Document, Schema};
 
 pub(crate) use self::cursor::Cursor;
-pub(crate) use self::extent::Extent;
 use self::invert::{COPIES, Inverter};
 pub(crate) use self::lengths::{Lengths, RUN_ROWS, Totals};
 pub(crate) use self::list::{Ceiling, GROUP_POSTINGS, List, Posting};

@@ -3,13 +3,15 @@
 use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Round};
-use freshet_governor::spend;
+use freshet_governor::{Scratch, hold, spend};
 use freshet_host::planted;
+use freshet_model::Bm25;
+use freshet_model::text::Analysis;
 
 use super::cursor::Cursor;
 use super::extent::Extent;
 use super::lengths::{Lengths, Totals};
-use super::list::{Ceiling, List};
+use super::list::{Ceiling, List, Posting};
 use super::live::count_hidden;
 use super::stored::StoredText;
 use super::tail::TailText;
@@ -23,6 +25,8 @@ use crate::key::{Cut, Key, Side};
 const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
 /// Roughly what it takes to read the start of a list.
 const LIST_NANOS: u64 = 100;
+/// Roughly what it takes to move a posting into the list of all its term's spellings.
+const UNITING_NANOS: u64 = 20;
 
 /// One attribute's text index.
 #[derive(Clone, Copy)]
@@ -66,14 +70,10 @@ impl TextView<'_> {
         }
     }
 
-    /// All that scoring `terms` takes, when these rows are `hidden`.
-    pub fn terms<'t>(
-        self,
-        terms: impl Iterator<Item = &'t String>,
-        hidden: &Hidden,
-    ) -> Result<Terms, ReadError> {
+    /// All that scoring `query` takes, when these rows are `hidden`.
+    pub fn terms(self, query: &Bm25, hidden: &Hidden) -> Result<Terms, ReadError> {
         if planted("scores-count-hidden-rows") && hidden.count() > 0 {
-            return self.terms(terms, &Hidden::default());
+            return self.terms(query, &Hidden::default());
         }
         let (lengths, all, remembered) = match self {
             Self::Memory(TailText { index, .. }) => (Ok(index.lengths.clone()), index.totals, None),
@@ -82,10 +82,53 @@ impl TextView<'_> {
             }
         };
         // The lists are tried before the lengths' error, so that both come in one round.
-        let lists = self.lists(terms)?;
+        let terms = query.terms.iter().map(|(term, _)| term);
+        let mut lists = self.lists(&query.analysis, terms.clone())?;
         let lengths = lengths?;
+        if lists.len() > terms.len() {
+            let mut rest = lists.into_iter();
+            let unite = |term: &String| {
+                let spellings = rest.by_ref().take(query.analysis.spelling_count(term));
+                self.united(spellings.filter(|list| list.count > 0).collect(), &lengths)
+            };
+            lists = terms.map(unite).collect::<Result<_, _>>()?;
+        }
         let (gone, hidden_counts) = count_hidden(remembered, hidden, &lengths, &lists)?;
         Ok(Terms { totals: all.minus(gone), lengths, lists, hidden_counts })
+    }
+
+    /// One list for the `lists` of a term's spellings. It has no positions if there are several.
+    fn united(self, mut lists: Vec<List>, lengths: &Lengths) -> Result<List, Damaged> {
+        if lists.len() < 2 {
+            return Ok(lists.pop().unwrap_or_default());
+        }
+        let count: usize = lists.iter().map(|list| list.count as usize).sum();
+        // Sorting takes as much again.
+        let _memory = Scratch::of(2 * (count * size_of::<Posting>()) as u64);
+        let mut postings = Vec::with_capacity(count);
+        for list in &lists {
+            let mut cursor = Cursor::new(list);
+            for group in 0..list.groups().len() {
+                let (rows, frequencies) = cursor.decode(group)?;
+                spend(rows.len() as u64 * UNITING_NANOS);
+                postings.extend(rows.iter().zip(frequencies).map(|(&row, &frequency)| {
+                    // Only a forged list has a frequency of 0.
+                    let (frequency, length) = (frequency.max(1), lengths.get(row));
+                    Posting { row, frequency, length, position_bytes: 0 }
+                }));
+            }
+        }
+        // A stable sort merges runs that are in order already.
+        postings.sort_by_key(|posting| posting.row);
+        postings.dedup_by(|next, kept| {
+            if next.row == kept.row {
+                kept.frequency = kept.frequency.saturating_add(next.frequency);
+            }
+            next.row == kept.row
+        });
+        let united = List::of(&postings, self.rows())?;
+        hold(united.stored_bytes());
+        Ok(united)
     }
 
     /// The lists of all the terms that start with `prefix`. There may be millions, so they come one by one.
@@ -103,14 +146,17 @@ impl TextView<'_> {
         }))
     }
 
-    /// The list of each of `terms`. All that is missing is noted at once.
+    /// The list of each [spelling](Analysis::spellings) of each of `terms`. All that is missing is
+    /// noted at once.
     pub(super) fn lists<'t>(
         self,
+        analysis: &Analysis,
         terms: impl Iterator<Item = &'t String>,
     ) -> Result<Vec<List>, ReadError> {
         let (mut round, mut lists) = (Round::default(), Vec::with_capacity(terms.size_hint().0));
-        for term in terms {
-            lists.extend(round.attempt(self.list(term.as_bytes()))?);
+        for spelling in terms.flat_map(|term| analysis.spellings(term)) {
+            spend(LIST_NANOS);
+            lists.extend(round.attempt(self.list(spelling.as_bytes()))?);
         }
         round.finish().map(|()| lists)
     }

@@ -5,7 +5,7 @@ use freshet_format::{Damaged, ReadError, Reader, Round};
 use freshet_governor::{Scratch, hold, spend};
 use freshet_model::Bm25;
 
-use crate::index::text::{Extent, Lengths, List, Posting, Terms, Totals};
+use crate::index::text::{Lengths, List, Posting, Terms, Totals};
 use crate::query::scope::Scope;
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
@@ -60,7 +60,7 @@ fn count_lists(terms: &Terms, window: &mut Window) {
 
 fn of_chunk(query: &Bm25, LiveChunk { chunk, hidden }: &LiveChunk) -> Result<Terms, ReadError> {
     if let Some(index) = chunk.indexes().texts.get(query.attribute, &query.analysis) {
-        return index.terms(query.terms.iter().map(|(term, _)| term), hidden);
+        return index.terms(query, hidden);
     }
     let mut tally = Tally::new(query, chunk.rows());
     for row in bitmap::ones(&hidden.live(chunk.rows())) {
@@ -93,7 +93,7 @@ impl SegmentTerms {
                 _ if live.live_rows() == 0 || !segment.holds(query.attribute) => {
                     Tally::new(query, 0).finish()?
                 }
-                Some(index) => index.terms(query.terms.iter().map(|(term, _)| term), hidden)?,
+                Some(index) => index.terms(query, hidden)?,
                 None => {
                     let rows = bitmap::ones(&hidden.live(segment.rows())).collect();
                     let scan = RowScan::new(rows, window);
@@ -164,10 +164,8 @@ impl Tally {
     fn finish(&mut self) -> Result<Terms, Damaged> {
         let mut lists = Vec::new();
         for mut postings in std::mem::take(&mut self.postings) {
-            let mut stored = Vec::new();
             postings.sort_unstable();
-            List::write(&postings, 0, &mut stored);
-            lists.push(List::read(&Extent::copy_of(&stored), &mut 0, self.lengths.len() as u32)?);
+            lists.push(List::of(&postings, self.lengths.len() as u32)?);
         }
         let totals = Totals::of(self.lengths.iter().copied());
         Ok(Terms { totals, lengths: Lengths::new(&self.lengths), lists, hidden_counts: Vec::new() })

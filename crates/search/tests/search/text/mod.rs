@@ -336,6 +336,58 @@ fn an_index_knows_which_rows_have_doubtful_initials_and_counts_no_word_for_that(
     assert!(world.verify());
 }
 
+/// Each row has its text in mixed case, and again with every sigma spelled as `s`.
+#[test]
+fn the_spellings_of_final_sigmas_are_one_token_in_every_index() {
+    let mut world = World::new(1, 0);
+    let words = ["φως", "ΦΩΣ", "της", "ΤΗΣ", "ΦΩΣ.της", "φως.ΤΗΣ", "φωσφορος", "το"];
+    let plain = |text: &str| text.to_lowercase().replace(['σ', 'ς'], "s");
+    let options = TextOptions::parse("true", None).unwrap();
+    let (analysis, parameters) = (options.analysis(), options.parameters);
+    let write = |world: &mut World, ids: u64| {
+        let documents = (0..ids).map(|id| {
+            let text = Vec::from_iter((0..6).map(|_| words[world.below(words.len())])).join(" ");
+            let attributes = vec![
+                (TEXTS[0], Value::Scalar(Scalar::String(text.as_str().into()))),
+                (TEXTS[1], Value::Array([Scalar::String(plain(&text).into())].into())),
+            ];
+            Document { id: Id(Scalar::Uint(id)), vectors: Vectors::NONE, attributes }
+        });
+        let documents = documents.collect();
+        world.table.write(documents, Vec::new());
+    };
+    // The first segment has no text index, the second has many hidden rows, and the rest is the tail.
+    for ids in [3000, 2500] {
+        write(&mut world, ids);
+        world.table.fold_all();
+        for text in &mut Arc::make_mut(&mut world.table.schema).attributes[..2] {
+            text.full_text_search = Some("true".into());
+        }
+    }
+    write(&mut world, 600);
+    let answers = |attribute, spell: &dyn Fn(&str) -> String| {
+        let terms = Vec::from_iter(["τησ", "φωσ", "φωσ.τησ"].map(spell));
+        let counted = terms.iter().map(|term| (term.clone(), 1)).collect();
+        let mut scores =
+            vec![Score::Bm25(Bm25 { attribute, analysis, parameters, terms: counted })];
+        let phrase = |last| {
+            let operands = vec![vec![Phrase(vec![(1, 0), (0, 1), (last, 2)])]];
+            TokenRule::Near(Proximity { operands, within: 0, ordered: true })
+        };
+        for (prefixes, rule) in
+            [(0, TokenRule::Any), (1, TokenRule::All), (0, phrase(2)), (1, phrase(3))]
+        {
+            let prefixes = vec![spell("φωσ"); prefixes];
+            let test = TokenTest { analysis, terms: terms.clone(), prefixes, rule };
+            scores.push(Score::Filter(Filter::Tokens(attribute, Arc::new(test))));
+        }
+        let answer = |score| world.table.query(&rows(None, Ranking::Score(score), 10_000));
+        Vec::from_iter(scores.into_iter().map(|score| answer(score).into_rows()))
+    };
+    let (found, expected) = (answers(TEXTS[0], &str::to_owned), answers(TEXTS[1], &plain));
+    assert!(found == expected && expected.iter().all(|rows| !rows.is_empty()) && world.verify());
+}
+
 #[test]
 fn a_computed_keyword_score_is_never_judged_beside_entries_in_doubt() {
     let mut world = World::indexed(0, 10);
