@@ -24,3 +24,7 @@ Both tests fail without this. On the same texts, the queries for `a zebra` now t
 
 A joined letter can have one more mark, so there are 18,980 different ones, where there were 1,404. The layout and the version of the index are the same.
 A phrase that ends with a lone letter, such as `Exhibit A`, still reads each row that has its other words and that letter joined to a later one, unless it matches anyway.
+
+## Attempts to break it
+
+Someone else read the narrowing by words, runs and prefixes, the longer marks and the smaller charge, and found no row that they wrongly leave out. `384653b0` stored version 4, so its indexes are rebuilt with the longer marks. Nothing new was run.

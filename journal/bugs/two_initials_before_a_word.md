@@ -39,6 +39,9 @@ No tokenizer can finish this. `They appealed to B. C judges` may speak of judges
 two letters, the phrases `to B` and `C judges` miss it, and otherwise `B.C. judges` does. Indexing both readings at one position would make `to C` and `B judges` match, and so delete, a text that has neither.
 Reading a query's `A.I.` as two words as well would make it find `§ 2(a)(i)`.
 
+Joining more of these letters was built twice, and each time had to be narrowed again, as told under Fix. A [second test of the row](phrase_misses_its_text.md), with its doubtful letters joined, could make `B.C. courts` find `B. C courts`.
+It was not built, since it only trades one wrong answer for another: `B.C.` would then find, and delete, `A sold to B. C sued`. Nothing in the text tells the two apart.
+
 ## Attempts to break it
 
 Someone else had `2dae3d4` index eight such texts, and searched them with this fix. Ten phrases and a BM25 score came out the same on the old segments, on an unindexed copy, and after the segments had been rewritten.
