@@ -32,7 +32,6 @@ pub(super) struct Bound {
     _memory: Option<Arc<Reservation>>,
 }
 
-/// Its memory counts against the key of the current task, whose request has `held_bytes` already.
 pub(super) async fn bind(
     context: &Context,
     name: &Name,
@@ -40,8 +39,12 @@ pub(super) async fn bind(
     schema: &Option<Arc<Schema>>,
     held_bytes: u64,
 ) -> Outcome {
-    let memory = context.memory.reserve(Pool::Requests, Share::current().tenant);
-    bind_within(&context.host, name, request, schema, memory.beside(held_bytes)).await
+    bind_within(&context.host, name, request, schema, reserve(context, held_bytes)).await
+}
+
+/// The memory counts against the key of the current task, whose request has `held_bytes` already.
+fn reserve(context: &Context, held_bytes: u64) -> Reservation {
+    context.memory.reserve(Pool::Requests, Share::current().tenant).beside(held_bytes)
 }
 
 async fn bind_within(
@@ -77,8 +80,7 @@ impl FirstBinding {
     /// Binds nothing yet.
     pub fn new(context: &Context, call: &Call, request: Arc<WriteRequest>) -> Self {
         let (host, name) = (context.host.clone(), call.name.clone());
-        let memory = context.memory.reserve(Pool::Requests, Share::current().tenant);
-        let memory = memory.beside(call.held_bytes);
+        let memory = reserve(context, call.held_bytes);
         let bound = async move { bind_within(&host, &name, &request, &None, memory).await };
         Self(bound.boxed().shared())
     }
