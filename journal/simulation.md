@@ -399,3 +399,4 @@ One such seed took 69 s of CPU, and met the limit for a hang on a busy machine.
 | `c0564387`, with the fixes to those and to memory | 14,000, from 920000000 | None |
 | `9fc89dfd` | 6,000, from 930000000, and 16,000, from 940000000 | None |
 | `59237c1a`, with probes that look ahead, and segments that are spared for queries | 8,000, from 950000000 | None |
+| `d792df98` | 14,000, from 960000000 | None |
