@@ -18,14 +18,19 @@ keys:
   # which `monitoring.enabled` needs, is a different key that may only read the metrics.
   secret: ""
   # Whether it also has an entry `keys.toml`, made by `freshet key`. Changes to that need no restart.
+  # It gives each tenant a key of its own; there is no gain to measure. It is off because the Secret
+  # may lack that entry. Turn it on once there is more than one tenant. See journal/access.md.
   hasFile: false
 
 tls:
   # A Secret of type kubernetes.io/tls. With it the port speaks only TLS, to clients and to peers.
+  # That hides keys and rows from the network, at a cost that was not measured. It is off because it needs
+  # a certificate. Turn it on unless the whole network is trusted. See journal/peer-transport.md.
   secret: ""
 
 # For nodes and indexers alike: AWS_REGION, AWS_ENDPOINT, and so on. Each query waits for a read of the
 # bucket, unless you set a lease, as with `FRESHET_LEASE: 1s`. That is safe only if no clock ever stands still.
+# It took a query's p50 from about 157 ms to 1.6 ms. See journal/bugs/frozen_clock.md and journal/cost-of-corrections.md.
 env: {}
 # Such as `- secretRef: {name: bucket-credentials}`, where the service account gives none.
 envFrom: []
@@ -36,6 +41,8 @@ serviceAccount:
 
 port: 8080
 # Whether pods' addresses are IPv6.
+# It gains nothing but working there, and is off because most clusters use IPv4. It has no journal
+# entry.
 ipv6: false
 
 service:
@@ -71,10 +78,15 @@ indexer:
 
 monitoring:
   # A ServiceMonitor and the alert rules, for the Prometheus operator.
+  # Without alerts, damage and stalls can go unseen; that gain was not measured. It is off because
+  # an install fails without the operator's resource types. Turn it on wherever that operator runs.
+  # See journal/monitoring.md.
   enabled: false
   # Those that your Prometheus selects by.
   labels: {}
   # How Prometheus checks the certificate if TLS is on, such as `serverName` and `ca`.
   tlsConfig: {}
   # A ConfigMap with the dashboard, labelled for Grafana's sidecar.
+  # It spares importing the dashboard by hand; there is no gain to measure. It is off because only
+  # that sidecar reads it. Turn it on where the sidecar runs. See journal/monitoring.md.
   dashboard: false

@@ -38,6 +38,10 @@ struct AttributeSchema<'a> {
     ann: Option<&'a RawValue>,
     nullable: Option<bool>,
     full_text_search: Option<&'a RawValue>,
+    // These three let an attribute take such filters, which is no gain that could be measured. They
+    // are off because no index answers a pattern in general, so it may read every row that the rest
+    // of the filter leaves. Turn one on for an attribute that needs that filter. See
+    // journal/query-language.md.
     regex: Option<bool>,
     glob: Option<bool>,
     fuzzy: Option<bool>,

@@ -23,6 +23,10 @@ pub struct Arguments {
     /// Adopt a copy that has the original's URL, though none of the original's members answers to
     /// confirm that it is a copy. If it is not, they stop serving until they are restarted.
     /// Also replaces a roster that is lost or damaged: stop every process first.
+    // It brings back a cluster whose roster is lost, and did so in all 27 cases tried. It is off
+    // because it stops a live cluster that was mistaken for a copy. Turn it on only once every
+    // process is stopped, or the bucket is known to be a copy. See journal/bugs/lost_roster.md and
+    // journal/locations.md.
     #[arg(long)]
     force: bool,
 }

@@ -48,6 +48,8 @@ struct NodeFlags {
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     backlog_limit: Option<u64>,
     /// How long one read of the roster vouches for a node. By default each query waits for a new one.
+    // Off as on a node, whose flag says what a lease gains and when it is safe. See
+    // journal/bugs/frozen_clock.md.
     #[arg(long, value_name = "DURATION", value_parser = units::lease)]
     lease: Option<Duration>,
     /// Each node's memory cache. By default the nodes share a quarter of the machine's memory.

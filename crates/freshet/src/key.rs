@@ -27,12 +27,20 @@ pub struct Arguments {
     #[arg(long)]
     prefix: Vec<String>,
     /// Lets it reach every namespace. A key that reads or writes needs either this or --prefix.
+    // One key then serves every namespace, which is no gain that could be measured. It is off
+    // because a key whose prefixes were forgotten or cut off must not reach other tenants. Turn it
+    // on for the operator's own programs. See journal/access.md.
     #[arg(long, conflicts_with = "prefix")]
     all_namespaces: bool,
     /// The most connections to each node [default: half of the node's; for an admin key, all].
     #[arg(long, value_name = "N")]
     max_connections: Option<NonZeroU32>,
     /// The most requests to each node in a second.
+    // This limit and the two below cap what one tenant can cost; their gain was not measured. They
+    // are off because no figure suits every tenant, and a busy node is shared fairly without them.
+    // Set them for tenants who are not trusted, or who pay for an allowance. See journal/tenants.md
+    // for the sharing, and docs/access.md for these limits, which have no journal entry of their
+    // own.
     #[arg(long, value_name = "N")]
     max_requests_per_second: Option<NonZeroU32>,
     /// With this many namespaces under its prefixes, it can create no more.

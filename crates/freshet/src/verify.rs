@@ -24,6 +24,9 @@ pub struct Arguments {
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
     /// Name every object that is not in use, instead of counting them.
+    // It shows which objects take room for nothing; no gain was measured. It is off because a sound
+    // cluster always has some that await collection. Turn it on when their count does not fall. See
+    // journal/tools.md for the command, and journal/collection.md.
     #[arg(long)]
     list_unused: bool,
     /// How many namespaces to check at once. Each holds one of its segments in memory.

@@ -39,6 +39,9 @@ pub struct Arguments {
     #[arg(value_parser = Name::new)]
     namespace: Name,
     /// Write vectors as base64 of little-endian f32, which is about half the size.
+    // Vectors take about half the room, and a write of them parsed in 31 µs instead of 550 at 768
+    // dimensions (journal/api.md); the export's own speed was not compared. It is off because most
+    // programs read only numbers. Turn it on for a file that `freshet import` will read.
     #[arg(long)]
     base64: bool,
     #[command(flatten)]

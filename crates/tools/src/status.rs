@@ -16,6 +16,8 @@ pub struct Arguments {
     #[arg(long, default_value_t = 20, value_name = "COUNT")]
     namespaces: usize,
     /// Print the node's whole reply instead.
+    // It gives every field, which is no gain that could be measured. It is off because people read
+    // the table. Turn it on in scripts. It has no journal entry.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

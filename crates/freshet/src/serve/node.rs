@@ -25,6 +25,11 @@ pub struct NodeArguments {
     #[command(flatten)]
     member: MemberArguments,
     /// A folder for the disk cache, which may be lost at any time. Without it, only memory is used.
+    // The disk serves data that does not fit in memory: with memory for a tenth of it, a query's
+    // p50 was 1.8 ms, before queries waited for the roster. The gain over having no disk was not
+    // measured there. It is off because only the operator knows of a fast, local folder; the image
+    // sets one. Turn it on when the data in use outgrows the memory cache. See
+    // journal/cache-disk.md.
     #[arg(long, env = "FRESHET_CACHE_DIR", value_name = "DIR")]
     cache_dir: Option<PathBuf>,
     /// The most memory to use. Requests and unindexed writes get what the cache leaves, and are
@@ -75,6 +80,10 @@ pub struct NodeArguments {
     weight: u32,
     /// The group of machines that may fail together with this one, such as an availability zone.
     /// A busy namespace has replicas in at least two.
+    // With zones, a busy namespace keeps a warm replica through the loss of one; that gain was not
+    // measured. It is off because a node cannot tell where it runs. Set it when nodes span zones.
+    // No journal entry weighs it: journal/spreading.md tells how replicas are chosen, and
+    // docs/replicas.md has the rule.
     #[arg(long, env = "FRESHET_ZONE")]
     zone: Option<String>,
     /// The largest request body, after decompression.
@@ -82,6 +91,10 @@ pub struct NodeArguments {
     #[arg(default_value_t = Limits::default().max_body_bytes)]
     max_body: u64,
     /// Refuse every change that has no Idempotency-Key header, so that no resend is applied twice.
+    // It is the only way to stop a delayed attempt that has no header from undoing a later write;
+    // no effect on speed was measured. It is off because the official SDKs send no key by
+    // themselves, so all their writes would be refused. Turn it on once every client sends one,
+    // above all if any resends over plain HTTP. See journal/bugs/plain_resend.md.
     #[arg(long, env = "FRESHET_REQUIRE_IDEMPOTENCY_KEY", value_name = "BOOL")]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1)]
     #[arg(default_value_t = false, default_missing_value = "true")]

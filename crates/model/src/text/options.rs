@@ -20,6 +20,11 @@ const LATER_TOKENIZERS: [&str; 6] =
 struct Given {
     tokenizer: Option<Tokenizer>,
     language: Option<Language>,
+    // These four are off so that a word finds just that word, in either case. Stemming raised
+    // nDCG@10 on contract clauses from 0.445 to 0.490: turn it on to rank prose, and leave it off
+    // where exact wording matters. The gains of the others were not measured. Remove stop words to
+    // shrink an index that serves no phrases, keep case for codes that differ only in it, and fold
+    // accents where users leave them out. See journal/text-index.md.
     stemming: Option<bool>,
     remove_stopwords: Option<bool>,
     case_sensitive: Option<bool>,

@@ -48,6 +48,9 @@ pub(crate) struct Input {
     #[arg(long, default_value = "id", value_name = "NAME", conflicts_with = "first_id")]
     pub id_column: String,
     /// Cut times to milliseconds, and take Parquet's NaN for null. Otherwise the import stops at them.
+    // It admits many files that pandas or Spark wrote; how many was not measured. It is off because
+    // it changes values. Turn it on when neither finer times nor NaN matter. See
+    // journal/bugs/import_changes_values.md.
     #[arg(long)]
     pub lossy: bool,
 }
