@@ -19,6 +19,9 @@ const MAINTENANCE_PAGE: Forgery = Forgery {
 /// What a web server answers for an empty file, which has the very form of a saved PUT.
 const EMPTY_FILE: Forgery = Forgery { status: 200, headers: "etag: \"5f3c1a2b-0\"\r\n", body: "" };
 
+/// The first line of every read of an object has this, and that of no listing.
+const OBJECT_READS: &str = "GET /freshet/live/";
+
 async fn behind_proxy(server: &Server) -> (Proxy, ExternalBucket) {
     let direct = server.at("s3://freshet/live");
     let proxy = Proxy::start(&direct.endpoint).await;
@@ -169,10 +172,14 @@ async fn a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_hav
     let (proxy, bucket) = behind_proxy(&server).await;
     // The tag is the MD5 of nothing.
     let headers = "content-type: text/html\r\netag: \"d41d8cd98f00b204e9800998ecf8427e\"\r\n";
-    proxy.forge("", Forgery { status: 200, headers, body: "" });
     let store = store(&bucket);
+    let keys = ["namespaces/cases.html/log/0000000001/000000000000", "heads/cases", "roster"];
+    for key in keys.into_iter().chain(["floors/cases.html"]) {
+        store.put(key, "".into(), Precondition::None).await.unwrap();
+    }
+    proxy.forge(OBJECT_READS, Forgery { status: 200, headers, body: "" });
     assert_eq!(store.get("floors/cases.html", None).await.unwrap().unwrap().body, "");
-    for key in ["namespaces/cases.html/log/0000000001/000000000000", "heads/cases", "roster"] {
+    for key in keys {
         assert!(store.get(key, None).await.is_err(), "{key}");
     }
 }
