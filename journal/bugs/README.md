@@ -20,7 +20,6 @@ There are 255: 13 open, 18 partly fixed, 223 fixed, 1 refuted.
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
-| [blank_page_is_damage](blank_page_is_damage.md) | partly fixed | lost service | A proxy's blank page passes for a damaged object, so a sound namespace answers 500 for a while |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [listing_takes_too_long](listing_takes_too_long.md) | open | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
@@ -164,6 +163,7 @@ There are 255: 13 open, 18 partly fixed, 223 fixed, 1 refuted.
 | [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
 | [work_that_counted_nothing](work_that_counted_nothing.md) | fixed | crash or hang | Empty gzip blocks, long comparisons and nested scores could not be stopped |
 | [article_reads_many_rows](article_reads_many_rows.md) | fixed | lost service | A legal token filter with the word `a` read thousands of rows, and could time out |
+| [blank_page_is_damage](blank_page_is_damage.md) | fixed | lost service | A proxy's blank page passed for a damaged object, so a sound namespace answered 500 for a while |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |

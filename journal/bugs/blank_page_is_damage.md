@@ -1,13 +1,12 @@
-# A proxy's blank page passes for a damaged object, so a sound namespace answers 500 for a while
+# A proxy's blank page passed for a damaged object, so a sound namespace answered 500 for a while
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_have_typed_one`, `nor_does_a_blank_page_without_a_type` in `crates/freshet/tests/cluster/gateway.rs`
-- **Left:** If a proxy answers reads with an empty 200 that has a strong tag and not the type of a page, requests get a 500 for damage instead of a 503, and may for some seconds afterwards. No data is lost. `nor_does_a_blank_page_without_a_type` is expected to fail.
+- **Test:** `a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_have_typed_one`, `nor_does_a_blank_page_without_a_type`, `an_empty_reply_counts_only_if_the_store_confirms_it`, `blank_pages_in_place_of_a_log_are_not_damage` and `no_forged_reply_settles_any_request` in `crates/freshet/tests/cluster/gateway.rs`
 
 ## How it showed
 
-On real processes, a proxy answered every read of the log with an empty HTML page, whose tag was its MD5, and an owner was killed. Its successor took every slot for a damaged entry.
+Someone who was attacking another fix found it. On real processes, a proxy answered every read of the log with an empty HTML page, whose tag was its MD5, and an owner was killed. Its successor took every slot for a damaged entry.
 Ten seconds after the proxy was mended, those namespaces still answered 500. After a restart they had every row.
 
 With the type `application/octet-stream`, earlier builds do the same. In one of two such runs the namespaces answered again within ten seconds, and in the other they did after a restart.
@@ -18,14 +17,19 @@ An empty object is damage, and its reply differs from that page in nothing. The 
 
 ## Fix
 
-That fix now applies only to a key that ends in a name with a dot, from which a restore can guess a type. No slot of the log does. For the head of such a namespace, that page is still a 500 while it lasts.
+That fix now applies only to a key that ends in a name with a dot, from which a restore can guess a type. No slot of the log does.
 The steps of the first test failed without that limit, and the case that showed it passes.
 
-Nothing was tried for a page without such a type. Refusing an empty reply that does not name its MD5 would turn an emptied object on S3 under KMS into an outage.
+For any other blank page, a reply that says that an object is empty now needs more evidence, or the read fails and is retried. On S3 and Google, a listing must show that key with no bytes.
+On Azure, where the client lists a single key by reading it, the reply must have the header `x-ms-blob-type`. So an object that really was emptied is still damage, even under KMS,
+and the tests of the store's contract still read an empty object from the emulator, SeaweedFS and Azurite.
+This also covers the reading back of an empty PUT, such as a marker's, which a blank page used to satisfy.
+
+The last four tests were seen to fail without this. One of them has a real node take a namespace over while every read of its log gets a blank page. The first run, with its killed owner, was not repeated.
 
 ## Cost
 
-None.
+On S3 and Google, one listing for each read of an empty object. A sound cluster makes such reads only on a store whose replies name no digest, to read back each marker and each note of an upload.
 
 ## Attempts to break it
 

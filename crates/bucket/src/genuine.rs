@@ -6,7 +6,8 @@
 //! settle anything must also have the form that the store gives it. Any other reply becomes a
 //! failed request, whose outcome is unknown and which is retried.
 //!
-//! A saved PUT needs [more](crate::digest) than its form, since that is so little.
+//! A saved PUT needs [more](crate::digest) than its form, since that is so little. So does an
+//! empty object, which must also be listed as one, or have a header that only the store sends.
 //!
 //! This guards against accidents. A proxy that imitates the store on purpose cannot be detected.
 
@@ -43,6 +44,8 @@ pub(crate) struct Dialect {
     pub saved: u16,
     /// Whether its listings must be asked to show [unfinished uploads](uncommitted).
     pub has_uncommitted_blobs: bool,
+    /// The header that tells an empty object from a blank page, where no listing is asked to.
+    pub object_header: Option<&'static str>,
 }
 
 pub(crate) const S3: Dialect = Dialect {
@@ -51,6 +54,7 @@ pub(crate) const S3: Dialect = Dialect {
     listing: "ListBucketResult",
     saved: 200,
     has_uncommitted_blobs: false,
+    object_header: None,
 };
 
 pub(crate) const GOOGLE: Dialect = Dialect { refusals: &["PreconditionFailed"], ..S3 };
@@ -61,6 +65,7 @@ pub(crate) const AZURE: Dialect = Dialect {
     listing: "EnumerationResults",
     saved: 201,
     has_uncommitted_blobs: true,
+    object_header: Some("x-ms-blob-type"),
 };
 
 /// Marks a request whose reply is to be checked. The client's requests for credentials share its
@@ -133,6 +138,9 @@ impl HttpService for CheckedClient {
         expected.inspect(|expected| expected.note(response.headers()));
         let Some(call) = call else { return Ok(response) };
         let status = response.status();
+        if call == Call::Get && self.dialect.is_blank_page(&response) {
+            return Err(failure("not the store's answer about this key: a blank page"));
+        }
         if call == Call::Get && is_object(&response) {
             return Ok(response); // Its body may be large, and has checksums of its own.
         }
@@ -179,6 +187,12 @@ struct Copied {
 }
 
 impl Dialect {
+    fn is_blank_page(&self, response: &HttpResponse) -> bool {
+        response.status() == 200
+            && header(response, "content-length") == Some("0")
+            && self.object_header.is_some_and(|name| header(response, name).is_none())
+    }
+
     /// Whether a reply other than an object may be passed on, to be judged by its status.
     fn accepts(&self, call: Call, status: u16, has_tag: bool, body: &[u8]) -> bool {
         let code = || parse::<ErrorDocument>("Error", body).map(|error| error.code);

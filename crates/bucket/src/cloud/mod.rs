@@ -112,9 +112,26 @@ impl CloudStore {
     ) -> Result<Option<GetResult>, StoreError> {
         let options = GetOptions { range, extensions: Call::Get.mark(), ..GetOptions::default() };
         match self.client.get_opts(&self.path(key)?, options).await {
+            Ok(reply) if reply.meta.size == 0 => {
+                self.confirm_empty(key).await.map(|()| Some(reply))
+            }
             Ok(reply) => Ok(Some(reply)),
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(failed(error)),
+        }
+    }
+
+    /// Makes sure that `key` holds an empty object, since a proxy's blank page has the same form.
+    async fn confirm_empty(&self, key: &str) -> Result<(), StoreError> {
+        // There, a listing of one key is itself a read. A header of the reply has been checked instead.
+        if self.provider == Provider::Azure {
+            return Ok(());
+        }
+        metrics::counter!("freshet_bucket_requests_total", "kind" => "list", "cause" => "read_back")
+            .increment(1);
+        match self.list(key, None, 1).await?.first() {
+            Some(listed) if listed.key == key && listed.bytes == 0 => Ok(()),
+            _ => Err(failed("not the store's answer about this key: it is not listed as empty")),
         }
     }
 

@@ -95,6 +95,12 @@ async fn meet_every_forgery(proxy: &Proxy, store: &dyn Store) {
             assert!(is_unknown, "{call} on {} took {forgery:?} for {outcome:?}", store.location());
         }
     }
+    // Google's tag is its generation.
+    let headers = "etag: \"5f3c1a2b-0\"\r\nx-goog-generation: 1\r\n";
+    proxy.forge("", Forgery { headers, ..EMPTY_FILE });
+    assert!(store.get("key", None).await.is_err(), "{}", store.location());
+    assert!(store.list("key", None, 1).await.is_err(), "{}", store.location());
+    assert!(store.put("key", "".into(), Precondition::None).await.is_err(), "{}", store.location());
 }
 
 /// Sends a delete while the proxy answers requests that contain `text`, and checks that if it is
@@ -185,13 +191,49 @@ async fn a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_hav
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug blank_page_is_damage")]
 async fn nor_does_a_blank_page_without_a_type() {
     let server = Server::start().await;
     let (proxy, bucket) = behind_proxy(&server).await;
     proxy.forge("", EMPTY_FILE);
     let slot = store(&bucket).get("namespaces/cases/log/0000000001/000000000000", None).await;
-    assert!(slot.is_err(), "known bug blank_page_is_damage");
+    assert!(slot.is_err(), "{slot:?}");
+}
+
+#[tokio::test]
+async fn an_empty_reply_counts_only_if_the_store_confirms_it() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let store = store(&bucket);
+    for (key, body) in [("emptied", ""), ("whole", "body"), ("whole-2", ""), ("absent-2", "")] {
+        store.put(key, body.into(), Precondition::None).await.unwrap();
+    }
+    proxy.forge(OBJECT_READS, EMPTY_FILE);
+    assert_eq!(store.get("emptied", None).await.unwrap().unwrap().body, "");
+    for (key, range) in [("whole", None), ("whole", Some(0..4)), ("absent", None)] {
+        assert!(store.get(key, range).await.is_err(), "{key}");
+    }
+}
+
+#[tokio::test]
+async fn blank_pages_in_place_of_a_log_are_not_damage() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let cluster = Cluster::start_on(Some(bucket), 1, &[]).await;
+    let mut table = Table::new("orders", 4);
+    table.upsert(&cluster.client(0), 0..10, 1).await;
+    proxy.forge("GET /freshet/live/namespaces/orders/log/", EMPTY_FILE);
+    cluster.restart_nodes(|_| ()).await;
+    let (client, query) = (cluster.client(0), json!({"rank_by": ["id", "asc"], "top_k": 10}));
+    let is_served = async || {
+        let reply = client.send("POST", "/v2/namespaces/orders/query", query.to_string()).await;
+        let status = reply.map(|reply| reply.status).ok();
+        assert_ne!(status, Some(500), "the namespace was taken for damaged");
+        status == Some(200)
+    };
+    assert!(!is_served().await && proxy.forged() > 0);
+    proxy.heal();
+    until_true("the namespace is served", is_served).await;
+    table.check(&client).await;
 }
 
 /// The note is all that leads a sweep to the parts, which may hold rows that are to be purged.
