@@ -96,3 +96,5 @@ These are the changes since `2dae3d4`.
 | lifting the hold of a damaged namespace gets a 500 | The reply had to be a 503 of unknown outcome, or none. It now has to be the 500 of [the fix](bugs/undescribed_update_hangs.md). The deletions before and after are judged as they were | As strict, by a second reader, who ran it. One outcome is allowed, and no reply at all no longer passes. The status alone does not show that the hold was lifted, but the deletion after it does |
 | probes may look far ahead | Reads of the log and the head were at most 8 for each probe. There may now also be 110 for each look ahead, which reads 55 slots that may each be hedged, and no more looks than probes. With no probe there must still be none | As strict about a warm query that does not probe, by a second reading. Looser about a probe, which may now cost 118 reads for 8. That is the fix's [recorded cost](cost-of-corrections.md), with the same allowance for hedges as before. The bucket's counts cannot tell a look's reads from a probe's, so a few needless ones could hide in that allowance. Nor does the test require that probes share a look |
 | the tests of deadly requests have 600 s by the clock again | It undoes the change that left out the time spent waiting for a core | As strict as before that change, by a second reading: the file is the same again, byte for byte |
+| Have a witness keep its notes through an eviction again (d792df98, not marked as a change of a test) | The test of an old note is an expected failure again, and that of witnesses that return while a resend runs no longer is | No story, time or assertion changed, only the marks and two messages, by a second reader, who ran all 25 stories of deadly requests. The first test is as it was before `a6be755e`, and only its last assertion gives the expected message, so a broken staging still fails it. The second is stricter, since it must now pass. But CI does require less in one case: a harmless resend may again be refused after a witness's eviction. That follows from the undoing, and is [listed as open](bugs/witness_misses_acquittal.md) |
+| the emptied floor that a restore has typed is really in the store | The four keys hold empty objects and only reads of objects are forged, where nothing was stored and every reply was forged | As strict, by a second reader, who ran it with and without [the fix](bugs/blank_page_is_damage.md). The four assertions are the same. The old form required a blank page to pass for a floor that did not exist, which was the bug. The three reads that must fail now have listings that agree, so only the rule about types can fail them |
