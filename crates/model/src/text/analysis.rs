@@ -122,8 +122,8 @@ impl Analysis {
     /// Raised whenever the same options would give other tokens, or an index's lists are laid out
     /// otherwise, so that indexes are rebuilt.
     const VERSION: u32 = 2;
-    /// The same for the `legal` tokenizer, whose rules have changed three times more.
-    const LEGAL_VERSION: u32 = Self::VERSION + 3;
+    /// The same for the `legal` tokenizer, whose rules have changed four times more.
+    const LEGAL_VERSION: u32 = Self::VERSION + 4;
 
     /// What an index stores to say how it was built. Equal names mean equal tokens.
     pub fn name(&self) -> String {

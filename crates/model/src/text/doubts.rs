@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use freshet_governor::spend;
 
-use super::initials::{MAX_GAP, certain_initials, is_lone_letter, leading_initials};
+use super::initials::{MAX_GAP, certain_initials, is_lone_letter, leading_initials, starts_word};
 
 /// A token starts with a space only if accents follow it, which tells a mark from a token.
 const MARK: char = ' ';
@@ -30,8 +30,7 @@ pub(super) fn all_initials(text: &str) -> impl Iterator<Item = Initials> {
     let mut passed = 0;
     let starts = text.bytes().enumerate().filter(|(_, byte)| byte.is_ascii_alphabetic());
     starts.filter_map(move |(start, _)| {
-        if start < passed || text[..start].ends_with(|it: char| it.is_alphanumeric() || it == '\'')
-        {
+        if start < passed || !starts_word(&text[..start], &text[start..]) {
             return None;
         }
         passed = start + certain_initials(&text[start..])?.len();

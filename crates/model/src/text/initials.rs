@@ -13,6 +13,9 @@ pub(super) const MAX_GAP: usize = 4;
 const MAX_CITED_LETTERS: usize = 8;
 const MAX_PARTY_CHARS: usize = 4;
 
+/// Each is an apostrophe or a single quotation mark, by what is around it.
+const APOSTROPHES: [char; 3] = ['\'', '‘', '’'];
+
 /// The pairs that citations use for a jurisdiction, a court or a reporter. Two lone letters can also end
 /// one sentence and begin the next, as in `A sold to B. C sued`, so other pairs need more evidence.
 const CITED_PAIRS: [&str; 32] = [
@@ -138,7 +141,7 @@ fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
         // The next word's case is no evidence: a search in another case must get the same tokens.
         is_before_word && !is_cited_pair(text, letter) && (is_word || !follows_number(before))
     };
-    (!may_begin_sentence && !after.starts_with(['\'', '-'])).then_some(text.len() - after.len())
+    (!may_begin_sentence && !goes_on(after)).then_some(text.len() - after.len())
 }
 
 /// Whether `initials` name a place and `letter` makes no longer name of it, as in `the U. S. B sued`.
@@ -190,11 +193,11 @@ pub fn other_readings(query: &str) -> Vec<String> {
 /// are joined or not by the words around them.
 fn open_pair(text: &str, start: usize) -> Option<usize> {
     let (before, rest) = text.split_at_checked(start)?;
-    if !is_lone_letter(rest) || before.ends_with(|it: char| it.is_alphanumeric() || it == '\'') {
+    if !is_lone_letter(rest) || !starts_word(before, rest) {
         return None;
     }
     let letter = skip_gap(rest[1..].strip_prefix(". ")?, b" ");
-    let is_open = is_lone_letter(letter) && !letter[1..].starts_with(['.', '\'', '-']);
+    let is_open = is_lone_letter(letter) && !letter[1..].starts_with('.') && !goes_on(&letter[1..]);
     let place = start.checked_sub("U. ".len()).and_then(|it| text.get(it..=start));
     let is_in_doubt =
         is_open && (!follows_initial(before) || place.is_some_and(|it| follows_place(it, letter)));
@@ -235,6 +238,23 @@ fn skip_gap<'a>(text: &'a str, of: &[u8]) -> &'a str {
 
 pub(super) fn is_lone_letter(text: &str) -> bool {
     text.starts_with(|first: char| first.is_ascii_alphabetic()) && ends_word(&text[1..])
+}
+
+/// Whether `text` starts a word. It does after an opening quotation mark, but not after an apostrophe,
+/// as in `O'Brien` or `Inc.'s`.
+pub(super) fn starts_word(before: &str, text: &str) -> bool {
+    let Some(stem) = before.strip_suffix(APOSTROPHES) else {
+        return !before.ends_with(char::is_alphanumeric);
+    };
+    let is_possessive = stem.ends_with(['.', ')', ']']) && text.starts_with(['s', 'S']);
+    !stem.ends_with(char::is_alphanumeric) && !is_possessive
+}
+
+/// Whether `rest` makes a longer word of the letter before it, as in `O'Brien` or `X-ray`. A closing
+/// quotation mark does not.
+fn goes_on(rest: &str) -> bool {
+    rest.starts_with('-')
+        || rest.strip_prefix(APOSTROPHES).is_some_and(|it| it.starts_with(char::is_alphabetic))
 }
 
 pub(super) fn ends_word(rest: &str) -> bool {

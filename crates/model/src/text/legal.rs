@@ -10,7 +10,7 @@ use freshet_governor::{Scratch, spend};
 use unicode_normalization::char::is_combining_mark;
 use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 
-use super::initials::{certain_initials, ends_word, leading_initials};
+use super::initials::{certain_initials, ends_word, leading_initials, starts_word};
 
 /// The series of a law report, which some styles print with nothing before it, as in `NY2d`.
 const SERIES: [&str; 4] = ["2d", "3d", "4th", "5th"];
@@ -155,13 +155,14 @@ fn normalize_citations(text: &str, letters_apart: bool, mut out: Rewritten) -> R
     let mut previous = ' ';
     while let Some(character) = text[offset..].chars().next() {
         let rest = &text[offset..];
-        let starts_word = !previous.is_alphanumeric() && previous != '\'';
         let mut length = character.len_utf8();
         let initials = || match letters_apart {
             true => certain_initials(rest).filter(|letters| letters.len() > 1),
             false => leading_initials(&text[..offset], rest),
         };
-        if starts_word && let Some(initials) = initials() {
+        if starts_word(&text[..offset], rest)
+            && let Some(initials) = initials()
+        {
             length = initials.len();
             out.replace(
                 offset..offset + length,

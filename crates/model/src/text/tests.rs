@@ -224,6 +224,29 @@ fn a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name() {
 }
 
 #[test]
+fn initials_in_single_quotes_are_read_as_in_double_quotes() {
+    assert_eq!(tokens(LEGAL, "read ‘U.S. citizen’"), "0:read 1:us 2:citizen");
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    for quoted in ["U.S.C.", "S. E. C. B sued", "U. S. C", "N. Y courts", "the N. Y", "A. O'Brien"]
+    {
+        for (before, after) in
+            [("", ""), ("read ", " so"), ("(", ")"), ("said, “", "”"), ("so—", ".")]
+        {
+            let read = |open, close| {
+                let text = [before, open, quoted, close, after].concat();
+                (tokens(LEGAL, &text), analysis.marks([&*text]), other_readings(&text).len())
+            };
+            assert_eq!(read("'", "'"), read("\"", "\""), "{before}{quoted}");
+            assert_eq!(read("‘", "’"), read("\"", "\""), "{before}{quoted}");
+        }
+    }
+    // The letter after an apostrophe is still no initial.
+    for text in ["the tenant's. J. Doe", "Acme Inc.’s. J. Doe", "RULE 10(B)'S. J. DOE"] {
+        assert!(tokens(LEGAL, text).contains(":j "), "{text}");
+    }
+}
+
+#[test]
 fn no_token_is_taken_for_a_mark() {
     let setting = r#"{"tokenizer": "legal", "ascii_folding": true}"#;
     let analysis = TextOptions::parse(setting, None).unwrap().analysis();
