@@ -260,7 +260,7 @@ fn no_token_is_taken_for_a_mark() {
 #[test]
 fn only_indexes_whose_tokens_have_changed_are_rebuilt() {
     let name = |setting| TextOptions::parse(setting, None).unwrap().analysis().name();
-    assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[5,"));
+    assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[6,"));
 }
 
 #[test]
