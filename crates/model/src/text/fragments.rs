@@ -7,14 +7,18 @@ use freshet_governor::{Scratch, spend};
 use serde::Deserialize;
 
 use super::analysis::{Analysis, Tokenizer};
+use super::initials::starts_word;
+use super::legal::with_plain_characters;
 
-/// Under the `legal` tokenizer, a period after one of these, or after a lone letter, ends no sentence.
+/// Under the `legal` tokenizer, a period after one of these, or after an initial, ends no sentence.
 const ABBREVIATIONS: [&str; 44] = [
     "amend", "ann", "app", "art", "cal", "cf", "ch", "cir", "civ", "cl", "co", "const", "corp",
     "crim", "ct", "dist", "dr", "ed", "evid", "ex", "fed", "id", "inc", "jr", "ltd", "mr", "mrs",
     "ms", "no", "nos", "para", "pp", "pub", "reg", "rep", "rev", "sec", "sess", "st", "stat",
     "subd", "sup", "supp", "vs",
 ];
+/// Enough of the text before a period to hold any abbreviation and show where it starts.
+const MAX_ENDING_BYTES: usize = 24;
 const DIVIDED_BYTE_NANOS: u64 = 5;
 
 const LINE_BREAKS: [char; 7] = ['\n', '\u{b}', '\u{c}', '\r', '\u{85}', '\u{2028}', '\u{2029}'];
@@ -83,7 +87,25 @@ fn ends_in_abbreviation(text: &str) -> bool {
     let Some(before) = text.trim_end_matches([' ', '\u{a0}']).strip_suffix('.') else {
         return false;
     };
-    let word = &before[before.trim_end_matches(char::is_alphanumeric).len()..];
-    let is_initial = word.len() == 1 && word.starts_with(char::is_alphabetic);
-    is_initial || ABBREVIATIONS.iter().any(|known| known.eq_ignore_ascii_case(word))
+    let start = before.ceil_char_boundary(before.len().saturating_sub(MAX_ENDING_BYTES));
+    with_plain_characters(&before[start..], |ending| {
+        let (stem, word) = ending.split_at(ending.trim_end_matches(char::is_alphanumeric).len());
+        is_initial(stem, word) || ABBREVIATIONS.iter().any(|known| known.eq_ignore_ascii_case(word))
+    })
+}
+
+/// Whether `word`, which follows `stem`, is one letter that may stand for more. The last letter of
+/// `Nat'l` or `non-U` does, but not that of `tenant's`, `wasn't`, `AT&T` or `10-K`.
+fn is_initial(stem: &str, word: &str) -> bool {
+    let mut letters = word.chars();
+    let (Some(letter), None) = (letters.next(), letters.next()) else { return false };
+    let mut backwards = stem.chars().rev();
+    let ends_longer_word = match (backwards.next(), backwards.next(), letter.to_ascii_lowercase()) {
+        (Some('\''), Some(_), 's') => !starts_word(stem, word),
+        (Some('\''), Some('n' | 'N'), 't') => true,
+        (Some('&'), Some(last), _) => last.is_alphanumeric(),
+        (Some('-' | '‐' | '–'), Some(last), _) => last.is_ascii_digit(),
+        _ => false,
+    };
+    (letter.is_ascii_alphabetic() || letter.is_uppercase()) && !ends_longer_word
 }

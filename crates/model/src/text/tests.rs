@@ -304,6 +304,20 @@ fn only_the_legal_tokenizer_keeps_a_citation_in_its_sentence() {
     assert!(divide("true", Fragmenting::Paragraph).ends_with("705.  It held so.|Next"));
 }
 
+#[test]
+fn the_end_of_a_longer_word_is_no_initial_or_abbreviation() {
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    let ends = "tenant's|tenant’s|TENANT'S|wasn't|Inc.'s|10-K|AT&T|want\u{ad}ed|cafe\u{301}s|다";
+    let goes_on = "J|‘J|'S|É|E\u{301}|J.-P|non-U|B.&O|Nat'l|Gov’t|aff'd|then-Rep|‘Mr";
+    for (words, sentences) in [(ends, 2), (goes_on, 1)] {
+        for word in words.split('|') {
+            let text = format!("It was the {word}. Notice came.");
+            let found = Fragmenting::Sentence.divide(&text, &analysis, &mut Default::default());
+            assert_eq!(found.len(), sentences, "{text}");
+        }
+    }
+}
+
 /// Tries every place for each operand after those that are `placed`.
 fn can_place(near: &Proximity, words: &[usize], placed: &[(usize, usize)]) -> bool {
     let Some(phrases) = near.operands.get(placed.len()) else {
