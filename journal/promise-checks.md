@@ -291,7 +291,7 @@ Each was then staged, and in none did the former words hold. None was fixed, so 
 | Followers may read the bucket, and keyword queries wait for a takeover | `4fa99c8b`, `48c69101`, `91f7dc16` | [followers_need_the_owner](bugs/followers_need_the_owner.md) | They cost only time, and keep answers fresh |
 | A keyed write's answer can keep deleted ids past a deadline of under an hour, encrypted under a key that may be guessed | [purge_leaves_ids](bugs/purge_leaves_ids.md) | [purges_take_longer](bugs/purges_take_longer.md) | The resend is owed that answer. At `2dae3d4` the ids stayed in the clear |
 | A node that is too small for a backlog sets its namespace aside, though a larger node could serve it | The corrections | [small_node_keeps_backlog](bugs/small_node_keeps_backlog.md) | It has since been fixed |
-| Pins that move together can pass a key's limit (K8) | Before `2dae3d4` | [pins_move_together](bugs/pins_move_together.md) | A fix needs a count for the whole cluster, and was not tried |
+| Pins that move together can pass a key's limit (K8) | Before `2dae3d4` | [pins_move_together](bugs/pins_move_together.md) | To honour only some of them was tried, and broke F5. A fix needs a count for the whole cluster |
 
 Since `f357e41`, a `recall_target` no longer changes any search, since all make the highest effort, and a copy of a deleted source must begin again within half an hour.
 The default lease, the 400, the 422, "outcome unknown", the new limits and the one full stop to upgrade were decided, and are in [the changelog](../CHANGELOG.md).

@@ -14,9 +14,17 @@ In the test a key pins 200 replicas on each of two nodes. One stops, and the oth
 
 `Owner::may_pin` counts the pins of the namespaces that its node has open. A takeover checks nothing.
 
-## Fix
+## What failed
 
-None was tried, since none is small. A new owner cannot drop a pin: F5 promises that pinning outlasts the owner, and a head does not say whether its pin came from an admin key, which has no limit.
-The limit would have to become one for the whole cluster, with a count for each key that is kept in the bucket.
+The owner was made to honour at most 256 of each key's pins. The head named the key that had pinned, unless it was an admin key, and each tick gave that key's 256 to the namespaces that had been open longest.
+That was built, run on real processes, and not kept:
+
+- **It broke F5, by which pinning outlasts the owner.** A key pinned 256 replicas of one namespace on each of three nodes, which its limit allows, and one node stopped. After 75 s one namespace had a single replica,
+  though its metadata still said 256. Without the change, all three had a replica on both remaining nodes. A pin that got no share also counted as no pin, so by reading its namespace would be released when idle.
+- **The test still failed,** since it adds up the pins that metadata reports. To report less would undo a setting that had been acknowledged.
+- It cannot cover pins that are stored already, since their heads name no key. To count all that a key reaches would cut an admin's pins too, which have no limit.
+
+Any fix at the takeover meets the first of these. If a key has its 256 on each of two nodes and one stops, the other must either keep more than 256 or give up an acknowledged pin.
+Only a limit for the whole cluster avoids that choice. It needs a count for each key in the bucket, and would refuse pins that the documents now allow. It was not built.
 
 The harm is bounded. A node that has too many namespaces open, or is short of memory, [closes pinned ones too](../../docs/replicas.md#pinning).
