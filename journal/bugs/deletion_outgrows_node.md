@@ -20,7 +20,7 @@ Without the fix, the test had not got its deletion through after two minutes. It
 
 ## Cost
 
-Such a resend may get a 503 or a 404, and not its first answer. If even the keys do not fit, the oldest are dropped. Both are part of [what is left of the earlier bug](deletion_forgets_receipts.md).
+Such a resend may get a 503 or a 404, and not its first answer. If even the keys do not fit, the oldest are dropped, and [their resends are refused](deletion_forgets_receipts.md).
 
 ## Attempts to break it
 

@@ -43,12 +43,13 @@ pub enum Error {
     /// the client knows whether it is, so only the client may send it again.
     #[error("a later attempt at the same request was answered; if this one is new, send it again")]
     Overtaken,
-    /// The same request was applied a moment ago, and this may be its resend or a new write. Nothing
-    /// was done, and a further resend would fare no better.
+    /// The same request was applied a moment ago, or may have been, and this may be its resend or a new
+    /// write. Nothing was done, and a further resend would fare no better.
     #[error(
-        "the write may or may not have been applied: the same request was applied recently, and this \
-         attempt, which changed nothing, may be its resend. To write it regardless, send it with a \
-         new `Idempotency-Key`"
+        "the write may or may not have been applied: the same request was applied recently, or the \
+         record of that was lost with a deleted namespace. This attempt, which changed nothing, may be \
+         its resend. To write it regardless, send it with a new `Idempotency-Key` and \
+         `X-Stainless-Retry-Count: 0`"
     )]
     Ambiguous,
     /// A write may or may not have been applied.

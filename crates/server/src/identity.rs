@@ -48,9 +48,12 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
         sized(host, Lane::Write, size, move || hash_request(&request)).await
     };
     match (request.idempotency_key, request.retry_count) {
-        (Some(key), _) => {
-            Identity::Keyed { key, is_key_random: request.is_key_random, request: hash().await }
-        }
+        (Some(key), retry_count) => Identity::Keyed {
+            key,
+            is_key_random: request.is_key_random,
+            request: hash().await,
+            retry_count,
+        },
         (None, Some(retry_count)) => Identity::Numbered { request: hash().await, retry_count },
         (None, None) => Identity::Anonymous,
     }

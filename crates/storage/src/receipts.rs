@@ -24,6 +24,11 @@ const MAX_REFUSAL_BYTES: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestHash(pub u128);
 
+impl RequestHash {
+    /// That of a [gap](Receipt::gap). No key can be found that has it.
+    pub const GAP: Self = Self(u128::MAX);
+}
+
 /// What is remembered of one change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -138,6 +143,12 @@ impl From<Refusal> for Error {
 }
 
 impl Receipt {
+    /// Stands for receipts that a deletion could not keep, of which none was `issued` later. It lasts as
+    /// they would have. Earlier builds take it for the receipt of some key, and so pass it on.
+    pub fn gap(issued: Age) -> Self {
+        Self { hash: RequestHash::GAP, issued, applied: Applied::Keyed(WriteOutcome::default()) }
+    }
+
     /// Whether it goes by a retry count, and not by a key.
     pub fn is_numbered(&self) -> bool {
         matches!(self.applied, Applied::Resend(_) | Applied::Numbered { .. })

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -91,8 +91,16 @@ impl Remote {
         let key = format!("{:032x}", rand::random::<u128>());
         let client = self.client.clone().with_header("idempotency-key", &key);
         let path = format!("/v2/namespaces/{name}");
-        resend(self.patience, MAX_DOUBT, &self.resends, || client.send("POST", &path, body.clone()))
-            .await
+        // After a deletion that could not keep its receipts, a node applies only what cannot be a resend.
+        let (first, is_in_doubt) =
+            (client.clone().with_header("x-stainless-retry-count", "0"), AtomicBool::new(false));
+        let attempt = async || {
+            let client = if is_in_doubt.load(Relaxed) { &client } else { &first };
+            let reply = client.send("POST", &path, body.clone()).await;
+            is_in_doubt.fetch_or(!reply.as_ref().is_ok_and(|it| it.status == 429), Relaxed);
+            reply
+        };
+        resend(self.patience, MAX_DOUBT, &self.resends, attempt).await
     }
 
     /// How many times a request had to be sent again.

@@ -10,6 +10,9 @@
 //!   gets a definite answer only if that is right in both cases.
 //!
 //! One call never sends a count twice, so the same count is a new write, and is applied.
+//!
+//! While the receipts have a [gap](Receipt::gap), any resend may be that of a forgotten attempt, and so
+//! is ambiguous too. A first attempt is applied, since a deleted namespace must be loaded again.
 
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
@@ -59,6 +62,9 @@ pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             judge_count(table.numbered(request, now), retry_count)?
         }
     };
+    let is_unknown =
+        verdict == Verdict::Apply && identity.may_follow_another() && table.has_gap(now);
+    let verdict = if is_unknown { Verdict::Ambiguous(Effect::UNKNOWN) } else { verdict };
     table.check_room(identity).map(|()| verdict)
 }
 
@@ -158,7 +164,12 @@ mod tests {
     }
 
     fn keyed(request: u128) -> Identity {
-        Identity::Keyed { key: RequestHash(2), is_key_random: false, request: RequestHash(request) }
+        Identity::Keyed {
+            key: RequestHash(2),
+            is_key_random: false,
+            request: RequestHash(request),
+            retry_count: None,
+        }
     }
 
     fn deleting(rows: u64) -> WriteOutcome {

@@ -219,10 +219,10 @@ impl GroupCommit {
         Ok(verdict)
     }
 
-    /// Whether the receipts at hand show that an SDK's `request` has been applied.
-    pub fn has_applied(&self, request: RequestHash) -> bool {
-        let mut answered = self.sequencer.receipts.numbered(request, self.tenure.age());
-        answered.any(|(_, effect)| effect.is_some())
+    /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
+    pub fn may_have_applied(&self, request: RequestHash) -> bool {
+        let (receipts, now) = (&self.sequencer.receipts, self.tenure.age());
+        receipts.has_gap(now) || receipts.numbered(request, now).any(|(_, effect)| effect.is_some())
     }
 
     /// `None` if the write is to be handed back, or its client has gone.

@@ -20,6 +20,8 @@ pub enum Identity {
         is_key_random: bool,
         /// The hash of the whole request.
         request: RequestHash,
+        /// How many attempts came before it, if it says. That matters only where receipts are missing.
+        retry_count: Option<u8>,
     },
     /// Attempts with different counts may belong to one call, so only one of them takes effect.
     Numbered {
@@ -35,5 +37,10 @@ impl Identity {
     /// even if nothing changed, or that attempt could be applied once the namespace has moved on.
     pub fn may_be_resend(self) -> bool {
         matches!(self, Self::Keyed { .. } | Self::Numbered { retry_count: 1.., .. })
+    }
+
+    /// Whether its client may have made an earlier attempt. A key alone does not rule that out.
+    pub fn may_follow_another(self) -> bool {
+        self.may_be_resend() && !matches!(self, Self::Keyed { retry_count: Some(0), .. })
     }
 }

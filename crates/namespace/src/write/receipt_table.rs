@@ -73,6 +73,11 @@ impl ReceiptTable {
         (!self.is_expired(*issued, now)).then_some(applied)
     }
 
+    /// Whether receipts are missing that would not have expired yet.
+    pub fn has_gap(&self, now: Age) -> bool {
+        self.keyed(RequestHash::GAP, now).is_some()
+    }
+
     /// The counts with which `request` was answered, and the effects of those that were applied.
     pub fn numbered(
         &self,
@@ -145,8 +150,12 @@ mod tests {
     use super::*;
 
     const WINDOW: Duration = Duration::from_secs(300);
-    const KEYED: Identity =
-        Identity::Keyed { key: RequestHash(3), is_key_random: false, request: RequestHash(4) };
+    const KEYED: Identity = Identity::Keyed {
+        key: RequestHash(3),
+        is_key_random: false,
+        request: RequestHash(4),
+        retry_count: None,
+    };
     const NUMBERED: Identity = Identity::Numbered { request: RequestHash(4), retry_count: 0 };
 
     #[test]

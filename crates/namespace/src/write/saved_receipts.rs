@@ -7,7 +7,7 @@ use freshet_governor::Pool;
 use freshet_host::{Lane, Share, planted};
 use freshet_model::Error;
 use freshet_storage::head::ReceiptsInfo;
-use freshet_storage::log::read_unloaded_receipts;
+use freshet_storage::log::{UnloadedReceipts, read_unloaded_receipts};
 use freshet_storage::receipts::{Receipt, read_receipts};
 use futures::future::try_join_all;
 
@@ -59,7 +59,8 @@ pub(super) async fn load_receipts(
     Ok(context.host.compute(Lane::Write, fill).await)
 }
 
-/// The receipts that are still owed in the log of a namespace that is damaged or set aside.
+/// The receipts that are still owed in the log of a namespace that is damaged or set aside, with
+/// a gap for those that cannot be had.
 pub(super) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receipt>, Error> {
     let Context { host, memory, bucket, settings, .. } = &*tenure.context;
     let window = settings.idempotency_window;
@@ -73,24 +74,26 @@ pub(super) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
     if head.failed_opens.have_outlasted_receipts() {
         return Ok(Vec::new());
     }
-    let mut receipts = read_unloaded_receipts((host, memory), bucket, &tenure.name, &head).await?;
+    let UnloadedReceipts { mut receipts, has_unread_entry } =
+        read_unloaded_receipts((host, memory), bucket, &tenure.name, &head).await?;
     // Our age went on from the head's, which the log may have left far behind.
     let now = tenure.age();
     let latest = receipts.iter().map(|it| it.issued).fold(now, Ord::max);
     receipts.retain(|it| it.issued + window > latest);
     receipts.iter_mut().for_each(|it| it.issued = now);
+    receipts.extend(has_unread_entry.then(|| Receipt::gap(tenure.unloaded_since)));
     Ok(receipts)
 }
 
 /// The head's objects of receipts that are missing or damaged.
-pub(super) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ObjectId>, Error> {
+pub(super) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ReceiptsInfo>, Error> {
     let objects = tenure.head.lock().await.head.receipts.clone();
     let check =
         async |info: ReceiptsInfo| match read_receipts(&tenure.context.bucket, &tenure.name, &info)
             .await
         {
             Ok(_) => Ok(None),
-            Err(Error::Damaged(_)) => Ok(Some(info.object)),
+            Err(Error::Damaged(_)) => Ok(Some(info)),
             Err(error) => Err(error),
         };
     let checked = try_join_all(objects.into_iter().map(check)).await?;

@@ -363,8 +363,12 @@ mod tests {
         fixture.delete(&[]);
         assert!(fixture.close().is_none());
 
-        let keyed =
-            Identity::Keyed { key: RequestHash(7), is_key_random: false, request: RequestHash(8) };
+        let keyed = Identity::Keyed {
+            key: RequestHash(7),
+            is_key_random: false,
+            request: RequestHash(8),
+            retry_count: None,
+        };
         fixture.offer(&[], keyed, || Ok(())).unwrap();
         let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
         assert_eq!(verdict, Ok(Verdict::Repeat(Ok(WriteOutcome::default()))));
@@ -374,8 +378,12 @@ mod tests {
 
     #[test]
     fn a_description_that_finds_its_namespace_deleted_takes_room_only_if_it_is_logged() {
-        let keyed =
-            Identity::Keyed { key: RequestHash(7), is_key_random: false, request: RequestHash(8) };
+        let keyed = Identity::Keyed {
+            key: RequestHash(7),
+            is_key_random: false,
+            request: RequestHash(8),
+            retry_count: None,
+        };
         for is_created_again in [false, true] {
             let mut fixture = Fixture::new();
             let outcome =
@@ -417,8 +425,12 @@ mod tests {
     #[test]
     fn a_withdrawn_batch_leaves_no_row_schema_receipt_or_reservation() {
         let mut fixture = Fixture::new();
-        let keyed =
-            Identity::Keyed { key: RequestHash(7), is_key_random: false, request: RequestHash(8) };
+        let keyed = Identity::Keyed {
+            key: RequestHash(7),
+            is_key_random: false,
+            request: RequestHash(8),
+            retry_count: None,
+        };
         assert!(fixture.offer(&[1, 2, 3], keyed, || Err(unavailable("withdrawn"))).is_err());
         assert!(fixture.close().is_none() && fixture.sequencer.schema().is_none());
         let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());

@@ -67,6 +67,7 @@ enum Change {
 impl Writer {
     /// Deletes the namespace. That is how a damaged one is repaired, so it also drops any receipts
     /// that cannot be read, which would fail every later write that has to be judged by them.
+    /// A [gap](Receipt::gap) takes their place.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
         let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
@@ -76,8 +77,10 @@ impl Writer {
             _ = self.tenure.ended() => return Err(no_longer_owner().into()),
             found = self.tenure.context.host.until(call.deadline, found) => found,
         };
-        let (lost, unloaded_receipts) =
+        let (lost, mut unloaded_receipts) =
             found.map_err(|_| unavailable("the receipts could not be read"))??;
+        unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(info.last_issued)));
+        let lost = Vec::from_iter(lost.iter().map(|info| info.object));
         let allowed = |state: &State| match state.documents {
             Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),
             _ => state.properties.check_writable().map(|()| true),

@@ -149,7 +149,7 @@ impl Writer {
         }
     }
 
-    /// Whether an SDK has sent this write, and it repeats one that was applied lately. A partial write by
+    /// Whether an SDK has sent this write, and it may repeat one that was applied lately. A partial write by
     /// filter counts without a look, since it is meant to be repeated until no rows remain.
     async fn is_repeated(&self, identity: Identity, batch: &Batch) -> bool {
         let Identity::Numbered { request, .. } = identity else { return false };
@@ -157,7 +157,7 @@ impl Writer {
             return true;
         }
         let turn = self.tenure.context.host.timeout(MAX_REFUSAL_DELAY, self.group_commit.lock());
-        turn.await.is_ok_and(|turn| turn.has_applied(request))
+        turn.await.is_ok_and(|turn| turn.may_have_applied(request))
     }
 
     /// Has `write` sequenced, and fetches beforehand whatever rows that needs.

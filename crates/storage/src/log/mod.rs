@@ -16,4 +16,4 @@ pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry, seal};
 pub use room::{Room, short_of_memory};
-pub use unloaded::read_unloaded_receipts;
+pub use unloaded::{UnloadedReceipts, read_unloaded_receipts};

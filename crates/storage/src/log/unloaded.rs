@@ -1,9 +1,10 @@
 //! Reading only the receipts of a log that its owner has not loaded.
 //!
 //! A namespace that is damaged or set aside can be deleted. The latest receipts are in its log, and
-//! without them a resend would create it again, with rows that were deleted.
+//! without them a resend would create it again, with rows that were deleted. Whatever cannot be had
+//! is reported, so that a [gap](Receipt::gap) can take its place.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_governor::{Governor, Pool};
@@ -12,10 +13,11 @@ use freshet_model::{Error, Name};
 use futures::future::try_join_all;
 
 use super::{Record, Room, SEAL_BYTES, read_record_within};
+use crate::floor::Floor;
 use crate::head::Head;
 use crate::list::list_all;
 use crate::paths::{self, Part};
-use crate::position::Position;
+use crate::position::{Epoch, Position};
 use crate::receipts::Receipt;
 
 /// What is read at once, unless one entry is larger. The log may be far larger than the node's memory.
@@ -23,6 +25,17 @@ const MAX_BATCH_BYTES: u64 = 16 << 20;
 const MAX_BATCH_ENTRIES: usize = 256;
 /// Whole answers are kept up to one part in this many of what a key may have, since saving makes copies.
 const ANSWERS_ONE_IN: usize = 4;
+
+/// The first seal of each epoch.
+type Seals = BTreeMap<Epoch, Position>;
+
+/// What could be had of a log's receipts.
+pub struct UnloadedReceipts {
+    /// Among them is a gap if there was no room to keep them all.
+    pub receipts: Vec<Receipt>,
+    /// Whether an entry is lost, or was passed over. The age of its receipts is unknown.
+    pub has_unread_entry: bool,
+}
 
 /// The receipts in the sealed epochs that `head` needs. An entry that is damaged, or that alone is too
 /// large for the node, is passed over, since the deletion is the way out of both.
@@ -34,7 +47,7 @@ pub async fn read_unloaded_receipts(
     bucket: &Bucket,
     name: &Name,
     head: &Head,
-) -> Result<Vec<Receipt>, Error> {
+) -> Result<UnloadedReceipts, Error> {
     let bucket = &bucket.replaying();
     let read = async |position| {
         let room = Room::new(host, memory);
@@ -43,17 +56,21 @@ pub async fn read_unloaded_receipts(
             Ok(Some(Record::Entry(entry)))
                 if entry.check_claim(name, &head.claims, &head.old_entries).is_ok() =>
             {
-                Ok(entry.receipts)
+                Ok(Some((position, entry.receipts)))
             }
-            Ok(_) | Err(Error::Damaged(_)) => Ok(Vec::new()),
-            Err(_) if room.has_run_out() => Ok(Vec::new()),
+            Ok(_) | Err(Error::Damaged(_)) => Ok(None),
+            Err(_) if room.has_run_out() => Ok(None),
             Err(error) => Err(error),
         }
     };
     let limit_bytes = memory.largest_bytes(Pool::Receipts) as usize;
     let (mut kept, mut kept_bytes) = (VecDeque::new(), 0);
-    for batch in list_in_batches(bucket, name, head).await? {
-        for receipt in try_join_all(batch.into_iter().map(read)).await?.into_iter().flatten() {
+    let (mut read_slots, mut last_dropped) = (BTreeSet::new(), None);
+    let (batches, seals) = list_in_batches(bucket, name, head).await?;
+    for batch in batches {
+        let entries = try_join_all(batch.into_iter().map(read)).await?;
+        read_slots.extend(entries.iter().flatten().map(|(position, _)| *position));
+        for receipt in entries.into_iter().flatten().flat_map(|(_, receipts)| receipts) {
             let fits = kept_bytes + receipt.memory_bytes() <= limit_bytes / ANSWERS_ONE_IN;
             let Some(receipt) = (if fits { Some(receipt) } else { receipt.without_answer() })
             else {
@@ -65,20 +82,43 @@ pub async fn read_unloaded_receipts(
                 && let Some(oldest) = kept.pop_front()
             {
                 kept_bytes -= oldest.memory_bytes();
+                last_dropped = last_dropped.max(Some(oldest.issued));
             }
         }
     }
-    Ok(kept.into())
+    kept.extend(last_dropped.map(Receipt::gap));
+    let floor = match Floor::read(bucket, name).await {
+        Err(Error::Damaged(_)) => None,
+        floor => floor?,
+    };
+    let has_unread_entry = !is_whole(head, floor, &read_slots, &seals);
+    Ok(UnloadedReceipts { receipts: kept.into(), has_unread_entry })
 }
 
-/// The entries that count. Only a listing finds those behind one that is lost, and gives their sizes.
+/// Whether the entries that were `read` lead up to the seal of every epoch.
+fn is_whole(head: &Head, floor: Option<Floor>, read: &BTreeSet<Position>, seals: &Seals) -> bool {
+    let is_below_floor = |slot: Position| {
+        floor.is_some_and(|floor| floor.applied.epoch == slot.epoch && slot < floor.applied)
+    };
+    (head.position.epoch.0..head.epoch.0).map(Epoch).all(|epoch| {
+        let mut end = head.position.max(epoch.start());
+        while read.contains(&end) {
+            end = end.next();
+        }
+        // A seal may have taken the place of an entry.
+        seals.get(&epoch) == Some(&end) && !head.has_filled(end) && !is_below_floor(end)
+    })
+}
+
+/// The entries that count, and the seals that end them. Only a listing finds the entries behind one
+/// that is lost, and gives their sizes.
 async fn list_in_batches(
     bucket: &Bucket,
     name: &Name,
     head: &Head,
-) -> Result<Vec<Vec<Position>>, Error> {
+) -> Result<(Vec<Vec<Position>>, Seals), Error> {
     let listed = list_all(bucket, &paths::prefix(name)).await?;
-    let (mut batches, mut batch_bytes, mut sealed) = (Vec::<Vec<_>>::new(), 0, BTreeSet::new());
+    let (mut batches, mut batch_bytes, mut seals) = (Vec::<Vec<_>>::new(), 0, Seals::new());
     // Keys sort as the log does.
     for Listed { key, bytes, .. } in listed {
         let Some(Part::Log(position)) = Part::parse(name, &key) else { continue };
@@ -86,9 +126,9 @@ async fn list_in_batches(
             continue;
         }
         if bytes == SEAL_BYTES {
-            sealed.insert(position.epoch);
+            seals.entry(position.epoch).or_insert(position);
         }
-        if sealed.contains(&position.epoch) {
+        if seals.contains_key(&position.epoch) {
             continue;
         }
         batch_bytes += bytes;
@@ -102,5 +142,5 @@ async fn list_in_batches(
             }
         }
     }
-    Ok(batches)
+    Ok((batches, seals))
 }

@@ -118,12 +118,18 @@ fn a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "known bug deletion_forgets_receipts")]
 fn nor_one_whose_own_entry_was_lost() {
+    tell(|_| {}, async |client| assert!(!is_brought_back(client, "/log/", false).await));
+}
+
+/// Its resend was applied, and then lost. Nothing tells the first attempt from a new write.
+#[test]
+#[should_panic(expected = "known bug deletion_forgets_receipts")]
+fn nor_does_a_first_attempt_that_arrives_after_the_deletion() {
     tell(
         |_| {},
         async |client| {
-            let is_back = is_brought_back(client, "/log/", false).await;
+            let is_back = is_brought_back(client, "/log/", true).await;
             assert!(!is_back, "known bug deletion_forgets_receipts");
         },
     );

@@ -4,6 +4,7 @@ mod acknowledgments;
 mod deleting;
 mod every_object;
 mod followers;
+mod forgotten;
 mod heads;
 mod leftovers;
 mod log;
