@@ -37,6 +37,9 @@ pub(crate) struct Request {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_key_random: bool,
     pub(crate) retry_count: Option<u8>,
+    /// Whether its client's transport may send it twice, with the same count.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) may_be_copied: bool,
     pub(crate) gzipped: bool,
     pub(crate) accepts_gzip: bool,
     #[serde(skip)]

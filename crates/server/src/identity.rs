@@ -14,6 +14,8 @@ use crate::limits::{SMALL_BODY_BYTES, sized};
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// The official SDKs send 0 with a first attempt, 1 with the first resend, and so on.
 const RETRY_COUNT: HeaderName = HeaderName::from_static("x-stainless-retry-count");
+/// The Python SDK sends `false`, or from its asynchronous client `async:` and the event loop's library.
+const ASYNC: HeaderName = HeaderName::from_static("x-stainless-async");
 
 /// The hash of the request's idempotency key, if it has one.
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
@@ -38,6 +40,13 @@ pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
     Some(u8::try_from(count).unwrap_or(u8::MAX))
 }
 
+/// Whether the client's transport may send this attempt twice. HTTP allows that for a DELETE whose
+/// connection breaks, and the asynchronous Python SDK's transport does it, unknown to the SDK's count.
+pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap) -> bool {
+    operation == Operation::Delete
+        && headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+}
+
 /// A key promises more than a retry count does, so a request with both goes by its key.
 /// The body must have been parsed already, which shows that it inflates to an allowed size.
 pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
@@ -54,7 +63,11 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             request: hash().await,
             retry_count,
         },
-        (None, Some(retry_count)) => Identity::Numbered { request: hash().await, retry_count },
+        (None, Some(retry_count)) => Identity::Numbered {
+            request: hash().await,
+            retry_count,
+            may_be_copied: request.may_be_copied,
+        },
         (None, None) => Identity::Anonymous,
     }
 }

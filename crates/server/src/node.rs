@@ -435,6 +435,7 @@ fn describe(
         idempotency_key: identity::idempotency_key(&head.headers),
         is_key_random: identity::is_key_random(&head.headers),
         retry_count: identity::retry_count(&head.headers),
+        may_be_copied: identity::may_be_copied(operation, &head.headers),
         gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),
         accepts_gzip: gzip::is_accepted(&head.headers),
         body,

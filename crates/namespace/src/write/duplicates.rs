@@ -9,7 +9,8 @@
 //!   of that attempt, or belongs to a new call whose earlier attempts failed. It changes nothing, and
 //!   gets a definite answer only if that is right in both cases.
 //!
-//! One call never sends a count twice, so the same count is a new write, and is applied.
+//! The same count is a new write, and is applied, unless the client's transport may have copied the
+//! attempt. Then it is ambiguous if that count was applied, and otherwise must be sent again.
 //!
 //! While the receipts have a [gap](Receipt::gap), any resend may be that of a forgotten attempt, and so
 //! is ambiguous too. A first attempt is applied, since a deleted namespace must be loaded again.
@@ -35,6 +36,9 @@ pub(super) enum Verdict {
     Apply,
     /// It may be the resend of an attempt that had this effect.
     Ambiguous(Effect),
+    /// It may be a late copy of an attempt that changed nothing, so it must change nothing either.
+    /// If its client is still there, it can send the next count.
+    MayBeLate,
 }
 
 /// The table must hold every receipt that could concern the attempt.
@@ -58,8 +62,8 @@ pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             Some(Applied::Keyed(outcome)) => Verdict::Ambiguous(Effect::of(outcome)),
             Some(Applied::Resend(_) | Applied::Numbered { .. }) | None => Verdict::Apply,
         },
-        Identity::Numbered { request, retry_count } => {
-            judge_count(table.numbered(request, now), retry_count)?
+        Identity::Numbered { request, retry_count, may_be_copied } => {
+            judge_count(table.numbered(request, now), retry_count, may_be_copied)?
         }
     };
     let is_unknown =
@@ -76,22 +80,27 @@ fn find_key(table: &ReceiptTable, key: RequestHash, now: Age) -> Option<&Applied
 fn judge_count(
     answered: impl Iterator<Item = (u8, Option<Effect>)>,
     retry_count: u8,
+    may_be_copied: bool,
 ) -> Result<Verdict, Error> {
     let mut earlier = None;
+    let mut otherwise = Verdict::Apply;
     for (count, effect) in answered {
         if count > retry_count && !planted("apply-overtaken-attempt") {
             metrics::counter!("freshet_overtaken_attempts_total").increment(1);
             return Err(Error::Overtaken);
         }
         // The greatest count also stands for all above it.
-        if count < retry_count || retry_count == u8::MAX {
+        if count < retry_count || retry_count == u8::MAX || may_be_copied {
             earlier = earlier.into_iter().chain(effect).reduce(Effect::or);
+        }
+        if count == retry_count && may_be_copied {
+            otherwise = Verdict::MayBeLate;
         }
     }
     if planted("apply-ambiguous-resend") {
         return Ok(Verdict::Apply);
     }
-    Ok(earlier.map_or(Verdict::Apply, Verdict::Ambiguous))
+    Ok(earlier.map_or(otherwise, Verdict::Ambiguous))
 }
 
 impl Verdict {
@@ -137,7 +146,7 @@ pub(super) fn issue(
             let answer = answer.map(|it| WriteOutcome { description: None, ..it.clone() });
             (key, Applied::Answered { request, answer })
         }
-        Identity::Numbered { request, retry_count } => {
+        Identity::Numbered { request, retry_count, .. } => {
             let effect = answer.ok().filter(|_| is_change).map(Effect::of);
             (request, Applied::Numbered { retry_count, effect })
         }
@@ -160,7 +169,7 @@ mod tests {
     }
 
     fn numbered(retry_count: u8) -> Identity {
-        Identity::Numbered { request: RequestHash(1), retry_count }
+        Identity::Numbered { request: RequestHash(1), retry_count, may_be_copied: false }
     }
 
     fn keyed(request: u128) -> Identity {

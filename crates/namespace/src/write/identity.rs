@@ -29,6 +29,8 @@ pub enum Identity {
         request: RequestHash,
         /// How many attempts came before it.
         retry_count: u8,
+        /// Whether its client's transport may send it twice, with the same count.
+        may_be_copied: bool,
     },
 }
 
@@ -37,6 +39,7 @@ impl Identity {
     /// even if nothing changed, or that attempt could be applied once the namespace has moved on.
     pub fn may_be_resend(self) -> bool {
         matches!(self, Self::Keyed { .. } | Self::Numbered { retry_count: 1.., .. })
+            || matches!(self, Self::Numbered { may_be_copied: true, .. })
     }
 
     /// Whether its client may have made an earlier attempt. A key alone does not rule that out.

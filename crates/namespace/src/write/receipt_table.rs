@@ -156,7 +156,8 @@ mod tests {
         request: RequestHash(4),
         retry_count: None,
     };
-    const NUMBERED: Identity = Identity::Numbered { request: RequestHash(4), retry_count: 0 };
+    const NUMBERED: Identity =
+        Identity::Numbered { request: RequestHash(4), retry_count: 0, may_be_copied: false };
 
     #[test]
     fn a_table_that_is_full_of_keys_refuses_only_keys_until_they_expire() {

@@ -183,6 +183,7 @@ impl Writer {
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
             (Ok(Verdict::Ambiguous(_)), Ok(true)) => Err(ambiguous()),
+            (Ok(Verdict::MayBeLate), Ok(true)) => Err(Error::Overtaken),
             (Ok(_), Ok(_)) => {
                 Ok(WriteOutcome { description: describe.await?, ..WriteOutcome::default() })
             }

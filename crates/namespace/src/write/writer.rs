@@ -340,6 +340,7 @@ impl Writer {
             Verdict::Repeat(answer) => Ok(Some(answer?)),
             Verdict::Apply => Ok(None),
             Verdict::Ambiguous(_) => Err(ambiguous().into()),
+            Verdict::MayBeLate => Err(Error::Overtaken.into()),
         }
     }
 }
