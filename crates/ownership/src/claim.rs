@@ -25,7 +25,7 @@ use freshet_namespace::state::State;
 use freshet_namespace::{Context, Failure, Owner, Replica, no_longer_owner};
 use freshet_search::Purpose;
 use freshet_storage::current_head::note_used;
-use freshet_storage::errors::{not_found, unavailable, unreachable};
+use freshet_storage::errors::{not_found, report_damage, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::{Replay, Room, short_of_memory};
 use freshet_storage::marker::put_marker;
@@ -151,8 +151,8 @@ pub(crate) async fn take(
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
     let mut memory = found.has_open_log().then(|| context.memory.begin_load());
-    let (tag, state) = match time_aside {
-        Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await?,
+    let loaded = match time_aside {
+        Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await,
         None => {
             // A node that was frozen, and has not heard of its eviction, must not apply the writes that
             // it held. Had it been frozen after this proof, nobody could have written without a claim.
@@ -172,9 +172,13 @@ pub(crate) async fn take(
                 }
             });
             let (loaded, proof) = futures::join!(load, proof);
-            proof.map_err(unavailable).and(loaded)?
+            proof.map_err(unavailable).and(loaded)
         }
     };
+    if let Err(Error::Damaged(_)) = loaded {
+        Box::pin(check_not_overtaken(context, name, &head)).await?;
+    }
+    let (tag, state) = loaded?;
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
     if planted("early-release") {
         crate::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends).await?;
@@ -344,11 +348,26 @@ async fn swap_and_load(
         }
         // It is still owned, so that it can be deleted.
         Err(error @ Error::Damaged(_)) => {
-            tracing::error!(namespace = %name, %error, "a namespace is damaged");
-            metrics::counter!("freshet_damaged_namespaces_total").increment(1);
+            Box::pin(check_not_overtaken(context, name, head)).await?;
+            report_damage(name, &error);
             Ok((tag, State::damaged(head, error)))
         }
         state => Ok((tag, state?)),
+    }
+}
+
+/// Fails if another head has been saved after `head`, or in its place. What looks like damage may then
+/// be what a later owner has made or collected. Call it after the damage was met.
+pub(crate) async fn check_not_overtaken(
+    context: &Context,
+    name: &Name,
+    head: &Head,
+) -> Result<(), Error> {
+    let is_later = |latest: &Head| latest.revision >= head.revision && latest.token != head.token;
+    match SavedHead::read(&context.bucket, name).await {
+        Ok(Some(latest)) if is_later(&latest.head) => Err(no_longer_owner()),
+        Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+        Err(error) => Err(error),
     }
 }
 

@@ -420,6 +420,9 @@ impl Registry {
         let room = &Room::new(host, &self.context.memory);
         let checked =
             check_none_is_newer(host, bucket, name, (head, &listed), is_replayed, room).await;
+        if let Err(Error::Damaged(_)) = checked {
+            claim::check_not_overtaken(&self.context, name, head).await?;
+        }
         checked.inspect_err(|error| report_damage(name, error))
     }
 

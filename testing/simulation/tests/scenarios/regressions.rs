@@ -458,7 +458,6 @@ fn small_changes_of_a_wide_schema_fill_the_backlog_before_and_after_a_takeover()
 
 /// Its successor has collected the log by the time that it reads it.
 #[test]
-#[should_panic(expected = "known bug deposed_claimant_raises_alert")]
 fn a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage() {
     let counters = freshet_simulation::Counters::default();
     let _recording = metrics::set_default_local_recorder(&counters);
@@ -489,5 +488,5 @@ fn a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage() {
         },
     );
     let is_reported = counters.tally().contains_key("freshet_damaged_namespaces_total");
-    assert!(!is_reported, "known bug deposed_claimant_raises_alert");
+    assert!(!is_reported);
 }
