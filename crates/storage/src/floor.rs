@@ -97,7 +97,7 @@ impl Floor {
     }
 
     /// Like a head's, the size is even exactly when the namespace exists.
-    fn encode(self, name: &Name) -> bytes::Bytes {
+    pub(crate) fn encode(self, name: &Name) -> bytes::Bytes {
         let (file, parity) = (FloorFile { name: name.clone(), floor: self }, !self.exists);
         envelope::encode_padded(&file, |bytes| (bytes + usize::from(parity)) % 2)
     }

@@ -155,13 +155,15 @@ mod tests {
 
     use super::*;
 
+    const DELETED: Floor = Floor { exists: false, ..Floor::LOWEST };
+
     /// A store that is as slow to list as the reference bucket.
     async fn with_deleted_names(count: usize) -> (Arc<Scripted>, Bucket) {
         let (store, bucket) = Scripted::new();
         for number in 0..count {
-            for folder in [paths::HEADS, paths::FLOORS] {
-                store.plant(&format!("{folder}gone-{number}"), "odd").await;
-            }
+            let name = Name::new(&format!("gone-{number}")).unwrap();
+            store.plant(&paths::head(&name), "odd").await;
+            store.plant(&paths::floor(&name), DELETED.encode(&name)).await;
         }
         store.weather(|_| Fate::Takes(ms(1500)));
         (store, bucket)
