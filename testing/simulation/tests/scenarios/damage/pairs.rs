@@ -136,11 +136,10 @@ impl Case {
         self.damages[..2 - usize::from(self.is_lie)].iter().any(|(it, _)| *it == target)
     }
 
-    /// What is left of the bugs `wrong_head`, `lost_last_entry` and `unlisted_head`, which have tests of their own.
+    /// What is left of the bugs `wrong_head` and `lost_last_entry`, which have tests of their own.
     fn is_known_to_fail(&self) -> bool {
         self.damages.iter().any(|(target, _)| *target == Target::Floor)
             && (self.has(Target::Head, &["older"]) || self.has(Target::LastEntry, &["lost"]))
-            || self.has(Target::Head, &["cut"]) && self.has(Target::Floor, &["cut"])
     }
 }
 
