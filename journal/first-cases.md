@@ -109,7 +109,7 @@ Someone who wrote none of the fixes for a store that goes wrong attacked them al
 | `other_receipts` | Pairs | Pairs | Held |
 | `damaged_copy` | Pairs | Pairs, of the source | Held |
 | `short_segment` | Pairs; wire | Pairs; wire | Held |
-| `unlisted_head` | Pairs | Pairs | [Open](bugs/unlisted_head.md) if the floor is cut too |
+| `unlisted_head` | Pairs | Pairs | [Open](bugs/unlisted_head.md) if the floor is cut too. That was fixed since |
 | `lost_receipts` | Pairs; wire | Pairs; wire | Held |
 | `restored_types` | Wire | Wire | Found [typed_damage_is_an_outage](bugs/typed_damage_is_an_outage.md) |
 

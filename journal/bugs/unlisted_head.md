@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_head_that_is_cut_short_stays_in_the_listing_and_a_deleted_namespace_does_not` in `testing/simulation/tests/scenarios/damage/heads.rs`
-- **Left:** If a namespace's head and its floor both lose an odd number of bytes, the list call leaves it out. Requests to it get a 500, and `verify` names both objects. `a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_short` is expected to fail.
+- **Test:** `a_head_that_is_cut_short_stays_in_the_listing_and_a_deleted_namespace_does_not`, `a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_short` in `testing/simulation/tests/scenarios/damage/heads.rs`
+- **Left:** If a namespace's head loses an odd number of bytes, and its floor is also replaced by a sound one that shows a deletion, such as its own from before the name was used again, the list call leaves it out. Requests to it get a 500, and `verify` names the head. `a_namespace_stays_in_the_listing_though_its_head_is_cut_short_and_its_floor_shows_a_deletion` is expected to fail.
 
 ## How it showed
 
@@ -18,19 +18,27 @@ The parity of a head's size says whether the namespace exists, and the listing b
 A floor's size has the same parity. A name is left out only if both say that it is deleted, or else once its head has been read. For a head that is damaged, lost, old or another's, the floor decides, and without one the name is listed, so that whoever goes through all namespaces gets its error.
 The write that creates a namespace waits for its floor.
 
-The case that first showed it now passes.
+A floor that lost an odd number of bytes too still hid the namespace. So the floor of a deleted namespace now has exactly 511 bytes, and every other floor has fewer, so that none can be cut to that size.
+A floor of any other odd size is read. If it is an earlier build's sound floor, the listing saves it again in the new size.
+
+Both cases that showed it now pass.
 
 ## Cost
 
 A namespace's first write takes one more round trip. Two listings, side by side, in place of one. Two GETs for each deleted name that has no floor, as those that an earlier build deleted.
+A deleted namespace's floor is about 350 bytes larger. The first listing that passes a floor in the earlier size takes one GET and one PUT for it.
 
 ## What failed
 
 Reading the head and the floor of every name that looks deleted closes what is left, and was built. In the simulation, a listing behind 5,000 deleted names then took 18.0 s and 10,000 GETs, where it took 10.6 s and none.
 That makes [a bug of ordinary use](listing_takes_too_long.md) much worse, against two particular damages at once, so it was undone.
 
+No size can close what is left. A head has no greatest size, so a live one can be cut to any size that stands for a deleted one.
+Nor can reading the two: a damaged head beside a sound floor that shows a deletion is also what a deleted namespace with a damaged head looks like, and that one must be left out.
+Only a listing of each deleted name's own folder could tell them apart, which is slower still than what was undone.
+
 ## Attempts to break it
 
 A namespace that has neither a head nor a floor is left out of the list. That is part of [what is left of a missing head](missing_head.md).
 
-Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). That found what is left.
+Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). That found the floor that was cut too. The developer who fixed that found what is left.

@@ -19,6 +19,10 @@ use crate::position::{Epoch, Position, Slot};
 /// A swap is lost only to an earlier owner's last one, or to a late copy of our own.
 const MAX_SWAPS: usize = 4;
 
+/// The size of every floor that says that its namespace does not exist. Any other floor is smaller, so
+/// it cannot come to this size by being cut short. It is odd, which is all that earlier builds look at.
+pub(crate) const DELETED_FLOOR_BYTES: u64 = 511;
+
 /// What is known to have been in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floor {
@@ -98,6 +102,16 @@ impl Floor {
 
     /// Like a head's, the size is even exactly when the namespace exists.
     pub(crate) fn encode(self, name: &Name) -> bytes::Bytes {
+        let file = FloorFile { name: name.clone(), floor: self };
+        envelope::encode_padded(&file, |bytes| match self.exists {
+            true => bytes % 2,
+            false => DELETED_FLOOR_BYTES as usize - bytes,
+        })
+    }
+
+    /// As earlier builds stored it.
+    #[cfg(test)]
+    pub(crate) fn encode_by_parity(self, name: &Name) -> bytes::Bytes {
         let (file, parity) = (FloorFile { name: name.clone(), floor: self }, !self.exists);
         envelope::encode_padded(&file, |bytes| (bytes + usize::from(parity)) % 2)
     }
@@ -116,6 +130,19 @@ impl Floor {
         let object = bucket.get(&key).await.map_err(unreachable)?;
         let floor = object.map(|object| Self::decode(&object.body, name));
         floor.transpose().map_err(|error| unreadable(&key, error))
+    }
+
+    /// Whether the floor is sound, and says that the namespace does not exist. If an earlier build wrote
+    /// it, it is saved again in [the size that shows this](DELETED_FLOOR_BYTES), to spare the next read.
+    pub(crate) async fn confirms_deletion(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+        let key = paths::floor(name);
+        let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(false) };
+        let floor = Self::decode(&object.body, name).ok().filter(|floor| !floor.exists);
+        if let Some(floor) = floor.filter(|_| object.body.len() as u64 != DELETED_FLOOR_BYTES) {
+            // It says the same whether or not this is saved.
+            let _ = bucket.swap(&key, Some(&object.tag), floor.encode(name)).await;
+        }
+        Ok(floor.is_some())
     }
 }
 
@@ -184,5 +211,30 @@ impl SavedFloor {
         self.has_gone_back |= floor.zip(self.floor).is_some_and(|(now, then)| !now.covers(then));
         (self.floor, self.tag) = (floor, object.map(|object| object.tag));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::claims::Claims;
+
+    #[test]
+    fn the_largest_floor_of_a_namespace_that_exists_is_smaller_than_that_of_a_deleted_one() {
+        let name = Name::new(&"n".repeat(128)).unwrap();
+        let mut claims = Claims::default();
+        claims.add(Epoch(1), 1, u64::MAX);
+        let largest = Floor {
+            revision: u64::MAX,
+            exists: true,
+            applied: Position { epoch: Epoch(u32::MAX), slot: Slot(u64::MAX) },
+            origin: Some(u64::MAX),
+            claim: claims.stamp(),
+            replacements: Some(u64::MAX),
+        };
+        assert!((largest.encode(&name).len() as u64) < DELETED_FLOOR_BYTES);
+        let deleted = Floor { exists: false, ..largest };
+        assert_eq!(deleted.encode(&name).len() as u64, DELETED_FLOOR_BYTES);
+        assert_eq!(Floor::decode(&deleted.encode(&name), &name), Ok(deleted));
     }
 }

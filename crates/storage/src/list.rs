@@ -1,8 +1,9 @@
 //! Listing namespaces. A head's size says whether its namespace exists, and creation and deletion
 //! swap the head before they are acknowledged, so the bucket's listing alone is the answer.
 //!
-//! A damaged head may have any size, or be missing. So a name is left out only if its floor's size
-//! agrees, or else once the head has been read. One that has lost both is still among the used names.
+//! A damaged head may have any size, or be missing. So a name is left out only if its floor agrees, by a
+//! size that no other floor can be cut to, or else once the floor or the head has been read. One that has
+//! lost both is still among the used names.
 //!
 //! If the floor disagrees because it lags, it is raised first, or an older head could undo what was listed.
 
@@ -16,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 
 use crate::current_head::{look_for_head, read_current_head};
 use crate::errors::{unavailable, unreachable};
-use crate::floor::{Floor, SavedFloor};
+use crate::floor::{DELETED_FLOOR_BYTES, Floor, SavedFloor};
 use crate::head::{Aspect, Head, SavedHead};
 use crate::paths;
 
@@ -76,14 +77,18 @@ async fn read_page(
         |sizes: &Sizes, name: &Name| sizes.get(name.as_str()).map(|it| Head::exists_by_size(*it));
     let mut candidates = Vec::new();
     for name in listed.filter_map(|name| Name::new(name).ok()) {
-        match (says(&heads, &name), says(&floors, &name)) {
-            (Some(false), Some(false)) => {}
-            (Some(true), Some(true) | None) => candidates.push((name, true)),
-            _ => candidates.push((name, false)),
+        let said = (says(&heads, &name), says(&floors, &name));
+        if said.0 != Some(false) || floors.get(name.as_str()) != Some(&DELETED_FLOOR_BYTES) {
+            candidates.push((name, said));
         }
     }
-    let judge = |(name, is_certain): (Name, bool)| async move {
-        Ok((is_certain || may_exist(bucket, &name).await?).then_some(name))
+    let judge = |(name, said): (Name, (Option<bool>, Option<bool>))| async move {
+        let is_listed = match said {
+            (Some(true), Some(true) | None) => true,
+            (Some(false), Some(false)) if Floor::confirms_deletion(bucket, &name).await? => false,
+            _ => may_exist(bucket, &name).await?,
+        };
+        Ok(is_listed.then_some(name))
     };
     let judged = stream::iter(candidates).map(judge).buffered(CONCURRENT_READS);
     let existing = judged.try_filter_map(|name| future::ready(Ok::<_, Error>(name)));
@@ -150,6 +155,7 @@ pub async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Erro
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::sync::atomic::Ordering;
 
     use freshet_scripted::{Fate, Scripted, ms};
 
@@ -167,6 +173,20 @@ mod tests {
         }
         store.weather(|_| Fate::Takes(ms(1500)));
         (store, bucket)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_floor_of_a_name_that_an_earlier_build_deleted_is_read_only_once() {
+        let (store, bucket) = Scripted::new();
+        let name = Name::new("gone").unwrap();
+        store.plant(&paths::head(&name), "odd").await;
+        store.plant(&paths::floor(&name), DELETED.encode_by_parity(&name)).await;
+        for is_read in [true, false] {
+            let listed = list(&store.host, &bucket, "", None, 10).await;
+            assert_eq!(listed.unwrap().names, []);
+            assert_eq!(store.gets.swap(0, Ordering::SeqCst) > 0, is_read);
+        }
+        assert_eq!(Floor::read(&bucket, &name).await, Ok(Some(DELETED)));
     }
 
     #[tokio::test(start_paused = true)]

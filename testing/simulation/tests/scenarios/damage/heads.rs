@@ -424,7 +424,6 @@ fn an_owner_takes_nothing_from_another_clusters_floor_into_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "known bug unlisted_head")]
 fn a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_short() {
     tell_afresh(async |rig| {
         rig.append(NAME, 0..1).await;
@@ -433,6 +432,23 @@ fn a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_s
             let body = rig.world.storage.read(key).unwrap();
             rig.replace(key, Some(body.slice(..body.len() - 1)));
         }
+        assert!(rig.is_listed(NAME).await);
+    });
+}
+
+/// The two are then just like those of a deleted namespace whose head is damaged.
+#[test]
+#[should_panic(expected = "known bug unlisted_head")]
+fn a_namespace_stays_in_the_listing_though_its_head_is_cut_short_and_its_floor_shows_a_deletion() {
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..1).await;
+        assert_eq!(rig.delete(NAME).await, 200);
+        let deleted = rig.world.storage.read(FLOOR);
+        rig.append(NAME, 1..2).await;
+        rig.index(NAME).await;
+        let head = rig.world.storage.read(HEAD).unwrap();
+        rig.replace(HEAD, Some(head.slice(..head.len() - 1)));
+        rig.replace(FLOOR, deleted);
         assert!(rig.is_listed(NAME).await, "known bug unlisted_head: it is left out");
     });
 }
