@@ -1,9 +1,9 @@
 # A listing slows with every namespace that was ever deleted, and in the end always fails
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `a_namespace_is_listed_behind_any_number_of_deleted_ones`, `a_listing_is_held_no_longer_than_any_other_read` in `crates/storage/src/list.rs`
-- **Left:** The list call must pass over every deleted name, and is held for up to 45 s for each of its key's prefixes, where reads were promised 10 s. If the bucket takes 1.5 s to list a page, 30,000 deleted names within one page of results make every try fail with a 503. A longer `prefix` still works. A key with `max_namespaces` and that many deleted names can create no namespace. Nothing is lost. `a_namespace_is_listed_behind_any_number_of_deleted_ones` and `a_listing_is_held_no_longer_than_any_other_read` are expected to fail.
+- **Test:** `names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_time`, `a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read`, `all_of_a_keys_prefixes_share_one_time_limit`, `a_count_is_never_cut_short` in `crates/storage/src/list.rs`
+- **Left:** The list call must pass over every deleted name. Until it has found one live name it is held for up to 45 s, where reads were promised 10 s. If the bucket takes 1.5 s to list a page, 30,000 deleted names in a row make every try fail with a 503. A longer `prefix` still works. A key with `max_namespaces` and that many deleted names in all can create no namespace. Nothing is lost. `a_namespace_is_listed_behind_any_number_of_deleted_ones` and `a_listing_is_held_no_longer_than_any_other_read` are expected to fail.
 
 ## How it showed
 
@@ -25,5 +25,19 @@ A resend begins again from the same place.
 
 ## Fix
 
-None was tried. To answer early with a cursor would help where some live names have been found. But a page with no names passes for the last, so it cannot end a long run of deleted ones.
-That needs a separate record of the live names, which is a new stored format.
+After 9 s, a listing that has found any name answers with those that it has. The cursor is the last of them, so it tells nothing new. Deleted names therefore fail a listing only if they lie in a row, with no live one between.
+A page of keys that the bucket has not given within 9 s is a 503, which ends the 20 s of the first case. All of a key's prefixes share one time limit.
+The count for `max_namespaces` takes no short page, since it would let the key pass its limit.
+
+The table's cases have no live name among the deleted ones, so they are as they were.
+
+## Cost
+
+A page can be short, and the last page empty. The next page passes again over the deleted names that follow the cursor.
+A bucket that takes over 9 s for one page of keys fails every listing. So does a key whose prefixes take over 45 s together before the first name.
+
+## What failed
+
+A page with no names and a cursor would end any run of deleted names, but the official SDKs stop there. `has_next_page` in Python's 1.21.0 and `hasNextPage` in TypeScript's 2.8.0 are false for an empty page, whatever its cursor.
+A slow listing would have become a wrong one, so it was not built. Nor can a resend go on where the last try stopped, since it must show what was created in between.
+What is left needs a separate record of the live names, which is a new stored format.

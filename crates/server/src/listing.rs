@@ -12,30 +12,28 @@ pub(crate) async fn list(
     request: &ListRequest,
 ) -> Result<NamePage, Error> {
     let after = request.after.as_deref();
-    let mut names = Vec::new();
-    for allowed in &grant.prefixes {
-        let Some(prefix) = narrower(allowed, &request.prefix) else { continue };
-        // The store may refuse such a prefix, which would pass for an outage and be tried again and again.
-        if !may_begin_a_name(prefix) {
-            continue;
-        }
-        if after.is_some_and(|after| after > prefix && !after.starts_with(prefix)) {
-            continue;
-        }
-        // Once the page is full, one more name is enough to know that there is a next page.
-        let room = request.limit - names.len();
-        let page = namespaces.list(prefix, after, room.max(1)).await?;
-        if room == 0 && !page.names.is_empty() {
-            return Ok(NamePage { names, more: true });
-        }
-        names.extend(page.names);
-        if page.more {
-            return Ok(NamePage { names, more: true });
-        }
-    }
-    Ok(NamePage { names, more: false })
+    let is_passed =
+        |prefix: &str| after.is_some_and(|after| after > prefix && !after.starts_with(prefix));
+    let prefixes = Vec::from_iter(prefixes(grant, &request.prefix).filter(|it| !is_passed(it)));
+    namespaces.list(&prefixes, after, request.limit).await
 }
 
+/// How many namespaces the key may see, up to `limit`.
+pub(crate) async fn count(
+    namespaces: &Namespaces,
+    grant: &Grant,
+    limit: usize,
+) -> Result<usize, Error> {
+    namespaces.count(&Vec::from_iter(prefixes(grant, "")), limit).await
+}
+
+/// The prefixes of the names that the key may see and that start with `wanted`, in order.
+fn prefixes<'a>(grant: &'a Grant, wanted: &'a str) -> impl Iterator<Item = &'a str> {
+    let narrowed = grant.prefixes.iter().filter_map(|allowed| narrower(allowed, wanted));
+    narrowed.filter(|prefix| may_begin_a_name(prefix))
+}
+
+/// The store may refuse any other prefix, which would pass for an outage and be tried again and again.
 fn may_begin_a_name(prefix: &str) -> bool {
     ["", ".", ".."].contains(&prefix) || Name::new(prefix).is_ok()
 }

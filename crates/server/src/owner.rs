@@ -259,10 +259,9 @@ impl Owner {
                 let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {
                     return Ok(None);
                 };
-                let all = api::ListRequest { prefix: String::new(), after: None, limit };
-                let existing = listing::list(&self.namespaces, grant, &all).boxed().await?.names;
+                let existing = listing::count(&self.namespaces, grant, limit).boxed().await?;
                 let refusal = || exceeded("max_namespaces", limit as u64, "delete a namespace");
-                Ok((existing.len() >= limit).then(refusal))
+                Ok((existing >= limit).then(refusal))
             }
             Err(failure) => Err(failure),
         }

@@ -27,48 +27,92 @@ pub const PAGE_KEYS: usize = 1000;
 /// Heads that a listing reads at once.
 const CONCURRENT_READS: usize = 128;
 
-/// Clients give up after a minute. A page with no names would pass for the last, so this is an error.
+/// Reads are held for 10 s, and this leaves time for the reply. It also bounds the wait for one page of keys.
+const SHORT_PAGE_TIME: Duration = Duration::from_secs(9);
+
+/// Clients give up after a minute. The SDKs take a page with no names for the last, whatever its cursor,
+/// so this is an error.
 const MAX_LISTING_TIME: Duration = Duration::from_secs(45);
 
 /// A namespace's log and segments are bounded far below this many keys, seals included.
 const MAX_PAGES: usize = 10_000;
 
-/// Up to `limit` names that start with `prefix` and come after `after`.
+/// Up to `limit` names that start with one of the `prefixes` and come after `after`. The prefixes are in
+/// order, and none starts with another. A listing that is slow gives the names that it has found so far.
 pub async fn list(
     host: &Host,
     bucket: &Bucket,
-    prefix: &str,
+    prefixes: &[&str],
     after: Option<&str>,
     limit: usize,
 ) -> Result<NamePage, Error> {
-    let deadline = host.now() + MAX_LISTING_TIME;
-    let too_slow = |_| unavailable("too many deleted namespaces to list: give a longer prefix");
-    let (mut names, mut after) = (Vec::new(), after.map(String::from));
-    // Deleted namespaces keep their heads, so a page of keys may hold few names.
-    while names.len() <= limit {
-        let page = read_page(bucket, prefix, after.as_deref(), limit + 1 - names.len());
-        let (existing, last) = host.until(deadline, page).await.map_err(too_slow)??;
-        names.extend(existing);
-        after = last;
-        if after.is_none() {
-            break;
+    find_names(host, bucket, prefixes, after, limit, SHORT_PAGE_TIME).await
+}
+
+/// How many names start with one of the `prefixes`, up to `limit`. It never gives too few.
+pub async fn count(
+    host: &Host,
+    bucket: &Bucket,
+    prefixes: &[&str],
+    limit: usize,
+) -> Result<usize, Error> {
+    match find_names(host, bucket, prefixes, None, limit, MAX_LISTING_TIME).await? {
+        NamePage { names, more: true } if names.len() < limit => Err(too_slow()),
+        NamePage { names, .. } => Ok(names.len()),
+    }
+}
+
+/// After `patience`, it stops as soon as it has a name.
+async fn find_names(
+    host: &Host,
+    bucket: &Bucket,
+    prefixes: &[&str],
+    after: Option<&str>,
+    limit: usize,
+    patience: Duration,
+) -> Result<NamePage, Error> {
+    let (began, mut names) = (host.now(), Vec::new());
+    for prefix in prefixes {
+        let mut after = after.map(String::from);
+        // Deleted namespaces keep their heads, so a page of keys may hold few names.
+        loop {
+            let deadline = began + if names.is_empty() { MAX_LISTING_TIME } else { patience };
+            let page = read_page(host, bucket, prefix, after.as_deref(), limit + 1 - names.len());
+            let (existing, last) = match host.until(deadline, page).await {
+                Ok(page) => page?,
+                Err(_) if names.is_empty() => return Err(too_slow()),
+                Err(_) => return Ok(NamePage { names, more: true }),
+            };
+            names.extend(existing);
+            if names.len() > limit {
+                names.truncate(limit);
+                return Ok(NamePage { names, more: true });
+            }
+            after = last;
+            if after.is_none() {
+                break;
+            }
         }
     }
-    let more = names.len() > limit;
-    names.truncate(limit);
-    Ok(NamePage { names, more })
+    Ok(NamePage { names, more: false })
+}
+
+fn too_slow() -> Error {
+    unavailable("too many deleted namespaces to list: give a longer prefix")
 }
 
 /// Up to `limit` of the namespaces in one page of keys, and the page's last name if more may follow.
 async fn read_page(
+    host: &Host,
     bucket: &Bucket,
     prefix: &str,
     after: Option<&str>,
     limit: usize,
 ) -> Result<(Vec<Name>, Option<String>), Error> {
     let list = |folder| list_sizes(bucket, folder, prefix, after);
-    let (heads, floors, used) =
-        futures::try_join!(list(paths::HEADS), list(paths::FLOORS), list(paths::NAMES))?;
+    let lists = future::try_join3(list(paths::HEADS), list(paths::FLOORS), list(paths::NAMES));
+    let stalled = |_| unavailable("the bucket is too slow to list");
+    let (heads, floors, used) = host.timeout(SHORT_PAGE_TIME, lists).await.map_err(stalled)??;
     let full_pages = [&heads, &floors, &used].into_iter().filter(|page| page.len() == PAGE_KEYS);
     let last = full_pages.filter_map(|page| page.keys().next_back()).min().cloned();
     let listed = BTreeSet::from_iter(heads.keys().chain(floors.keys()).chain(used.keys()));
@@ -182,7 +226,7 @@ mod tests {
         store.plant(&paths::head(&name), "odd").await;
         store.plant(&paths::floor(&name), DELETED.encode_by_parity(&name)).await;
         for is_read in [true, false] {
-            let listed = list(&store.host, &bucket, "", None, 10).await;
+            let listed = list(&store.host, &bucket, &[""], None, 10).await;
             assert_eq!(listed.unwrap().names, []);
             assert_eq!(store.gets.swap(0, Ordering::SeqCst) > 0, is_read);
         }
@@ -192,9 +236,57 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_listing_of_very_many_deleted_namespaces_ends_with_an_error() {
         let (store, bucket) = with_deleted_names(40_000).await;
-        let listed = list(&store.host, &bucket, "", None, 10).await;
+        let listed = list(&store.host, &bucket, &[""], None, 10).await;
         assert!(matches!(listed, Err(Error::Unavailable(_))));
-        assert!(list(&store.host, &bucket, "gone-1", None, 10).await.is_ok());
+        assert!(list(&store.host, &bucket, &["gone-1"], None, 10).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_time() {
+        let (store, bucket) = with_deleted_names(40_000).await;
+        let mut live = Vec::from_iter((0..40).map(|number| format!("gone-{number}000-not")));
+        live.sort();
+        for name in &live {
+            store.plant(&format!("{}{name}", paths::HEADS), "even").await;
+        }
+        let (mut listed, mut more) = (Vec::<String>::new(), true);
+        while more {
+            let after = listed.last().map(String::as_str);
+            let (page, took) = store.timed(list(&store.host, &bucket, &[""], after, 100)).await;
+            let page = page.unwrap();
+            assert!(took <= ms(10_000) && !(page.more && page.names.is_empty()));
+            listed.extend(page.names.iter().map(Name::to_string));
+            more = page.more;
+        }
+        assert_eq!(listed, live);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_count_is_never_cut_short() {
+        for (deleted, counted) in [(10_000, Ok(2)), (40_000, Err(too_slow()))] {
+            let (store, bucket) = with_deleted_names(deleted).await;
+            for name in ["early", "late"] {
+                store.plant(&format!("{}{name}", paths::HEADS), "even").await;
+            }
+            assert_eq!(count(&store.host, &bucket, &[""], 10).await, counted);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_of_a_keys_prefixes_share_one_time_limit() {
+        let (store, bucket) = with_deleted_names(10_000).await;
+        store.plant(&format!("{}early", paths::HEADS), "even").await;
+        let (page, took) = store.timed(list(&store.host, &bucket, &["e", "g"], None, 10)).await;
+        assert_eq!(page, Ok(NamePage { names: vec![Name::new("early").unwrap()], more: true }));
+        assert!(took <= ms(10_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read() {
+        let (store, bucket) = Scripted::new();
+        store.weather(|_| Fate::Hangs);
+        let (listed, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
+        assert!(matches!(listed, Err(Error::Unavailable(_))) && took <= ms(10_000));
     }
 
     #[tokio::test(start_paused = true)]
@@ -202,8 +294,8 @@ mod tests {
     async fn a_namespace_is_listed_behind_any_number_of_deleted_ones() {
         let (store, bucket) = with_deleted_names(40_000).await;
         store.plant(&format!("{}live", paths::HEADS), "even").await;
-        assert_eq!(list(&store.host, &bucket, "l", None, 10).await.unwrap().names.len(), 1);
-        let listed = list(&store.host, &bucket, "", None, 10).await;
+        assert_eq!(list(&store.host, &bucket, &["l"], None, 10).await.unwrap().names.len(), 1);
+        let listed = list(&store.host, &bucket, &[""], None, 10).await;
         assert!(listed.is_ok_and(|it| it.names.len() == 1), "known bug listing_takes_too_long");
     }
 
@@ -211,7 +303,7 @@ mod tests {
     #[should_panic(expected = "known bug listing_takes_too_long")]
     async fn a_listing_is_held_no_longer_than_any_other_read() {
         let (store, bucket) = with_deleted_names(10_000).await;
-        let (_, took) = store.timed(list(&store.host, &bucket, "", None, 10)).await;
+        let (_, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
         assert!(took <= ms(12_000), "known bug listing_takes_too_long");
     }
 }
