@@ -1,9 +1,8 @@
 # A node that is deposed while it opens a namespace can report it as damaged
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage` in `testing/simulation/tests/scenarios/regressions.rs`
-- **Left:** If a node stalls while it opens a namespace, and its successor collects the log meanwhile, it logs that an entry is missing and raises the alert `FreshetNamespaceDamaged`. Nothing is damaged or lost, and no request was seen to get a 500. `a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage` is expected to fail.
+- **Test:** `a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage` in `testing/simulation/tests/scenarios/regressions.rs`, `a_node_that_is_deposed_while_it_samples_vectors_reports_no_damage` in `testing/simulation/tests/scenarios/damage/deposed.rs`
 
 ## How it showed
 
@@ -13,12 +12,17 @@ It is older than the latest fixes: 500 seeds counted two at `9fc89dfd`, and thre
 ## Cause
 
 A claim reads the log that its head needs, and reports a missing entry as damage. It does not first ask whether a later owner has moved the head on and collected that entry.
+The developer who fixed it read every other place that reports damage, and found the same gap in the recall call, which gave a 500 if the segments that it sampled had been collected.
 
 ## Fix
 
-None was tried, since it was found too late to test one. The claimant could read the head again before it reports damage, as an owner does before it refuses its head for what a listing shows.
-Until then, `freshet verify` tells a false alert from a true one.
+A claimant that meets damage reads the head again. If another has been saved since, it reports nothing, and the request is tried elsewhere. So does a node that holds a head without a floor against a listing.
+The recall call asks a fresh state whether it still has the segments, as a query does.
+
+## Cost
+
+One more GET for each opening of a damaged namespace.
 
 ## Attempts to break it
 
-There is no fix to break.
+Every scenario of real damage still gets its 500 and its alert.

@@ -162,16 +162,25 @@ impl Replica {
             loader.run(Some(lane), step).await
         };
         if matches!(answer, Err(Error::Damaged(_))) {
-            // Another node's collector knows nothing of this query, and ours waits only so long. So it
-            // is damage only if a fresh state still has those segments.
-            let deadline = deadline.max(self.context.host.now() + TIME_TO_LOOK_AGAIN);
-            let current = freshness.read(self, deadline, |state| state.documents.clone()).await;
-            if !current.is_ok_and(|current| current.has_segments_of(snapshot)) {
-                return Err(unavailable(SNAPSHOT_LOST).into());
-            }
+            self.check_not_collected(freshness, deadline, snapshot).await?;
         }
         let (answer, is_approximate) = answer?;
         Ok((answer, attribute.map(|attribute| Served { attribute, class, is_approximate })))
+    }
+
+    /// Another node's collector knows nothing of a request, and ours waits only so long. So what it
+    /// failed to read of `snapshot` is damage only if a fresh state still has those segments.
+    pub(super) async fn check_not_collected(
+        &self,
+        freshness: &impl Freshness,
+        deadline: Instant,
+        snapshot: &Snapshot,
+    ) -> Result<(), Error> {
+        let deadline = deadline.max(self.context.host.now() + TIME_TO_LOOK_AGAIN);
+        match freshness.read(self, deadline, |state| state.documents.clone()).await {
+            Ok(current) if current.has_segments_of(snapshot) => Ok(()),
+            _ => Err(unavailable(SNAPSHOT_LOST)),
+        }
     }
 }
 

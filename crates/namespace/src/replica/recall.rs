@@ -10,8 +10,8 @@ use std::sync::Arc;
 use freshet_host::{Instant, Lane};
 use freshet_model::request::RecallRequest;
 use freshet_model::{
-    Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, RecallQuery, Row,
-    Vector, VectorId,
+    Error, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, RecallQuery,
+    Row, Vector, VectorId,
 };
 use freshet_search::Snapshot;
 use futures::future::OptionFuture;
@@ -51,7 +51,13 @@ pub(crate) async fn measure_recall(
     let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
     let vectors = match own_query {
         Some(own_query) => vec![own_query],
-        None => sample(replica, &mut loader, &snapshot, request.samples).await?,
+        None => {
+            let sampled = sample(replica, &mut loader, &snapshot, request.samples).await;
+            if matches!(sampled, Err(Error::Damaged(_))) {
+                replica.check_not_collected(freshness, deadline, &snapshot).await?;
+            }
+            sampled?
+        }
     };
     let (mut recall, mut ann_rows, mut exact_rows) = (0.0, 0, 0);
     let mut ground_truth = request.include_ground_truth.then(Vec::new);
@@ -90,7 +96,7 @@ async fn sample(
     loader: &mut Loader<'_>,
     snapshot: &Snapshot,
     count: usize,
-) -> Result<Vec<(VectorId, Vector)>, Failure> {
+) -> Result<Vec<(VectorId, Vector)>, Error> {
     let attributes = snapshot.schema().vectors.len();
     let mut samples = Vec::new();
     for attribute in snapshot.schema().vector_ids() {

@@ -2,6 +2,7 @@
 
 mod acknowledgments;
 mod deleting;
+mod deposed;
 mod every_object;
 mod followers;
 mod forgotten;
