@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 260: 15 open, 17 partly fixed, 227 fixed, 1 refuted.
+There are 260: 13 open, 18 partly fixed, 228 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -23,14 +23,13 @@ There are 260: 15 open, 17 partly fixed, 227 fixed, 1 refuted.
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
-| [listing_takes_too_long](listing_takes_too_long.md) | open | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
+| [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | open | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
-| [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | open | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
@@ -235,6 +234,7 @@ There are 260: 15 open, 17 partly fixed, 227 fixed, 1 refuted.
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
+| [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
 | [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
 | [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
