@@ -176,7 +176,8 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
         rig.set_read_only(NAME, false).await;
     }
     assert!(matches!(rig.delete(NAME).await, 200 | 404));
-    assert_eq!(rig.load(NAME, EXTRA).await, 200);
+    // An import sends a key with each batch.
+    assert_eq!(rig.try_write(NAME, &[EXTRA], &[], Some("load")).await, 200);
     rig.restart_node().await;
     assert_eq!(old_rows(rig, true).await, Ok(json!([])));
 }

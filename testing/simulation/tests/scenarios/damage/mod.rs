@@ -84,24 +84,13 @@ async fn create_with_follower(client: &Client) -> (usize, usize) {
 impl Rig {
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
-        let key = key.map(|key| ("idempotency-key", key));
-        self.call_with(method, path, body, key.as_slice()).await
-    }
-
-    async fn call_with(
-        &self,
-        method: &str,
-        path: &str,
-        body: Value,
-        headers: &[(&str, &str)],
-    ) -> (u16, Value) {
         let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
         let (host, node) =
             (self.fleet.computer(door).unwrap().host(), self.fleet.node(door).unwrap());
         for _ in 0..20 {
             let mut request = http::Request::builder().method(method).uri(path);
-            for (header, value) in headers {
-                request = request.header(*header, *value);
+            if let Some(key) = key {
+                request = request.header("idempotency-key", key);
             }
             let body = if body.is_null() { Bytes::new() } else { body.to_string().into() };
             let (node, request) = (node.clone(), request.body(body).unwrap());
@@ -118,13 +107,6 @@ impl Rig {
         let rows = Vec::from_iter(ids.iter().map(|id| json!({"id": id, "tenant": name})));
         let body = json!({"upsert_rows": rows, "deletes": deletes});
         self.call("POST", &format!("/v2/namespaces/{name}"), body, key).await.0
-    }
-
-    /// Writes one row as `freshet import` does: with a key, and saying that this is no resend.
-    async fn load(&self, name: &str, id: u64) -> u16 {
-        let body = json!({"upsert_rows": [{"id": id, "tenant": name}], "deletes": []});
-        let headers = [("idempotency-key", "load"), ("x-stainless-retry-count", "0")];
-        self.call_with("POST", &format!("/v2/namespaces/{name}"), body, &headers).await.0
     }
 
     async fn write(&self, name: &str, ids: &[u64], deletes: &[u64]) {
