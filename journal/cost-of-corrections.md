@@ -189,7 +189,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | The deletion of a namespace with unindexed writes takes one more round trip, to read the last entry of each epoch | [foreign_head_over_one_entry](bugs/foreign_head_over_one_entry.md) |
 | Requests | On Azure and Google, the batches of a large deletion follow one another, where up to four or ten ran at once. The time that this adds was not measured | [large_deletions_time_out](bugs/large_deletions_time_out.md) |
 | Availability | Deleting a namespace that is damaged or set aside takes a listing and a read of its backlog, and gets a 503 for up to five minutes if those fail | [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
-| Availability | For up to five minutes after a deletion that could not keep every receipt, resends get a final 503, and so do changes with a key and no retry count | [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
+| Availability | For up to five minutes after a deletion that could not keep every receipt, resends get a final 503. If they did not fit its node, so do changes with a key and no retry count | [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
 | Limit | After a small node has deleted a namespace that it could not load, a resend whose answer did not fit is told that its outcome is unknown | [deletion_outgrows_node](bugs/deletion_outgrows_node.md) |
 | Requests | A GET and a PUT in each hour that has dead pulses | [sleeper_loses_its_pulse](bugs/sleeper_loses_its_pulse.md) |
 | Availability | A deletion no longer excuses a foreign entry that it did not see, once its node has stopped in good order | [copy_deletes_our_entries](bugs/copy_deletes_our_entries.md) |

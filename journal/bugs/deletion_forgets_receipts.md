@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted`, `nor_one_whose_own_entry_was_lost` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `so_they_are_if_the_node_has_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a *first* attempt at that write which is delivered after the deletion creates the namespace again. That takes an attempt with a retry count of 0 that the network held while its resend was applied, or one with a key too that a node passes on a second time. Nothing tells it from the first write of the new load. Resends are refused, as of unknown outcome. `nor_does_a_first_attempt_that_arrives_after_the_deletion` is expected to fail.
+- **Test:** `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `so_they_are_if_the_node_has_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
+- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a *first* attempt at that write which is delivered after the deletion creates the namespace again. That takes an attempt with a retry count of 0 that the network held while its resend was applied, or one with a key too that a node passes on a second time. Nothing tells it from the first write of the new load. The same goes for a resend with a key and no count, if the bucket lost the receipt. Other resends are refused, as of unknown outcome. `nor_does_a_first_attempt_that_arrives_after_the_deletion` and `nor_one_whose_own_entry_was_lost` are expected to fail.
 
 ## How it showed
 
@@ -22,17 +22,19 @@ Its two tests were seen to fail without the fix, and to pass with it.
 
 That left the receipts which cannot be had: an entry or an object of receipts is lost or damaged, an entry is too large for the node, or the node has no room for the oldest.
 The deletion now saves a [gap](../../docs/formats.md#receipts) in their place, which expires when they would have. Until then, a change that matches no receipt is told that its outcome is unknown,
-unless it has a retry count of 0, or neither a count nor a key. `freshet import` sends that count until an attempt has ended in doubt.
+unless it has a retry count of 0, or no count at all. If the receipts did not fit the node, a key with no count is refused too. `freshet import` sends that count until an attempt has ended in doubt.
 
 ## Cost
 
 The deletion of such a namespace takes a listing, and a read of its backlog. If those fail or outlast the request, it gets a 503, for at most five minutes.
 
-For up to five minutes after a deletion that leaves a gap, an innocent resend gets a final 503, and so does a change with a key and no retry count. A lost or damaged seal leaves a gap too, since it may have been an entry.
-Three tests loaded a repaired namespace with a key alone, which cannot be told from a forgotten resend. They now send the count as well.
+For up to five minutes after a deletion that leaves a gap, an innocent resend gets a final 503, and if the node had no room, so does a change with a key and no retry count. A lost or damaged seal leaves a gap too, since it may have been an entry.
 An earlier build keeps a gap but does not heed it, so the fix holds once the upgrade is complete.
 
 ## What failed
+
+Refusing a key with no count after every gap was built, and mended `nor_one_whose_own_entry_was_lost`. But it failed three tests of [the repair by deletion](lost_receipts.md), whose new load
+sends just that. A node receives the same from both, and the record that could tell them apart is what the bucket lost. So that refusal was kept only where the bucket is sound.
 
 A late first attempt could only be stopped by refusing, for five minutes, either the deletion or every write of an SDK. The first is the repair, and the second is the load that follows it.
 

@@ -24,9 +24,23 @@ const MAX_REFUSAL_BYTES: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestHash(pub u128);
 
-impl RequestHash {
-    /// That of a [gap](Receipt::gap). No key can be found that has it.
-    pub const GAP: Self = Self(u128::MAX);
+/// Why a deletion could not keep some receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gap {
+    /// They did not fit its node.
+    NoRoom,
+    /// The bucket has lost or damaged them.
+    Lost,
+}
+
+impl Gap {
+    /// That of the [receipt](Receipt::gap) which stands for them. No key can be found that has it.
+    pub fn hash(self) -> RequestHash {
+        RequestHash(match self {
+            Self::NoRoom => u128::MAX,
+            Self::Lost => u128::MAX - 1,
+        })
+    }
 }
 
 /// What is remembered of one change.
@@ -145,8 +159,8 @@ impl From<Refusal> for Error {
 impl Receipt {
     /// Stands for receipts that a deletion could not keep, of which none was `issued` later. It lasts as
     /// they would have. Earlier builds take it for the receipt of some key, and so pass it on.
-    pub fn gap(issued: Age) -> Self {
-        Self { hash: RequestHash::GAP, issued, applied: Applied::Keyed(WriteOutcome::default()) }
+    pub fn gap(gap: Gap, issued: Age) -> Self {
+        Self { hash: gap.hash(), issued, applied: Applied::Keyed(WriteOutcome::default()) }
     }
 
     /// Whether it goes by a retry count, and not by a key.

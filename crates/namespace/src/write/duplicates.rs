@@ -67,7 +67,7 @@ pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
         }
     };
     let is_unknown =
-        verdict == Verdict::Apply && identity.may_follow_another() && table.has_gap(now);
+        verdict == Verdict::Apply && table.gap(now).is_some_and(|gap| identity.may_fall_in(gap));
     let verdict = if is_unknown { Verdict::Ambiguous(Effect::UNKNOWN) } else { verdict };
     table.check_room(identity).map(|()| verdict)
 }

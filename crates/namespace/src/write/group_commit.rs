@@ -222,7 +222,8 @@ impl GroupCommit {
     /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
     pub fn may_have_applied(&self, request: RequestHash) -> bool {
         let (receipts, now) = (&self.sequencer.receipts, self.tenure.age());
-        receipts.has_gap(now) || receipts.numbered(request, now).any(|(_, effect)| effect.is_some())
+        receipts.gap(now).is_some()
+            || receipts.numbered(request, now).any(|(_, effect)| effect.is_some())
     }
 
     /// `None` if the write is to be handed back, or its client has gone.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_model::Error;
 use freshet_storage::age::Age;
-use freshet_storage::receipts::{Applied, Effect, Receipt, RequestHash};
+use freshet_storage::receipts::{Applied, Effect, Gap, Receipt, RequestHash};
 
 use super::identity::Identity;
 
@@ -73,9 +73,9 @@ impl ReceiptTable {
         (!self.is_expired(*issued, now)).then_some(applied)
     }
 
-    /// Whether receipts are missing that would not have expired yet.
-    pub fn has_gap(&self, now: Age) -> bool {
-        self.keyed(RequestHash::GAP, now).is_some()
+    /// Why receipts are missing that would not have expired yet. Of two reasons, it gives the stricter.
+    pub fn gap(&self, now: Age) -> Option<Gap> {
+        [Gap::NoRoom, Gap::Lost].into_iter().find(|gap| self.keyed(gap.hash(), now).is_some())
     }
 
     /// The counts with which `request` was answered, and the effects of those that were applied.

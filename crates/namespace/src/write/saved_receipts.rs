@@ -74,14 +74,14 @@ pub(super) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
     if head.failed_opens.have_outlasted_receipts() {
         return Ok(Vec::new());
     }
-    let UnloadedReceipts { mut receipts, has_unread_entry } =
+    let UnloadedReceipts { mut receipts, unread_entry } =
         read_unloaded_receipts((host, memory), bucket, &tenure.name, &head).await?;
     // Our age went on from the head's, which the log may have left far behind.
     let now = tenure.age();
     let latest = receipts.iter().map(|it| it.issued).fold(now, Ord::max);
     receipts.retain(|it| it.issued + window > latest);
     receipts.iter_mut().for_each(|it| it.issued = now);
-    receipts.extend(has_unread_entry.then(|| Receipt::gap(tenure.unloaded_since)));
+    receipts.extend(unread_entry.map(|gap| Receipt::gap(gap, tenure.unloaded_since)));
     Ok(receipts)
 }
 

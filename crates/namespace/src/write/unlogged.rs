@@ -21,7 +21,7 @@ use freshet_storage::head::Deletion;
 use freshet_storage::log::Room;
 use freshet_storage::newer_objects::has_foreign_entry;
 use freshet_storage::purging::PurgeRequest;
-use freshet_storage::receipts::Receipt;
+use freshet_storage::receipts::{Gap, Receipt};
 use tokio::sync::oneshot;
 
 use super::descriptions;
@@ -79,7 +79,7 @@ impl Writer {
         };
         let (lost, mut unloaded_receipts) =
             found.map_err(|_| unavailable("the receipts could not be read"))??;
-        unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(info.last_issued)));
+        unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
         let lost = Vec::from_iter(lost.iter().map(|info| info.object));
         let allowed = |state: &State| match state.documents {
             Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),

@@ -5,6 +5,7 @@
 //! is reported, so that a [gap](Receipt::gap) can take its place.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_governor::{Governor, Pool};
@@ -18,7 +19,7 @@ use crate::head::Head;
 use crate::list::list_all;
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position};
-use crate::receipts::Receipt;
+use crate::receipts::{Gap, Receipt};
 
 /// What is read at once, unless one entry is larger. The log may be far larger than the node's memory.
 const MAX_BATCH_BYTES: u64 = 16 << 20;
@@ -33,8 +34,8 @@ type Seals = BTreeMap<Epoch, Position>;
 pub struct UnloadedReceipts {
     /// Among them is a gap if there was no room to keep them all.
     pub receipts: Vec<Receipt>,
-    /// Whether an entry is lost, or was passed over. The age of its receipts is unknown.
-    pub has_unread_entry: bool,
+    /// Why an entry was not read, if one was not. The age of its receipts is unknown.
+    pub unread_entry: Option<Gap>,
 }
 
 /// The receipts in the sealed epochs that `head` needs. An entry that is damaged, or that alone is too
@@ -49,6 +50,7 @@ pub async fn read_unloaded_receipts(
     head: &Head,
 ) -> Result<UnloadedReceipts, Error> {
     let bucket = &bucket.replaying();
+    let has_run_out = AtomicBool::new(false);
     let read = async |position| {
         let room = Room::new(host, memory);
         let record = read_record_within(host, bucket, name, position, &room).await;
@@ -59,7 +61,10 @@ pub async fn read_unloaded_receipts(
                 Ok(Some((position, entry.receipts)))
             }
             Ok(_) | Err(Error::Damaged(_)) => Ok(None),
-            Err(_) if room.has_run_out() => Ok(None),
+            Err(_) if room.has_run_out() => {
+                has_run_out.store(true, Relaxed);
+                Ok(None)
+            }
             Err(error) => Err(error),
         }
     };
@@ -86,13 +91,14 @@ pub async fn read_unloaded_receipts(
             }
         }
     }
-    kept.extend(last_dropped.map(Receipt::gap));
+    kept.extend(last_dropped.map(|issued| Receipt::gap(Gap::NoRoom, issued)));
     let floor = match Floor::read(bucket, name).await {
         Err(Error::Damaged(_)) => None,
         floor => floor?,
     };
-    let has_unread_entry = !is_whole(head, floor, &read_slots, &seals);
-    Ok(UnloadedReceipts { receipts: kept.into(), has_unread_entry })
+    let gap = if has_run_out.into_inner() { Gap::NoRoom } else { Gap::Lost };
+    let unread_entry = (!is_whole(head, floor, &read_slots, &seals)).then_some(gap);
+    Ok(UnloadedReceipts { receipts: kept.into(), unread_entry })
 }
 
 /// Whether the entries that were `read` lead up to the seal of every epoch.

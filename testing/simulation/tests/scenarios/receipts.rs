@@ -117,9 +117,17 @@ fn a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted() {
     }
 }
 
+/// The resend has a key and no count, just like the first write of a new load.
 #[test]
+#[should_panic(expected = "known bug deletion_forgets_receipts")]
 fn nor_one_whose_own_entry_was_lost() {
-    tell(|_| {}, async |client| assert!(!is_brought_back(client, "/log/", false).await));
+    tell(
+        |_| {},
+        async |client| {
+            let is_back = is_brought_back(client, "/log/", false).await;
+            assert!(!is_back, "known bug deletion_forgets_receipts");
+        },
+    );
 }
 
 /// Its resend was applied, and then lost. Nothing tells the first attempt from a new write.

@@ -36,11 +36,12 @@ fn lose_segments(rig: &Rig) {
 }
 
 /// Checks that the write of `id` stays out of a namespace that was just deleted, though it can be loaded.
-async fn check_only_resends_are_refused(rig: &Rig, id: u64) {
+/// Beside its key, its resend has `retry_count`.
+async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<u8>) {
     let deleted = rig.world.now();
     // The second time, the gap is read from the bucket.
     for _ in 0..2 {
-        for marks in [(Some(id), None), (Some(id), Some(1)), (None, Some(1))] {
+        for marks in [(Some(id), retry_count), (Some(id), Some(1)), (None, Some(1))] {
             assert_eq!(attempt(rig, id, marks).await, 503, "{marks:?}");
         }
         rig.restart_node().await;
@@ -51,7 +52,7 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64) {
     }
     assert_eq!(attempt(rig, 12, (Some(12), Some(1))).await, 200, "it has a receipt");
     sleep(deleted + ms(250_000) - rig.world.now()).await;
-    assert_eq!(attempt(rig, id, (Some(id), None)).await, 503);
+    assert_eq!(attempt(rig, id, (Some(id), retry_count)).await, 503);
     assert_eq!(rig.rows(NAME).await.unwrap().as_array().unwrap().len(), 3);
     sleep(ms(80_000)).await;
     assert_eq!(attempt(rig, 13, (Some(13), None)).await, 200);
@@ -69,7 +70,7 @@ fn resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipt
                 rig.replace(keys.iter().nth_back(from_last).unwrap(), replacement);
                 rig.restart_node().await;
                 assert_eq!(rig.delete(NAME).await, 200);
-                check_only_resends_are_refused(rig, id).await;
+                check_only_resends_are_refused(rig, id, Some(2)).await;
             });
         }
     }
@@ -98,7 +99,7 @@ fn so_they_are_if_the_node_has_no_room_for_the_oldest_receipts() {
         lose_segments(rig);
         rig.restart_node().await;
         assert_eq!(rig.delete(NAME).await, 200);
-        check_only_resends_are_refused(rig, 2).await;
+        check_only_resends_are_refused(rig, 2, None).await;
     };
     tell_adjusted(0, &Objects::new(), small, story).unwrap();
 }
