@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `so_it_does_a_run_of_lost_entries`, `so_it_does_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
-- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `so_is_its_loss_together_with_every_object_that_mentions_it`. Beside an old floor, a follower that cannot reach the owner can also miss, for up to a second, entries that were written and lost within a quarter of a second of its last probe: `even_if_they_were_written_and_lost_just_after_its_last_probe`.
+- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `so_it_does_a_run_of_lost_entries`, `even_if_they_were_written_and_lost_just_after_its_last_probe`, `so_it_does_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
+- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `so_is_its_loss_together_with_every_object_that_mentions_it`.
 
 ## How it showed
 
@@ -26,7 +26,9 @@ in the same way, and so does a resend that gets an earlier attempt's answer.
 A third object would only move the limit to the loss of those three.
 
 A follower's probes missed two lost entries in a row beside an old floor. They now share a look 26 slots ahead, as far as a new owner's, in the log's epoch and the next. Both tests failed without it.
-A look makes 55 GETs, so one serves for up to a second, while probes follow each other within 250 ms. A look for every probe would leave no exception, but would make over 2,000 GETs a second for one busy follower. That was not built.
+A look makes 55 GETs, so at first one served for up to a second. It then missed entries that were written and lost after it began. Now a look serves only the probes that began before it,
+and a probe waits for the next. `even_if_they_were_written_and_lost_just_after_its_last_probe` was seen to fail without that. A look for every probe would make over 2,000 GETs a second for one busy follower,
+and looks 100 or 200 ms apart broke the limit of `only_probing_reads_the_bucket_and_queries_share_those_reads`. So they are 250 ms apart.
 
 The case that first showed the bug passes on a development build.
 
@@ -51,6 +53,15 @@ Requests are those of the whole run, the node's five idle reads a second include
 
 So a lone write makes about 12 more GETs, and a namespace that is written without pause about 5.5 more PUTs and 100 more GETs a second. Most of those GETs are of the roster, which a node
 reads at most 100 times a second for all its writes and queries. The log takes as many entries a second as before.
+
+A follower probes only while its owner is slow or away. A query that needs a probe then waits up to 250 ms for the next look, however fast the bucket is. So a client that sends one query at a time
+gets at most four answers a second from it. These figures are from that last test, in the simulation:
+
+| A busy follower that probes | A look served for a second: `--lease 0`; `--lease 1s` | Now: `--lease 0`; `--lease 1s` |
+|---|--:|--:|
+| p50, ms | 398; 214 | 412; 353 |
+| p90, ms | 422; 226 | 456; 457 |
+| Reads a second | 715; 520 | 934; 862 |
 
 ## Attempts to break it
 

@@ -76,14 +76,13 @@ fn so_it_does_a_run_of_lost_entries() {
 }
 
 #[test]
-#[should_panic(expected = "known bug lost_last_entry")]
 fn even_if_they_were_written_and_lost_just_after_its_last_probe() {
     tell_of_deaf_follower(async |client, owner, follower| {
         client.fleet.world.storage.set_weather(Weather::fair(1..=1));
         sleep(ms(1_000)).await;
         assert!(answers(client, follower).await);
         lose_a_run(client, owner, 2, remove(19)).await;
-        assert!(!answers(client, follower).await, "known bug lost_last_entry: a stale answer");
+        assert!(!answers(client, follower).await, "deleted rows are returned");
     });
 }
 
