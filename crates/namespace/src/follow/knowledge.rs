@@ -16,7 +16,7 @@ use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::current_head::read_current_head;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
-use freshet_storage::log::Entry;
+use freshet_storage::log::{Entry, Record, Room, read_record_within};
 use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
@@ -150,6 +150,13 @@ impl Knowledge {
         let head = Arc::new(saved.ok_or_else(|| unavailable("the namespace has no head"))?.head);
         self.hear_head(head.clone());
         Ok(head)
+    }
+
+    /// Reads a slot for a probe. No owner has announced its size, so the node may have no room for it.
+    pub async fn download(&self, position: Position) -> Result<Option<Record>, Error> {
+        let (context, name) = (self.replica.context(), self.replica.name());
+        let room = Room::new(&context.host, &context.memory);
+        read_record_within(&context.host, &context.bucket, name, position, &room).await
     }
 
     /// Fails if an entry that was read from the bucket belongs to another history than the head.

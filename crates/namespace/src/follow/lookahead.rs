@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
-use freshet_storage::log::{LOOKAHEAD_SLOTS, peek_onward, read_record};
+use freshet_storage::log::{LOOKAHEAD_SLOTS, peek_onward};
 use freshet_storage::position::Position;
 use tokio::sync::Mutex as AsyncMutex;
 
@@ -68,7 +68,7 @@ impl Lookahead {
         }
         let mut downloaded = self.downloaded.lock().await;
         if downloaded.is_none_or(|(last, _)| last != slot) {
-            let record = read_record(&context.host, &context.bucket, name, slot).await?;
+            let record = knowledge.download(slot).await?;
             let record =
                 record.ok_or_else(|| unavailable("an entry has gone since it was seen"))?;
             *downloaded = Some((slot, record.confirms()));

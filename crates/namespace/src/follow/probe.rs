@@ -15,6 +15,7 @@
 //! Probes overlap, and the entries in doubt may be large. So a probe only peeks at each slot, and all
 //! probes share one copy of each entry: the one that was fed, or else one download. That begins only
 //! once the head has shown the entry to be unindexed, so the backlog's limit bounds those copies.
+//! That limit may be a larger node's, so a download also waits for memory, and fails if there is none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
-use freshet_storage::log::{Onward, Peeked, Record, peek_onward, read_record};
+use freshet_storage::log::{Onward, Peeked, Record, peek_onward};
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
@@ -315,7 +316,7 @@ async fn load(
             let decode = move || Record::decode_stored(&body, &name, position).ok();
             host.compute(Lane::Write, decode).await
         }
-        None => read_record(host, &context.bucket, name, position).await?,
+        None => knowledge.download(position).await?,
     };
     let confirms = record.as_ref().map(Record::confirms);
     let Some(Record::Entry(logged)) = record else {

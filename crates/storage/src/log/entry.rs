@@ -256,7 +256,7 @@ pub async fn read_record(
 }
 
 /// The same, once there is `room` for it.
-pub(crate) async fn read_record_within(
+pub async fn read_record_within(
     host: &Host,
     bucket: &Bucket,
     name: &Name,

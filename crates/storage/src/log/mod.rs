@@ -10,8 +10,10 @@ mod replay;
 mod room;
 mod unloaded;
 
-pub use entry::{Entry, NameHash, Record, SEAL_BYTES, read_entries, read_record};
-pub(crate) use entry::{ends_with_claim, read_record_within};
+pub(crate) use entry::ends_with_claim;
+pub use entry::{
+    Entry, NameHash, Record, SEAL_BYTES, read_entries, read_record, read_record_within,
+};
 pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry, seal};

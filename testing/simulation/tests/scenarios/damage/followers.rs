@@ -1,5 +1,7 @@
 //! A follower that probes the bucket is misled by nothing that a new owner would notice.
 
+use freshet_governor::Gauge;
+
 use super::*;
 use crate::followers::edit_roster;
 
@@ -139,6 +141,57 @@ fn a_follower_answers_beside_an_entry_that_has_overtaken_the_one_before() {
         assert!(answers(client, follower).await);
         drop(held);
     });
+}
+
+/// Whether a follower with `memory_bytes` to spare answers beside an entry of 6 MB that leaves the answer
+/// as it is. If that `has_overtaken` another, only a look ahead reads it. Otherwise it is in doubt.
+async fn answers_beside_a_large_entry(
+    client: &Client,
+    (owner, follower): (usize, usize),
+    has_overtaken: bool,
+    memory_bytes: u64,
+) -> bool {
+    let world = &client.fleet.world;
+    edit_roster(client, |roster| roster.features.clear());
+    succeed(client, owner, upsert(client, [BALLAST_ID], 1)).await;
+    succeed(client, owner, remove(0)).await;
+    for _ in 0..3 {
+        answers(client, follower).await;
+        sleep(ms(1_000)).await;
+    }
+    client.fleet.node(follower).unwrap().namespaces().memory().set_gauge(Gauge {
+        resident_bytes: || Some(0),
+        crowded_limit_bytes: memory_bytes,
+        limit_bytes: memory_bytes,
+    });
+    let _held = has_overtaken.then(|| world.hold_append(owner, slot(NAME, 1, 3)));
+    client.try_once(owner, NAME, remove(1), ms(1_000)).await;
+    let patch = json!({"patch_rows": [{"id": BALLAST_ID, "ballast": "-".repeat(6_000_000)}]});
+    let write = client.status_of(owner, "POST", format!("/v2/namespaces/{NAME}"), patch);
+    let _ = tokio::time::timeout(ms(1_000), write).await;
+    assert!(world.storage.read(&slot(NAME, 1, 4)).unwrap().len() > 6_000_000);
+    let query = Operation::Read(Query::Among(vec![5]));
+    matches!(client.try_follower(follower, NAME, query, ms(3_000)).await, Attempt::Answered(_))
+}
+
+fn check_memory_for_a_probe(has_overtaken: bool) {
+    for (memory_bytes, fits) in [(1 << 30, true), (4 << 20, false)] {
+        tell_of_deaf_follower(async |client, owner, follower| {
+            let nodes = (owner, follower);
+            let answers = answers_beside_a_large_entry(client, nodes, has_overtaken, memory_bytes);
+            assert_eq!(answers.await, fits, "with {memory_bytes} bytes to spare");
+        });
+    }
+}
+
+#[test]
+fn a_look_ahead_reads_no_entry_for_which_its_node_has_no_memory() {
+    check_memory_for_a_probe(true);
+}
+
+#[test]
+fn a_probe_loads_no_entry_in_doubt_for_which_its_node_has_no_memory() {
+    check_memory_for_a_probe(false);
 }
 
 #[test]
