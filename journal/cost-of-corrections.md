@@ -128,6 +128,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | Each change of the roster needs a read of its floor, which can make a failover one round trip longer | [old_roster](bugs/old_roster.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
 | Availability | A listing gives a short page after 9 s, and fails if the bucket takes that long for one page of keys. A key's prefixes share the 45 s that each had | [listing_takes_too_long](bugs/listing_takes_too_long.md) |
+| Time | After a process was paused for a second, or saved no pulse for three, its changes wait three round trips for peers to vouch for the store, or two seconds if one is silent | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md#cost) |
 | Availability | If every pulse is deleted, the cluster refuses until one process is restarted | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
 | Availability | A query whose reads only trickle is held for up to 58 s, where it was 12. One that advances is held for up to five minutes more | [long_cold_query](bugs/long_cold_query.md) |

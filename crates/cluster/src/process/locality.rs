@@ -38,16 +38,19 @@ pub(super) async fn answer(shared: &Shared, key: &str, asker: Option<Incarnation
     Reply::ChallengeFound { confirmed: shared.lock().0.confirmed.iter().copied().collect() }
 }
 
-/// Answers a peer that misses its pulse, and has written the challenge `token` since.
+/// Answers a peer that doubts its store, and has written the challenge `token` there since.
 pub(super) async fn vouch(shared: &Arc<Shared>, token: u64) -> Reply {
+    let key = challenge::key(token);
     // In the other order, we could find our pulse in the original and then the challenge in the copy.
-    let reply = answer(shared, &challenge::key(token), None).await;
+    let reply = match answer(shared, &key, None).await {
+        // That stops the peer for good, so one bad read must not bring it about.
+        Reply::ChallengeAbsent => answer(shared, &key, None).await,
+        reply => reply,
+    };
+    // Nor must it be our own store that is the copy.
     let has_stopped = shared.lock().0.trust == Trust::Lost;
-    match reply {
-        Reply::ChallengeAbsent => reply,
-        _ if !has_stopped && matches!(pulse::check(shared).await, Ok(true)) => reply,
-        _ => Reply::Declined,
-    }
+    let is_sound = !has_stopped && matches!(pulse::check(shared).await, Ok(true));
+    if is_sound { reply } else { Reply::Declined }
 }
 
 /// Before joining: fails if a member of the roster turns out to run on another store.

@@ -4,6 +4,7 @@
 //! watches the store. They share one lock,
 //! which is never held across an await and which a query with a fresh proof never takes.
 
+mod absence;
 mod adoption;
 mod bootstrap;
 mod challenge;
@@ -144,6 +145,12 @@ impl Cluster {
     /// endpoint may lead to a copy of the bucket, and what was just written may be only there.
     pub async fn is_on_same_store(&self) -> Result<bool, Unreachable> {
         pulse::check(&self.shared).await
+    }
+
+    /// What a change needs before it is acknowledged: [`Self::is_on_same_store`], and that no peer says
+    /// otherwise. Peers are asked only once after each time that the pulse has stood still.
+    pub async fn is_store_trusted(&self) -> Result<bool, Unreachable> {
+        Ok(self.is_on_same_store().await? && absence::await_inquiry(&self.shared).await?)
     }
 
     /// How far this process's pulse is known to have come.

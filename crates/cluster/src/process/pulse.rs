@@ -13,6 +13,8 @@
 //! the store, by finding both its own pulse and a new object of ours there. If none can tell, it is enough
 //! that the store has [recorded](super::retired_pulses) our latest count when it deleted the pulse.
 //!
+//! A copy that was made while the pulse stood still has the latest count. See [`super::absence`].
+//!
 //! The object also shows which store the process runs on. See [`super::locality`].
 
 use std::sync::Arc;
@@ -23,14 +25,13 @@ use freshet_bucket::{Bucket, Precondition, Tag, Unreachable};
 use freshet_format::envelope::{self, Stored};
 use freshet_host::Instant;
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::challenge::{self, Verdict};
-use super::messages::Request;
+use super::challenge::{self, Verdict, Witnesses};
 use super::state::Shared;
-use super::{reader, retired_pulses};
-use crate::{Member, PULSES_PREFIX};
+use super::{absence, reader, retired_pulses};
+use crate::PULSES_PREFIX;
 
 /// Google Cloud Storage takes one write a second to a key.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -39,9 +40,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const READS_BEFORE_STOPPING: usize = 2;
 /// A stopping process leaves its pulse behind, rather than wait for longer.
 const DELETE_LIMIT: Duration = Duration::from_secs(2);
-/// How many peers are asked about a missing pulse, and how long they have to answer.
-const MAX_ASKED: usize = 3;
-const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// Between the reads that changes wait for. With the bucket's time limit it bounds those in flight.
 const CHECK_SPACING: Duration = Duration::from_millis(10);
 const PULSES_PER_PAGE: usize = 100;
@@ -98,7 +96,7 @@ struct WentBack;
 
 impl Pulse {
     /// Writes the first. The caller limits the time.
-    pub(super) async fn begin(shared: &Shared) -> Self {
+    pub(super) async fn begin(shared: &Arc<Shared>) -> Self {
         let mut pulse = Self::default();
         while pulse.beat(shared).await.is_ok() && pulse.tag.is_none() {
             tracing::warn!("could not write to the bucket");
@@ -116,13 +114,14 @@ impl Pulse {
         }
     }
 
-    async fn beat(&mut self, shared: &Shared) -> Result<(), WentBack> {
+    async fn beat(&mut self, shared: &Arc<Shared>) -> Result<(), WentBack> {
         let key = key(shared.first_token);
         self.sent += 1;
         let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
         let beat = envelope::encode(&Beat { count: self.sent, lease: shared.trusted_lease });
         if let Ok(tag) = shared.bucket.put_once(&key, beat, when).await {
             self.go_on_from(shared, self.sent, Some(tag));
+            absence::note_beat(shared);
             return Ok(());
         }
         // Most likely an attempt of ours was saved, and its reply was lost. A replica may refuse all writes.
@@ -137,7 +136,7 @@ impl Pulse {
                 None => {
                     shared.miss_pulse();
                     let is_retired = || retired_pulses::has(&shared.bucket, &key, saved);
-                    match ask_peers(shared).await {
+                    match challenge::ask_peers(shared, Witnesses::Confirmed).await {
                         Some(Verdict::SameStore { .. }) => saved,
                         Some(Verdict::OtherStore) => continue,
                         None if is_retired().await.unwrap_or(false) => saved,
@@ -182,30 +181,6 @@ async fn read_at(shared: Arc<Shared>, due: Instant) -> Result<bool, Unreachable>
     let found = shared.bucket.get(&key(shared.first_token)).await?;
     let beat = found.and_then(|it| envelope::decode::<Beat>(&it.body).ok());
     Ok(beat.is_some_and(|beat| beat.count >= saved))
-}
-
-/// What some members say of the store that lacks our pulse. `None` if none of them can tell.
-async fn ask_peers(shared: &Shared) -> Option<Verdict> {
-    let (view, token) = (shared.view.load_full(), shared.host.random());
-    let others = view.roster.members.iter().filter(|it| Some(it.incarnation) != view.me);
-    let mut peers = Vec::from_iter(others);
-    let first = token as usize % peers.len().max(1);
-    peers.rotate_left(first);
-    peers.truncate(MAX_ASKED);
-    if peers.is_empty() || challenge::write(&shared.bucket, token).await.is_err() {
-        return None;
-    }
-    let ask = async |peer: &Member| {
-        let request = Request::Vouch(token);
-        let call = challenge::send(&*shared.transport, peer, &view.roster.secret, &request);
-        let verdict = shared.host.timeout(ANSWER_LIMIT, call).await.ok()?.ok()?;
-        // A member that never shared our store says nothing by not sharing it now.
-        let is_confirmed = shared.lock().0.confirmed.contains(&peer.incarnation);
-        (is_confirmed || matches!(verdict, Verdict::SameStore { .. })).then_some(verdict)
-    };
-    let verdicts = join_all(peers.into_iter().map(ask)).await;
-    challenge::delete(&shared.bucket, token).await;
-    verdicts.into_iter().flatten().max_by_key(|it| matches!(it, Verdict::OtherStore))
 }
 
 pub(super) async fn delete(shared: &Shared) {

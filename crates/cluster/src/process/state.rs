@@ -11,7 +11,7 @@ use freshet_bucket::{Bucket, Tag, Unreachable};
 use freshet_host::{Host, Instant, Task, planted};
 use futures::future;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
+use tokio::sync::{Mutex as AsyncMutex, Notify, oneshot, watch};
 
 use super::challenge::{self, Verdict};
 use super::messages::Request;
@@ -84,6 +84,17 @@ pub(super) struct State {
     pub(super) self_check: SelfCheck,
     pub(super) is_busy: bool,
     pub(super) pulse: Checks,
+    pub(super) absence: Absence,
+}
+
+/// See [`super::absence`].
+pub(super) struct Absence {
+    /// When the pulse was last raised, or was last found to have stood still.
+    pub(super) watched_from: Instant,
+    /// The end of the last pause that peers have been asked about.
+    pub(super) pause: LastPause,
+    /// Ends when the peers that were asked last have answered, or have had their time.
+    pub(super) inquiry: Option<future::Shared<oneshot::Receiver<()>>>,
 }
 
 /// What the readers of this process's pulse share.
@@ -158,6 +169,7 @@ impl Shared {
             self_check: SelfCheck::default(),
             is_busy: false,
             pulse: Checks::default(),
+            absence: Absence { watched_from: now, pause: LastPause::default(), inquiry: None },
         };
         state.detector.on_view(&view, now);
         Arc::new(Self {

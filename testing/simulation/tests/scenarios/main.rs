@@ -1,6 +1,7 @@
 //! Whole clusters in staged stories. Every story ends with a check of its whole history.
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
+mod absences;
 mod bodies;
 mod caches;
 mod clocks;

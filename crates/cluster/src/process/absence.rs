@@ -1,0 +1,75 @@
+//! Asks peers about the store after this process has been paused, or cut off from the bucket.
+//!
+//! Its pulse stood still for that time, so a copy of the bucket that was made then has the latest count,
+//! however many writes it lacks. Only a peer that is still on the original can tell the two apart.
+//!
+//! The guarantee: after such an *absence* a process acknowledges no change until some members have been
+//! asked to vouch for its store, and it stops for good if they run on another. If none can tell in a few
+//! seconds it goes on, since they may all be dead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::Unreachable;
+use futures::FutureExt;
+use tokio::sync::oneshot;
+
+use super::challenge::{Verdict, Witnesses, ask_peers};
+use super::state::{Absence, Shared, Trust};
+use crate::LastPause;
+
+/// A pulse that has not been raised for this long has missed two beats.
+const MAX_STILLNESS: Duration = Duration::from_secs(3);
+/// A caller waits for this many inquiries, each of which was overtaken by another absence.
+const MAX_INQUIRIES: usize = 3;
+
+/// Call it when the pulse has been raised. If that ends an absence, the peers are asked at once.
+pub(super) fn note_beat(shared: &Arc<Shared>) {
+    inquire_if_due(shared);
+    let (mut state, now) = shared.lock();
+    state.absence.watched_from = now;
+}
+
+/// Waits until the peers have been asked about the last absence, and says whether we may go on. Call it
+/// when the bucket has just answered, or they could not be asked.
+pub(super) async fn await_inquiry(shared: &Arc<Shared>) -> Result<bool, Unreachable> {
+    for _ in 0..MAX_INQUIRIES {
+        let pause = inquire_if_due(shared);
+        let inquiry = shared.lock().0.absence.inquiry.clone();
+        if let Some(inquiry) = inquiry {
+            let _ = inquiry.await;
+        }
+        // Another pause would have used up the time that the peers had to answer.
+        let (state, _) = shared.lock();
+        if state.stalls.last_pause == pause {
+            return Ok(state.trust != Trust::Lost);
+        }
+    }
+    Err(Unreachable("this process keeps being paused".into()))
+}
+
+/// Gives the last pause, which the latest inquiry follows.
+fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
+    let (mut state, now) = shared.lock();
+    // A process that was frozen together with its clock knows only of a pause.
+    let pause = state.stalls.last_pause;
+    if pause != state.absence.pause || now - state.absence.watched_from >= MAX_STILLNESS {
+        let ((ended, inquiry), asker) = (oneshot::channel(), shared.clone());
+        state.absence = Absence { watched_from: now, pause, inquiry: Some(inquiry.shared()) };
+        drop(state);
+        shared.host.detach(async move {
+            if is_on_another_store(&asker).await {
+                asker.stop_for_good();
+            }
+            let _ = ended.send(());
+        });
+    }
+    pause
+}
+
+/// Stopping is final, so the peers get a second chance to vouch. Silence then does not clear the store.
+async fn is_on_another_store(shared: &Shared) -> bool {
+    let ask = || ask_peers(shared, Witnesses::All);
+    matches!(ask().await, Some(Verdict::OtherStore))
+        && !matches!(ask().await, Some(Verdict::SameStore { .. }))
+}

@@ -1,0 +1,113 @@
+//! A node whose pulse has stood still asks its peers about the store, and only their word stops it.
+
+use std::any::Any;
+
+use super::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Absence {
+    Paused,
+    Frozen,
+    CutOff,
+}
+
+/// Each with a lease in milliseconds. A node that is frozen with its clock must have none.
+const ABSENCES: [(Absence, u64); 5] = [
+    (Absence::Paused, 0),
+    (Absence::Paused, 1_000),
+    (Absence::Frozen, 0),
+    (Absence::CutOff, 0),
+    (Absence::CutOff, 1_000),
+];
+
+impl Absence {
+    /// It lasts until the result is dropped.
+    fn begin(self, client: &Client, node: usize) -> Box<dyn Any> {
+        let (world, computer) = (&client.fleet.world, client.fleet.computer(node).unwrap());
+        match self {
+            Self::Paused => Box::new(computer.pause()),
+            Self::Frozen => Box::new(computer.freeze()),
+            Self::CutOff => Box::new(world.sever(Place::Process(node), Place::Bucket)),
+        }
+    }
+}
+
+/// Tells a story of `nodes` nodes for each kind of absence. It is given the owner.
+fn tell_of_absences(nodes: usize, story: impl AsyncFn(&Client, usize, Absence)) {
+    for (absence, lease) in ABSENCES {
+        for seed in 0..3 {
+            let told = world::run(seed, async |world| {
+                let mut plan = Plan::default();
+                (plan.nodes, plan.indexers, plan.lease) = (nodes, 0, ms(lease));
+                let client = Client::new(Fleet::launch(&world, plan));
+                client.fleet.settle().await;
+                let (owner, _) = create(&client).await;
+                story(&client, owner, absence).await;
+            });
+            told.unwrap_or_else(|why| panic!("{absence:?}, lease {lease}, seed {seed}: {why}"));
+        }
+    }
+}
+
+/// Writes to names that any node may own, five times a second for 20 s. Gives those that were acknowledged.
+async fn write_through(client: &Client, node: usize) -> Vec<String> {
+    let write = async |step: u64| {
+        sleep(ms(step * 200)).await;
+        let (name, write) = (format!("other-{step}"), upsert(client, [1], step));
+        let attempt = client.attempt(node, &name, &write, None, ms(5_000)).await;
+        matches!(attempt, Attempt::Answered(_)).then_some(name)
+    };
+    join_all((0..100).map(write)).await.into_iter().flatten().collect()
+}
+
+#[test]
+fn a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives() {
+    tell_of_absences(2, async |client, owner, absence| {
+        let storage = &client.fleet.world.storage;
+        let away = absence.begin(client, owner);
+        sleep(ms(30_000)).await;
+        storage.lead_to(owner, storage.copy());
+        succeed(client, 1 - owner, remove(2)).await;
+        drop(away);
+        // A write that was passed on to the peer is safe.
+        for name in write_through(client, owner).await {
+            assert!(storage.read(&format!("heads/{name}")).is_some(), "`{name}` is lost");
+        }
+        assert!(!client.fleet.node(owner).unwrap().is_ready());
+        succeed(client, 1 - owner, remove(3)).await;
+    });
+}
+
+#[test]
+fn a_cluster_that_comes_back_on_its_own_store_goes_on() {
+    for nodes in [1, 3] {
+        tell_of_absences(nodes, async |client, owner, absence| {
+            for absent in [vec![owner], client.fleet.addresses().collect()] {
+                let away = Vec::from_iter(absent.iter().map(|it| absence.begin(client, *it)));
+                sleep(ms(30_000)).await;
+                drop(away);
+                sleep(ms(10_000)).await;
+                for node in client.fleet.addresses() {
+                    assert_eq!(write_through(client, node).await.len(), 100);
+                    assert!(client.fleet.node(node).unwrap().is_ready());
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn so_does_a_node_whose_peers_have_all_died_or_fallen_silent() {
+    for is_silent in [false, true] {
+        tell_of_absences(3, async |client, owner, absence| {
+            let (fleet, away) = (&client.fleet, absence.begin(client, owner));
+            sleep(ms(30_000)).await;
+            let _cut =
+                is_silent.then(|| fleet.world.sever(Place::Process(owner), Place::Processes));
+            fleet.addresses().filter(|it| *it != owner).for_each(|it| fleet.kill(it));
+            drop(away);
+            sleep(ms(20_000)).await;
+            succeed(client, owner, remove(1)).await;
+        });
+    }
+}
