@@ -176,7 +176,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | While requests wait for a proof, a node reads the roster's floor as often as the roster. That is a new object | [old_roster](bugs/old_roster.md) |
 | Requests | A change that changes nothing reads the pulse and the roster, and a change of the head reads the roster, with a lease too | [unconfirmed_answers](bugs/unconfirmed_answers.md) |
 | Requests | After a pause or an outage of over 0.8 s, or the loss of the roster's floor, the next request to each open namespace waits for two GETs | [old_roster](bugs/old_roster.md) |
-| Requests | A follower's probe, and an owner's look at its head, also read the pulse. Probes share a look of 55 GETs beyond the end of the log: up to four a second. A probe waits up to 250 ms for the next, which took a probing follower's median from 214 to 353 ms with a lease, and from 398 to 412 without. Without a lease a probe reads the head, the floor and the pulse twice | [lost_last_entry](bugs/lost_last_entry.md), [probe_slowed_by_a_gap](bugs/probe_slowed_by_a_gap.md), [stale_on_an_old_copy](bugs/stale_on_an_old_copy.md), [probe_ends_too_soon](bugs/probe_ends_too_soon.md) |
+| Requests | A follower's probe, and an owner's look at its head, also read the pulse. Each probe makes 55 more GETs beyond the end of the log, and probes overlap 90 ms apart, where it was 25. A busy follower that probes makes over 900 reads a second, and its median rose by 30-40 ms. Without a lease a probe reads the head, the floor and the pulse twice | [lost_last_entry](bugs/lost_last_entry.md), [probe_slowed_by_a_gap](bugs/probe_slowed_by_a_gap.md), [stale_on_an_old_copy](bugs/stale_on_an_old_copy.md), [probe_ends_too_soon](bugs/probe_ends_too_soon.md) |
 | Requests | One PUT a second for each process's pulse | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Requests | Up to one PUT in each round trip for the floor of each namespace that is being written, and up to one GET of the pulse for each entry. With a lease too, a node reads the roster up to 100 times a second while writes wait. A claim makes two more GETs and a PUT, and a takeover 26 more GETs in each round trip | [wrong_head](bugs/wrong_head.md), [lost_middle_entry](bugs/lost_middle_entry.md) |
 | Requests | Each fold of SDK writes stores an object of receipts, whose expiry swaps the head. A keyed or resent refusal takes a PUT | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [late_attempt_without_receipt](bugs/late_attempt_without_receipt.md) |

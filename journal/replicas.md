@@ -69,7 +69,7 @@ No query was missed and no answer was wrong. We had guessed that 2-4% of the que
   It does most of that work while entries go on being appended, because a follower's queries wait for appends, which an owner's do not.
 - **A head says how far its owner had applied.** The model takes a head alone for a confirmed state, and in the code it is not one. Its schema can
   be newer than its position, and the head of a creation shows an empty namespace that never existed. A follower replays up to that mark first.
-- **Probes overlap,** 25 ms apart. One at a time, a query would wait half a round trip more on average, for a median near 300 ms.
+- **Probes overlap,** at first 25 ms apart, and [now 90](bugs/lost_last_entry.md#cost). One at a time, a query would wait half a round trip more on average, for a median near 300 ms.
 - **A probe reads only new slots.** What a slot holds never changes, so it goes on from where the last probe ended. It also reads the next
   epoch's first slot, so that meeting a seal costs no further round trip.
 - **An entry's `committed` field confirms earlier ones only if it was read before the head was.** Read beside the head, it could

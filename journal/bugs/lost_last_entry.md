@@ -25,10 +25,12 @@ in the same way, and so does a resend that gets an earlier attempt's answer.
 **What remains cannot be noticed.** If the entry is lost and the floor goes back too, the bucket holds exactly what it would had the owner died before sending the entry, and then the shorter log is the right one.
 A third object would only move the limit to the loss of those three.
 
-A follower's probes missed two lost entries in a row beside an old floor. They now share a look 26 slots ahead, as far as a new owner's, in the log's epoch and the next. Both tests failed without it.
-A look makes 55 GETs, so at first one served for up to a second. It then missed entries that were written and lost after it began. Now a look serves only the probes that began before it,
-and a probe waits for the next. `even_if_they_were_written_and_lost_just_after_its_last_probe` was seen to fail without that. A look for every probe would make over 2,000 GETs a second for one busy follower,
-and looks 100 or 200 ms apart broke the limit of `only_probing_reads_the_bucket_and_queries_share_those_reads`. So they are 250 ms apart.
+A follower's probes missed two lost entries in a row beside an old floor. Each now looks 26 slots ahead, as far as a new owner's, in the log's epoch and the next. Both tests failed without it.
+A look makes 55 GETs, so at first probes shared one for up to a second. It missed entries that were written and lost after it began, and so the sharing was undone.
+`even_if_they_were_written_and_lost_just_after_its_last_probe` was seen to fail before that. To keep the reads down, probes that overlap are now 90 ms apart, where they were 25.
+
+It was also tried to share a look among the probes that began before it. With looks 100 or 200 ms apart, a busy follower made over 1,000 reads a second, which is the limit of `only_probing_reads_the_bucket_and_queries_share_those_reads`.
+With 250 ms, a query took 639 ms during a takeover, where another test allows 500.
 
 The case that first showed the bug passes on a development build.
 
@@ -54,14 +56,14 @@ Requests are those of the whole run, the node's five idle reads a second include
 So a lone write makes about 12 more GETs, and a namespace that is written without pause about 5.5 more PUTs and 100 more GETs a second. Most of those GETs are of the roster, which a node
 reads at most 100 times a second for all its writes and queries. The log takes as many entries a second as before.
 
-A follower probes only while its owner is slow or away. A query that needs a probe then waits up to 250 ms for the next look, however fast the bucket is. So a client that sends one query at a time
-gets at most four answers a second from it. These figures are from that last test, in the simulation:
+A follower probes only while its owner is slow or away. Each probe then makes about 70 reads, and a query waits up to 90 ms for the next. A probe follows at once when none is under way,
+so a bucket that is faster than that gets more reads. These figures are from the simulation, with round trips of about 100 ms:
 
 | A busy follower that probes | A look served for a second: `--lease 0`; `--lease 1s` | Now: `--lease 0`; `--lease 1s` |
 |---|--:|--:|
-| p50, ms | 398; 214 | 412; 353 |
-| p90, ms | 422; 226 | 456; 457 |
-| Reads a second | 715; 520 | 934; 862 |
+| p50, ms | 398; 214 | 430; 254 |
+| p90, ms | 422; 226 | 474; 290 |
+| Reads a second | 715; 520 | 969; 912 |
 
 ## Attempts to break it
 

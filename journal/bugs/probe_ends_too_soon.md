@@ -17,7 +17,7 @@ If the floor said that an empty slot was filled, the probe looked again. Finding
 What the second look finds is in doubt, like any other entry. That look is also prompted by a record beyond the empty slot which shows the slot to have been applied. If the second look falls short too, the probe refuses.
 A probe only refuses more, so the model of followers is unchanged. The first three tests, which are the cases that showed it, failed without the fix. The last shows that a gap between entries in flight stops nothing.
 
-Probes also share [a look much further ahead](lost_last_entry.md).
+Each probe also takes [a look much further ahead](lost_last_entry.md).
 
 ## Cost
 

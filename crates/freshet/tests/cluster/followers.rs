@@ -101,7 +101,7 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
     assert_eq!(after.1, before.1, "a warm query made a request that no probe makes");
     let probes = total(&["freshet_follower_probes_total "]).await;
     // A probe of an empty log reads three slots and the head. Each read may be hedged once.
-    // Probes share looks far beyond the end, each of which reads 55 slots.
+    // It also looks far beyond the end, which reads 55 slots.
     let looks = total(&["freshet_follower_lookaheads_total "]).await;
     assert!(looks <= probes, "{looks} looks for {probes} probes");
     let limit = 8 * probes + 110 * looks;

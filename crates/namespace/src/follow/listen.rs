@@ -27,8 +27,7 @@ const PULL_LIMIT: Duration = MAX_PULL_WAIT.saturating_mul(6);
 /// A question to an owner that is paused gives its place up after this long.
 const QUESTION_LIMIT: Duration = Duration::from_secs(1);
 /// Questions overlap only when they are slow, as they all are without a lease.
-const QUESTION_PACE: Pace =
-    Pace { spacing: Duration::from_millis(10), max_in_flight: 32, is_strict: false };
+const QUESTION_PACE: Pace = Pace { spacing: Duration::from_millis(10), max_in_flight: 32 };
 /// While there is no owner to listen to, the head is read this often.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 

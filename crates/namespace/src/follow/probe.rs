@@ -39,8 +39,9 @@ use crate::feed::Applied;
 use crate::replica::Committed;
 use crate::state::{Live, State, TailEntry};
 
-/// Enough in flight to keep that spacing when each takes two round trips.
-const PACE: Pace = Pace { spacing: Duration::from_millis(25), max_in_flight: 16, is_strict: false };
+/// Each makes about 70 reads, and the store's limit on requests must be left to the writes.
+/// Enough are in flight to keep that spacing when each takes two round trips.
+const PACE: Pace = Pace { spacing: Duration::from_millis(90), max_in_flight: 8 };
 /// With more in doubt, a follower should catch up rather than judge them all for each query.
 const MAX_ENTRIES_IN_DOUBT: usize = 256;
 
@@ -105,27 +106,11 @@ impl Stretch {
 
 impl Prober {
     pub fn new(knowledge: Arc<Knowledge>) -> Self {
-        Self { lookahead: Lookahead::new(knowledge.clone()), knowledge, furthest: Mutex::default() }
+        Self { knowledge, furthest: Mutex::default(), lookahead: Lookahead::default() }
     }
 
     pub async fn run(self, rounds: Arc<Rounds<Arc<Probe>>>) {
-        let start_of_look = || {
-            let (known, expected) = self.known_after(self.knowledge.replica.read(Applied::of)?);
-            Ok((known.end, expected))
-        };
-        let looks = self.lookahead.run(start_of_look);
-        futures::join!(rounds.run(PACE, || self.probe()), looks, self.forget_confirmed());
-    }
-
-    /// What earlier probes have found after `from`, and about how many entries may follow that.
-    fn known_after(&self, from: Applied) -> (Stretch, usize) {
-        let known = self.furthest.lock().clone().and_then(|furthest| furthest.after(from));
-        let known =
-            known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
-        let rest_of_epoch = known.end..known.end.epoch.next().start();
-        let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
-        let expected = known.newly_found.max(fed);
-        (known, expected)
+        futures::join!(rounds.run(PACE, || self.probe()), self.forget_confirmed());
     }
 
     /// Lets go of entries as the replica passes them, since there may never be another probe.
@@ -144,10 +129,17 @@ impl Prober {
             (Applied::of(state), state.documents.snapshot().map(|it| it.schema().clone()))
         };
         let (from, schema) = self.knowledge.replica.read(look)?;
-        let ((known, expected), look) = (self.known_after(from), self.lookahead.join());
-        let (mut log, head, stored_end) = self.read(known.end, expected).await?;
+        let known = self.furthest.lock().clone().and_then(|furthest| furthest.after(from));
+        let known =
+            known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
+        let rest_of_epoch = known.end..known.end.epoch.next().start();
+        let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
+        let expected = known.newly_found.max(fed);
+        let look = self.lookahead.look(&self.knowledge, known.end, expected);
+        let ((mut log, head, stored_end), filled) =
+            futures::try_join!(self.read(known.end, expected), look)?;
         check_head(&head, from, log.end)?;
-        self.check_end(&mut log, look.await?.max(stored_end)).await?;
+        self.check_end(&mut log, filled.max(Some(stored_end))).await?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
         if known.entries.len() + log.entries.len() > MAX_ENTRIES_IN_DOUBT {
@@ -195,14 +187,18 @@ impl Prober {
     /// Looks again at the slot that ends `log`, if the log is known to have been `filled` further, or its
     /// later slots show that. It probably has been since, but the reply may have been wrong, so what is
     /// found is in doubt too. If that still falls short, the bucket has lost something.
-    async fn check_end(&self, log: &mut Onward<Peeked>, filled: Position) -> Result<(), Error> {
+    async fn check_end(
+        &self,
+        log: &mut Onward<Peeked>,
+        filled: Option<Position>,
+    ) -> Result<(), Error> {
         // An entry that was collected during a slow probe looks lost, and so does a seal that is taken
         // for the end. So this would hide those bugs.
         if planted("probe-no-grace") || planted("seal-is-the-end") {
             return Ok(());
         }
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
-        let filled = Some(filled).max(log.take_evidence(&context.host, name).await?);
+        let filled = filled.max(log.take_evidence(&context.host, name).await?);
         if Some(log.end) < filled {
             let rest = peek_onward(&context.bucket, name, log.end, log.entries.len(), 0).await?;
             if Some(rest.end) < filled {

@@ -47,15 +47,13 @@ impl<T: Clone> Future for Outcome<T> {
     }
 }
 
-/// A round usually begins as soon as the last has succeeded. Slow ones overlap, so that a query waits for
+/// A round begins as soon as the last has succeeded. Slow ones overlap, so that a query waits for
 /// the next to begin and not for the last to end.
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
     /// The least time after the start of a round that is still under way, or that failed.
     pub spacing: Duration,
     pub max_in_flight: usize,
-    /// Whether the spacing holds after a success too, since rounds are costly.
-    pub is_strict: bool,
 }
 
 impl<T: Clone> Rounds<T> {
@@ -103,7 +101,7 @@ impl<T: Clone> Rounds<T> {
             tokio::select! {
                 biased;
                 Some(has_succeeded) = running.next() => {
-                    if has_succeeded && running.is_empty() && !pace.is_strict {
+                    if has_succeeded && running.is_empty() {
                         next_start = host.now();
                     }
                 }
