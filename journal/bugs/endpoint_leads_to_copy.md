@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives`, `a_cluster_that_comes_back_on_its_own_store_goes_on`, `so_does_a_node_whose_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `nor_is_one_on_a_copy_that_is_exactly_current` and `nor_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, a copy that was made during the pause passes too, unless a peer that it lists is still on the original and answers. `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well.
+- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `nor_is_one_on_a_copy_that_is_exactly_current` and `nor_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, a copy that was made during the pause passes too, unless a peer that it knew before the pause is still on the original and answers. `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ then its own latest pulse. If a peer that used to share the store cannot find th
 
 A copy that is made while a process is paused, or cut off from the bucket, has its latest pulse however old it is. So after a pause of a second, or three seconds with no pulse, a process asks up to three members to vouch for its store,
 and acknowledges no change until they have answered or two seconds have passed. It stops for good if one of them twice fails to find a new object of the asker's, and yet finds its own latest pulse, unless a second inquiry clears the store.
-So only a live member on another store can stop it. If none can tell, it goes on.
+Only a member that used to share the store counts, so a node that started on a copy is not stopped by the original's. If none can tell, it goes on.
 
 What is left cannot be closed by any request. A copy that is exactly current gives the same reply to each as the original would. Nor can a process that *starts* on a copy know it: it serves there, and vouches for the store.
 An endpoint that sends a single PUT to a copy, and the next requests to the original, is a bucket that loses an entry: the floor then [reports the loss](lost_last_entry.md).
@@ -69,4 +69,5 @@ Someone else staged [a copy that is made while the node is paused](sleeper_loses
 
 That does not help if the peers have died, as in `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept`. Had the peer died just as the copy was made, the original would hold the same bytes as the copy, and the peer would be as silent.
 The node must then go on, as `so_does_a_node_whose_peers_have_all_died_or_fallen_silent` requires. So no rule passes both tests. The same goes for peers that have restarted or rejoined since the copy was made, which answer no call to their old incarnations.
-By reading, a node also goes on if the three members that it picks are silent though others live, and it may answer a query from the copy while the inquiry lasts.
+A first draft took the word of any member, and failed `a_node_that_started_on_a_copy_while_the_original_was_silent_never_reaches_it`. So peers that joined during the pause do not count either.
+By reading, a node also goes on if none of the three members that it picks can tell though others could, and it may answer a query from the copy while the inquiry lasts.

@@ -4,8 +4,8 @@
 //! however many writes it lacks. Only a peer that is still on the original can tell the two apart.
 //!
 //! The guarantee: after such an *absence* a process acknowledges no change until some members have been
-//! asked to vouch for its store, and it stops for good if they run on another. If none can tell in a few
-//! seconds it goes on, since they may all be dead.
+//! asked to vouch for its store, and it stops for good if one that used to share it now runs on another.
+//! If none can tell in a few seconds it goes on, since they may all be dead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use freshet_bucket::Unreachable;
 use futures::FutureExt;
 use tokio::sync::oneshot;
 
-use super::challenge::{Verdict, Witnesses, ask_peers};
+use super::challenge::Verdict;
+use super::inquiry::ask_peers;
 use super::state::{Absence, Shared, Trust};
 use crate::LastPause;
 
@@ -26,6 +27,11 @@ const MAX_INQUIRIES: usize = 3;
 /// Call it when the pulse has been raised. If that ends an absence, the peers are asked at once.
 pub(super) fn note_beat(shared: &Arc<Shared>) {
     inquire_if_due(shared);
+    begin_watching(shared);
+}
+
+/// The time until now is no absence. A starting process has just asked its peers, and waited for that.
+pub(super) fn begin_watching(shared: &Shared) {
     let (mut state, now) = shared.lock();
     state.absence.watched_from = now;
 }
@@ -69,7 +75,6 @@ fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
 
 /// Stopping is final, so the peers get a second chance to vouch. Silence then does not clear the store.
 async fn is_on_another_store(shared: &Shared) -> bool {
-    let ask = || ask_peers(shared, Witnesses::All);
-    matches!(ask().await, Some(Verdict::OtherStore))
-        && !matches!(ask().await, Some(Verdict::SameStore { .. }))
+    matches!(ask_peers(shared).await, Some(Verdict::OtherStore))
+        && !matches!(ask_peers(shared).await, Some(Verdict::SameStore { .. }))
 }

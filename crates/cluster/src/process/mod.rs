@@ -8,6 +8,7 @@ mod absence;
 mod adoption;
 mod bootstrap;
 mod challenge;
+mod inquiry;
 mod locality;
 mod messages;
 mod pulse;

@@ -28,7 +28,8 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::challenge::{self, Verdict, Witnesses};
+use super::challenge::Verdict;
+use super::inquiry::ask_peers;
 use super::state::Shared;
 use super::{absence, reader, retired_pulses};
 use crate::PULSES_PREFIX;
@@ -106,6 +107,7 @@ impl Pulse {
     }
 
     pub(super) async fn run(mut self, shared: Arc<Shared>) {
+        absence::begin_watching(&shared);
         loop {
             shared.host.sleep(PERIOD).await;
             if self.beat(&shared).await.is_err() {
@@ -136,7 +138,7 @@ impl Pulse {
                 None => {
                     shared.miss_pulse();
                     let is_retired = || retired_pulses::has(&shared.bucket, &key, saved);
-                    match challenge::ask_peers(shared, Witnesses::Confirmed).await {
+                    match ask_peers(shared).await {
                         Some(Verdict::SameStore { .. }) => saved,
                         Some(Verdict::OtherStore) => continue,
                         None if is_retired().await.unwrap_or(false) => saved,
