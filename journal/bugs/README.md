@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 261: 13 open, 18 partly fixed, 229 fixed, 1 refuted.
+There are 262: 13 open, 18 partly fixed, 230 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -75,6 +75,7 @@ There are 261: 13 open, 18 partly fixed, 229 fixed, 1 refuted.
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
 | [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
+| [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [flipped_peer_frame](flipped_peer_frame.md) | fixed | wrong answer | Frames between peers had no checksum, so one flipped bit stored a wrong value or reached another tenant |
 | [follower_of_a_lost_head](follower_of_a_lost_head.md) | fixed | wrong answer | A new follower said that a namespace did not exist, when its head and floor were lost |
 | [foreign_head_over_one_entry](foreign_head_over_one_entry.md) | fixed | wrong answer | Another cluster's head and floor over a log of one entry were never noticed |

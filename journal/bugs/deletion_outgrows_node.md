@@ -24,4 +24,4 @@ Such a resend may get a 503 or a 404, and not its first answer. If even the keys
 
 ## Attempts to break it
 
-None yet by anyone else.
+Someone else read the fix, and found that [a resent update could get a wrong description](dropped_description.md). That is fixed.

@@ -24,4 +24,4 @@ One optional field in the head of a damaged namespace. Only time in which it has
 
 ## Attempts to break it
 
-None yet by anyone else.
+Someone else read the fix, and found nothing. They followed the record through a deletion, a handover, an owner that loads the namespace and dies, and an earlier build. They staged none of those.

@@ -56,7 +56,7 @@ pub fn encrypt_description(key: RequestHash, description: &[u8], issued: Age) ->
     Receipt { hash, issued, applied }
 }
 
-/// Reads what [`encrypt_description`] kept.
+/// Reads what [`encrypt_description`] kept. `None` if a deletion had no room for it.
 pub fn decrypt_description(key: RequestHash, applied: &Applied) -> Result<Option<Bytes>, Error> {
     let Applied::Encrypted { answer, .. } = applied else { return Ok(None) };
     Ok(Some(open(key, answer)?.into()))

@@ -194,13 +194,12 @@ impl Receipt {
     }
 
     /// One of the least size, which stops a resend all the same, but may leave its outcome unknown.
-    /// A description stops none, and so leaves nothing.
-    pub(crate) fn without_answer(self) -> Option<Self> {
-        match &self.applied {
-            Applied::Encrypted { request, .. } if *request == self.hash => None,
-            _ if self.memory_bytes() == size_of::<Self>() => Some(self),
-            _ => Some(Self { applied: Applied::Keyed(WriteOutcome::default()), ..self }),
+    /// So it does in place of a description, whose absence would have the present state described.
+    pub(crate) fn without_answer(self) -> Self {
+        if self.memory_bytes() == size_of::<Self>() {
+            return self;
         }
+        Self { applied: Applied::Keyed(WriteOutcome::default()), ..self }
     }
 
     /// About the memory that it takes.

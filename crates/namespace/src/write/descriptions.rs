@@ -36,7 +36,7 @@ pub(super) fn issue(identity: Identity, outcome: &WriteOutcome, now: Age) -> Opt
     Some(encrypt_description(key, outcome.description.as_ref()?, now))
 }
 
-/// The first `outcome` of `key`, with its description again.
+/// The first `outcome` of `key`, with its description again. If that was given up, so is the answer.
 pub(super) fn restore(
     table: &ReceiptTable,
     key: RequestHash,
@@ -44,5 +44,6 @@ pub(super) fn restore(
     now: Age,
 ) -> Result<WriteOutcome, Error> {
     let Some(kept) = table.keyed(description_alias(key), now) else { return Ok(outcome) };
-    Ok(WriteOutcome { description: decrypt_description(key, kept)?, ..outcome })
+    let description = decrypt_description(key, kept)?.ok_or(Error::Ambiguous)?;
+    Ok(WriteOutcome { description: Some(description), ..outcome })
 }

@@ -77,10 +77,7 @@ pub async fn read_unloaded_receipts(
         read_slots.extend(entries.iter().flatten().map(|(position, _)| *position));
         for receipt in entries.into_iter().flatten().flat_map(|(_, receipts)| receipts) {
             let fits = kept_bytes + receipt.memory_bytes() <= limit_bytes / ANSWERS_ONE_IN;
-            let Some(receipt) = (if fits { Some(receipt) } else { receipt.without_answer() })
-            else {
-                continue;
-            };
+            let receipt = if fits { receipt } else { receipt.without_answer() };
             kept_bytes += receipt.memory_bytes();
             kept.push_back(receipt);
             while kept_bytes > limit_bytes

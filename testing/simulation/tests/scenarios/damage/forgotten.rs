@@ -76,32 +76,50 @@ fn resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipt
     }
 }
 
-/// Each resend of an empty write adds a receipt to the log, and nothing to the backlog. This node has
-/// room for about 4,000 of them.
+/// Tells `story` of a node that has room for about 4,000 receipts, and for answers among the first 1,000.
+fn tell_of_a_small_node(story: impl AsyncFnOnce(&Rig)) {
+    let small = |plan: &mut Plan| plan.settings.backlog_memory_bytes = 2 << 20;
+    tell_adjusted(0, &Objects::new(), small, story).unwrap();
+}
+
+/// Each resend of an empty write adds a receipt to the log, and nothing to the backlog.
+async fn add_receipts(rig: &Rig, count: usize) {
+    let client = Client::new(rig.fleet.clone());
+    let resend = |_| {
+        let request = http::Request::post(format!("/v2/namespaces/{NAME}"));
+        send(&client, NODE, request.header("x-stainless-retry-count", 1), json!({"deletes": []}))
+    };
+    for _ in 0..count / 50 {
+        assert_eq!(join_all((0..50).map(resend)).await, [200; 50]);
+    }
+}
+
 #[test]
 fn so_they_are_if_the_node_has_no_room_for_the_oldest_receipts() {
-    let small = |plan: &mut Plan| plan.settings.backlog_memory_bytes = 2 << 20;
-    let story = async |rig: &Rig| {
+    tell_of_a_small_node(async |rig| {
         fill(rig).await;
-        let client = Client::new(rig.fleet.clone());
-        let resend = |_| {
-            let request = http::Request::post(format!("/v2/namespaces/{NAME}"));
-            send(
-                &client,
-                NODE,
-                request.header("x-stainless-retry-count", 1),
-                json!({"deletes": []}),
-            )
-        };
-        for _ in 0..120 {
-            assert_eq!(join_all((0..50).map(resend)).await, [200; 50]);
-        }
+        add_receipts(rig, 6_000).await;
         lose_segments(rig);
         rig.restart_node().await;
         assert_eq!(rig.delete(NAME).await, 200);
         check_only_resends_are_refused(rig, 2, None).await;
-    };
-    tell_adjusted(0, &Objects::new(), small, story).unwrap();
+    });
+}
+
+#[test]
+fn an_update_whose_answer_did_not_fit_is_not_answered_with_the_schema_of_a_new_namespace() {
+    tell_of_a_small_node(async |rig| {
+        let body = json!({"colour": {"type": "string"}});
+        let update = || rig.call("POST", "/v1/namespaces/tenant/schema", body.clone(), Some("add"));
+        fill(rig).await;
+        add_receipts(rig, 2_000).await;
+        assert_eq!(update().await.0, 200);
+        lose_segments(rig);
+        rig.restart_node().await;
+        assert_eq!(rig.delete(NAME).await, 200);
+        rig.write(NAME, &[10], &[]).await;
+        assert_eq!(update().await, (503, Value::Null));
+    });
 }
 
 /// Each of the owners that fail to load it leaves an empty epoch.
