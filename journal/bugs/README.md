@@ -58,6 +58,7 @@ There are 262: 13 open, 18 partly fixed, 230 fixed, 1 refuted.
 | [import_merges_times](import_merges_times.md) | fixed | lost data | `freshet import` made one row of those whose ids were Parquet times in one millisecond, and reported success |
 | [import_nulls_empty_array](import_nulls_empty_array.md) | fixed | lost data | `freshet import` stored an empty array as null if the row that showed its type was replaced |
 | [import_says_success](import_says_success.md) | fixed | lost data | `freshet import` lost or changed values in five more ways, and reported success |
+| [import_takes_a_page_for_success](import_takes_a_page_for_success.md) | fixed | lost data | An import took a load balancer's own 200 for a saved batch |
 | [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
 | [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
@@ -240,6 +241,7 @@ There are 262: 13 open, 18 partly fixed, 230 fixed, 1 refuted.
 | [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
 | [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
+| [failed_export_is_unmarked](failed_export_is_unmarked.md) | fixed | broken promise | An export that never reached a node left a file that an import accepted |
 | [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
 | [frozen_put_stays](frozen_put_stays.md) | fixed | broken promise | Rows that a frozen owner uploaded on waking were never purged |
 | [fuzz_evidence](fuzz_evidence.md) | fixed | broken promise | A failure of the fuzz tests left neither its seed nor its output behind |

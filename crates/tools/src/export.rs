@@ -59,16 +59,16 @@ struct Page<'a> {
 
 /// Writes the namespace to standard output.
 pub fn run(arguments: Arguments) -> Result<()> {
-    arguments.connection.run(async |remote| {
-        let (started, mut output) = (Instant::now(), BufWriter::new(std::io::stdout()));
-        let rows = export(&remote, &arguments, &mut output).await.inspect_err(|_| {
-            // A pipeline can hide the status, so the file itself says that it is not whole.
-            let _ = writeln!(output, "\n{EXPORT_FAILED}");
-        })?;
+    let mut output = BufWriter::new(std::io::stdout());
+    let exported = arguments.connection.run(async |remote| {
+        let started = Instant::now();
+        let rows = export(&remote, &arguments, &mut output).await?;
         output.flush()?;
         eprintln!("exported {} rows in {:.1?}", HumanCount(rows), started.elapsed());
         Ok(())
-    })
+    });
+    // A pipeline can hide the status, so the file itself says that it is not whole.
+    exported.inspect_err(|_| drop(writeln!(output, "\n{EXPORT_FAILED}")))
 }
 
 async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write) -> Result<u64> {

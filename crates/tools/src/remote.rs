@@ -75,7 +75,7 @@ impl Remote {
     /// `None` if there is no such namespace.
     pub async fn metadata(&self, name: &Name) -> Result<Option<Value>> {
         let reply = self.get(&format!("/v2/namespaces/{name}/metadata")).await?;
-        if reply.status == 404 {
+        if reply.status == 404 && has_field(&reply, "error") {
             return Ok(None);
         }
         Ok(Some(serde_json::from_slice(&accepted(reply)?)?))
@@ -98,7 +98,10 @@ impl Remote {
             let client = if is_in_doubt.load(Relaxed) { &client } else { &first };
             let reply = client.send("POST", &path, body.clone()).await;
             is_in_doubt.fetch_or(!reply.as_ref().is_ok_and(|it| it.status == 429), Relaxed);
-            reply
+            let reply = reply?;
+            let is_forged = reply.status == 200 && !has_field(&reply, "rows_affected");
+            ensure!(!is_forged, "something other than a node answered (HTTP 200)");
+            Ok(reply)
         };
         resend(self.patience, MAX_DOUBT, &self.resends, attempt).await
     }
@@ -163,6 +166,11 @@ fn is_passing(status: u16) -> bool {
 /// The body of a success, or else the node's reason.
 pub(crate) fn accepted(reply: Reply) -> Result<Bytes> {
     if reply.status == 200 { Ok(reply.body) } else { Err(refusal(&reply)) }
+}
+
+/// Tells a node's reply from a load balancer's own page, which can have any status.
+fn has_field(reply: &Reply, name: &str) -> bool {
+    serde_json::from_slice::<Value>(&reply.body).is_ok_and(|body| body.get(name).is_some())
 }
 
 fn refusal(reply: &Reply) -> anyhow::Error {

@@ -1,12 +1,14 @@
 //! An import or an export that succeeds has lost and changed nothing. One that cannot do that fails.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
 use crate::fixture::{BINARY, Cluster, Folder};
 use crate::import_export::{exported, save};
+use crate::proxy::{Forgery, Proxy};
 use crate::table::Table;
 use crate::tool::{Ran, tool, tool_with_input};
 
@@ -214,4 +216,34 @@ async fn an_export_fails_if_an_attribute_gets_a_new_type_and_its_file_is_then_re
     let ran = export_around(&cluster, &table.name, retype).await;
     assert!(!ran.succeeded && ran.stderr.contains("`signed` got another type"), "{}", ran.stderr);
     tool_with_input(&cluster, "import copy -", &ran.stdout).await.failed("export failed");
+}
+
+#[tokio::test]
+async fn so_is_the_file_of_an_export_that_never_reached_a_node() {
+    let cluster = Cluster::start(1, &[]).await;
+    let ran = tool(&cluster, "export leases --url http://127.0.0.1:9").await.failed("cannot reach");
+    tool_with_input(&cluster, "import copy -", &ran.stdout).await.failed("export failed");
+}
+
+#[tokio::test]
+async fn an_import_takes_no_page_of_a_load_balancer_for_a_nodes_answer() {
+    let cluster = Cluster::start(1, &[]).await;
+    let balancer = Proxy::start(&cluster.node(0).url()).await;
+    let line = format!("import leases - --url {}", balancer.url);
+    for body in ["<html>Down for maintenance</html>", r#"{"status":"OK"}"#, ""] {
+        let forged = balancer.forged();
+        balancer.forge("POST", Forgery { status: 200, headers: "", body });
+        let heal = async {
+            for _ in (0..6000).take_while(|_| balancer.forged() == forged) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            balancer.heal();
+        };
+        let row = json!({"id": body.len()}).to_string();
+        tokio::join!(tool_with_input(&cluster, &line, &row), heal).0.ok();
+    }
+    assert_eq!(exported(&cluster, "leases").await.1.len(), 3);
+
+    balancer.forge("/metadata", Forgery { status: 404, headers: "", body: "No such page" });
+    tool_with_input(&cluster, &line, r#"{"id":1}"#).await.failed("HTTP 404");
 }
