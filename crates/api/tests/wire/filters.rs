@@ -264,6 +264,30 @@ fn a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_in
     assert!(!phrase("Schedule D", "Schedule D.C. shall") && !phrase("A.I.", "§ 2(a)(i)"));
 }
 
+#[test]
+fn a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods() {
+    for stemming in [false, true] {
+        let namespace = Namespace::with(&format!(
+            r#"{{"schema": {{"text": {{"type": "string", "full_text_search":
+                {{"tokenizer": "legal", "stemming": {stemming}}}}}}},
+                "upsert_rows": [{{"id": 1, "text": "a"}}]}}"#
+        ));
+        let finds = |operator: &str, query: &str, text: &str| {
+            let filter = bind(&namespace, &format!(r#"["text", "{operator}", "{query}"]"#));
+            !filter.unwrap().locate(text).is_empty()
+        };
+        let phrase = |query, text| finds("ContainsTokenSequence", query, text);
+        let spellings = ["the SEC's rule", "the S.E.C.'s rule", "the S. E. C.’s rule"];
+        for query in spellings {
+            spellings.iter().for_each(|text| assert!(phrase(query, text), "{query}, {text}"));
+        }
+        assert!(
+            phrase("the S.E.C.", spellings[1]) && !phrase("the party's role", "the party(s) role")
+        );
+        assert!(!finds("ContainsAnyToken", "SEC's", "93 S. Ct. 705"));
+    }
+}
+
 /// The places at which a phrase may be cut from `words`: all but those inside a name whose spaced
 /// initials each have their period.
 fn cuts(words: &[&str]) -> Vec<usize> {

@@ -14,7 +14,7 @@ use super::limits::{
 use super::{Literal, excerpt};
 use crate::text::{
     Analysis, Fragmenting, Phrase, Position, Proximity, TextOptions, TokenRule, TokenTest,
-    other_readings,
+    other_possessives, other_readings,
 };
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
 
@@ -129,7 +129,7 @@ impl<'a> TextField<'a> {
 
     /// The score of the best [reading](Self::readings).
     pub fn bind_score(&self, Keywords { text, last_as_prefix }: &Keywords) -> Result<Score, Error> {
-        let readings = self.readings(text)?;
+        let readings = self.readings(text, false)?;
         let scores = readings.iter().map(|text| self.score(text, *last_as_prefix));
         Ok(only_or(scores.collect::<Result<_, _>>()?, Score::Max))
     }
@@ -169,7 +169,7 @@ impl<'a> TextField<'a> {
         let of_words = |Keywords { text, last_as_prefix }: &Keywords, rule: TokenRule| {
             self.check_nothing_lost(text, *last_as_prefix)?;
             let mut filters = Vec::new();
-            for reading in self.readings(text)? {
+            for reading in self.readings(text, false)? {
                 let (tokens, prefix) = self.split_prefix(&reading, *last_as_prefix)?;
                 let test = self.test(&tokens, Vec::from_iter(prefix), rule.clone());
                 filters.push(self.filter(test)?);
@@ -277,18 +277,26 @@ impl<'a> TextField<'a> {
             Ok(Analysed::Words(self.tokens(text, analysis)?, words as Position))
         };
         let mut phrases =
-            self.readings(text)?.iter().map(phrase).collect::<Result<Vec<_>, Error>>()?;
+            self.readings(text, true)?.iter().map(phrase).collect::<Result<Vec<_>, Error>>()?;
         // All the words of one reading may be dropped, and not those of another.
         phrases.retain(|it| !matches!(it, Analysed::Words(tokens, _) if tokens.is_empty()));
         Ok(phrases)
     }
 
     /// `text`, and other spellings of its [initials](other_readings) if they have other tokens and drop
-    /// no more words, since a dropped word would match any.
-    fn readings<'t>(&self, text: &'t Literal) -> Result<Vec<Cow<'t, Literal>>, Error> {
+    /// no more words, since a dropped word would match any. Only a phrase has other spellings of its
+    /// [possessives](other_possessives), since a lone `s` could otherwise match anywhere.
+    fn readings<'t>(
+        &self,
+        text: &'t Literal,
+        is_phrase: bool,
+    ) -> Result<Vec<Cow<'t, Literal>>, Error> {
         let (analysis, mut readings) = (self.analysis, vec![Cow::Borrowed(text)]);
         let Some(query) = as_str(text).filter(|_| analysis.is_legal()) else { return Ok(readings) };
-        let others = other_readings(query);
+        let mut others = other_readings(query);
+        if is_phrase {
+            others.extend(other_possessives(query));
+        }
         if others.is_empty() {
             return Ok(readings);
         }

@@ -41,21 +41,28 @@ const PLACES: [(&str, &str); 7] = [
     ("N. J", "LRS"),
 ];
 
+/// Initials that often end a party's name, and that no common name continues with a `V`.
+const PARTIES: [&str; 28] = [
+    "US", "USA", "UK", "NY", "DC", "NLRB", "SEC", "EEOC", "FTC", "FCC", "FDIC", "FDA", "FEC",
+    "FERC", "EPA", "ICC", "INS", "IRS", "CIR", "CFTC", "ACLU", "NAACP", "LLC", "LLP", "PLC", "SA",
+    "BV", "NV",
+];
+
 /// The two or more initials that `text` starts with, from the first letter to the last.
 pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a str> {
     if !is_lone_letter(text) {
         return None;
     }
-    let is_close = |end: usize| is_close(&text[end..]);
+    let starts_close = |next: &usize| is_close(&text[next - 1..], 1);
     let mut end = 1;
     if let Some(cited) = between_numbers(before, text) {
         end = cited;
-    } else if is_close(end) {
-        while is_close(end) {
+    } else if is_close(text, end) {
+        while is_close(text, end) {
             end += ".X".len();
         }
     } else if !is_versus(before, text) {
-        while let Some(next) = next_spaced(before, text, end).filter(|next| !is_close(*next)) {
+        while let Some(next) = next_spaced(before, text, end).filter(|next| !starts_close(next)) {
             end = next;
         }
     }
@@ -69,8 +76,8 @@ pub(super) fn certain_initials(text: &str) -> Option<&str> {
         return None;
     }
     let mut rest = &text[1..];
-    if is_close(rest) {
-        while is_close(rest) {
+    if is_close(text, 1) {
+        while is_close(text, text.len() - rest.len()) {
             rest = &rest[".X".len()..];
         }
     } else if !text.starts_with(['v', 'V']) {
@@ -78,7 +85,7 @@ pub(super) fn certain_initials(text: &str) -> Option<&str> {
             && is_lone_letter(letter)
             && !letter.starts_with(['v', 'V'])
             && letter[1..].starts_with('.')
-            && !is_close(&letter[1..])
+            && !is_close(letter, 1)
         {
             rest = &letter[1..];
         }
@@ -86,9 +93,18 @@ pub(super) fn certain_initials(text: &str) -> Option<&str> {
     Some(&text[..text.len() - rest.len()])
 }
 
-/// Whether `rest`, which follows a letter, goes on with a period and another.
-fn is_close(rest: &str) -> bool {
-    rest.strip_prefix('.').is_some_and(is_lone_letter)
+/// Whether the initials of `text` up to `end` go on with a period and another, with no space between.
+fn is_close(text: &str, end: usize) -> bool {
+    let Some(letter) = text[end..].strip_prefix('.').filter(|it| is_lone_letter(it)) else {
+        return false;
+    };
+    let is_us = letter.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("u.s"));
+    let follows_versus = match &text[..end] {
+        "v" => is_us || letter.starts_with(char::is_uppercase),
+        "V" => is_us,
+        _ => false,
+    };
+    !follows_versus && !is_versus_after(&text[..end], letter)
 }
 
 /// The end of the letters that stand between a volume and a section or page, as in `15 U.S. C. § 78j`.
@@ -105,6 +121,9 @@ fn between_numbers(before: &str, text: &str) -> Option<usize> {
             let is_name = letters.contains('.') || !letters.contains(char::is_lowercase);
             let is_cited = rest.starts_with(|next: char| next.is_ascii_digit() || next == '§');
             return (is_name && is_cited).then_some(end);
+        }
+        if is_versus_after(&text[..end], rest) {
+            return None;
         }
         end = text.len() - rest.len() + 1;
     }
@@ -123,7 +142,7 @@ fn starts_with_us(text: &str) -> bool {
 /// Where the initial ends that follows the one at `end`, after a period and a space.
 fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
     let letter = skip_gap(text[end..].strip_prefix(". ")?, b" ");
-    if !is_lone_letter(letter) {
+    if !is_lone_letter(letter) || is_versus_after(&text[..end], letter) {
         return None;
     }
     // The last may lack its period, unless it is likelier to begin a name or a sentence.
@@ -201,7 +220,8 @@ fn open_pair(text: &str, start: usize) -> Option<usize> {
     let place = start.checked_sub("U. ".len()).and_then(|it| text.get(it..=start));
     let is_in_doubt =
         is_open && (!follows_initial(before) || place.is_some_and(|it| follows_place(it, letter)));
-    (is_in_doubt && !is_versus(before, rest)).then_some(text.len() - letter.len())
+    let has_versus = is_versus(before, rest) || is_versus_after(&rest[..1], letter);
+    (is_in_doubt && !has_versus).then_some(text.len() - letter.len())
 }
 
 fn follows_initial(before: &str) -> bool {
@@ -230,6 +250,20 @@ fn is_versus(before: &str, text: &str) -> bool {
     let is_caption =
         backwards.contains(char::is_uppercase) && !backwards.contains(char::is_lowercase);
     has_party && (text.starts_with('v') || is_caption)
+}
+
+/// Whether the lone `letter` that follows `initials` stands between the parties, as in `U. S. v. Nixon`.
+fn is_versus_after(initials: &str, letter: &str) -> bool {
+    let Some(rest) = letter.strip_prefix(['v', 'V']) else { return false };
+    if letter.starts_with('v') && initials.ends_with(char::is_uppercase) {
+        return true;
+    }
+    // Where case does not tell, `N. L. R. B. V. JONES` has the shape of `D. M. V. RECORDS`.
+    let letters = initials.bytes().filter(u8::is_ascii_alphabetic);
+    let is = |name: &str| letters.clone().map(|it| it.to_ascii_uppercase()).eq(name.bytes());
+    let next = skip_gap(rest, b". ");
+    let is_virgin_islands = is("US") && next.starts_with(['I', 'i']) && is_lone_letter(next);
+    PARTIES.into_iter().any(is) && !is_virgin_islands
 }
 
 fn skip_gap<'a>(text: &'a str, of: &[u8]) -> &'a str {

@@ -42,6 +42,32 @@ pub(super) fn with_plain_characters<T>(text: &str, read: impl FnOnce(&str) -> T)
     read(&normalize_characters(text, Rewritten::blank(text, false)).text)
 }
 
+/// Spellings of a `phrase` with its possessives punctuated the other way, if it has any. The `s` of
+/// `the U.S.'s` is a word of its own, so that `U.S.` finds it, while `US's` is one word.
+pub(crate) fn other_possessives(phrase: &str) -> Vec<String> {
+    if !phrase.contains(['\'', '‘', '’', 'ʼ']) {
+        return Vec::new();
+    }
+    let phrase = LegalText::new(phrase, false, false);
+    let (mut joined, mut parted) = (String::new(), String::new());
+    for (place, piece) in phrase.as_str().split('\'').enumerate() {
+        if place > 0 {
+            if piece.starts_with(['s', 'S']) && ends_word(&piece[1..]) {
+                joined.truncate(joined.trim_end_matches(' ').len());
+                // Only a word in capitals may stand for initials.
+                let word = parted.rsplit(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
+                let are_initials = word.len() > 1 && word.bytes().all(|it| it.is_ascii_uppercase());
+                parted.extend((are_initials && piece.starts_with('s')).then_some(' '));
+            }
+            joined.push('\'');
+            parted.push('\'');
+        }
+        joined.push_str(piece);
+        parted.push_str(piece);
+    }
+    [joined, parted].into_iter().filter(|it| it != phrase.as_str()).collect()
+}
+
 /// A text after both steps of rewriting.
 pub(super) struct LegalText {
     characters: Rewritten,

@@ -20,7 +20,7 @@ pub use self::analysis::{Analysis, Language, Position, Tokenizer};
 pub(crate) use self::doubts::Doubts;
 pub use self::fragments::Fragmenting;
 pub use self::initials::other_readings;
-pub(crate) use self::legal::grows_by_more_than;
+pub(crate) use self::legal::{grows_by_more_than, other_possessives};
 pub use self::matching::{TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};
 pub use self::pattern::{Fuzzy, Pattern};

@@ -247,6 +247,35 @@ fn initials_in_single_quotes_are_read_as_in_double_quotes() {
 }
 
 #[test]
+fn the_v_between_parties_is_not_joined_to_their_initials() {
+    for (expected, spellings) in [
+        ("us v nixon", "U. S. v. Nixon|U. S. V. NIXON|u. s. v. nixon|U.S.v.Nixon|u.s.v. nixon"),
+        ("nlrb v jones", "N. L. R. B. v. Jones|N. L. R. B. v Jones|n. l. r. b. v. jones"),
+        ("sec v wj howey", "S. E. C. v. W. J. Howey|S. E. C. V. W. J. HOWEY|S.E.C.v.W.J. Howey"),
+        ("mlb v slj", "M. L. B. v. S. L. J.|M.L.B. v. S.L.J.|M. L. B. v.S.L.J."),
+        ("acme bv v foo", "Acme B. V. v. Foo|ACME B. V. V. FOO|acme b. v. v. foo"),
+        ("r v smith", "R. v. Smith|R.v. Smith|R. v Smith"),
+        ("roe v us", "Roe v.U.S.|ROE V.U.S.|roe v.u.s."),
+        ("12 us v 50 acres", "12 U. S. v. 50 Acres|12 U.S. v. 50 Acres"),
+        // These are names.
+        ("dmv records", "D. M. V. records|d. m. v. records|D.M.V. RECORDS"),
+        ("usvi law", "U. S. V. I. law|u. s. v. i. law|U.S.V.I. law"),
+        ("jnov was denied", "J. n. o. v. was denied|j.n.o.v. was denied"),
+    ] {
+        let expected = tokens(LEGAL, expected);
+        spellings.split('|').for_each(|it| assert_eq!(tokens(LEGAL, it), expected, "{it}"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug versus_joined_to_initials")]
+fn the_v_of_a_caption_in_capitals_stays_apart_from_any_initials() {
+    // These have the shape of `D. M. V. RECORDS`, where they must be joined.
+    let is_apart = tokens(LEGAL, "J. E. B. V. ALABAMA") == tokens(LEGAL, "J.E.B. v. Alabama");
+    assert!(is_apart, "known bug versus_joined_to_initials");
+}
+
+#[test]
 fn no_token_is_taken_for_a_mark() {
     let setting = r#"{"tokenizer": "legal", "ascii_folding": true}"#;
     let analysis = TextOptions::parse(setting, None).unwrap().analysis();
