@@ -122,13 +122,19 @@ impl Analysis {
     /// Raised whenever the same options would give other tokens, or an index's lists are laid out
     /// otherwise, so that indexes are rebuilt.
     const VERSION: u32 = 2;
+    /// The same with `ascii_folding`, whose rules have changed once more.
+    const FOLDED_VERSION: u32 = Self::VERSION + 1;
     /// The same for the `legal` tokenizer, whose rules have changed four times more.
     const LEGAL_VERSION: u32 = Self::VERSION + 4;
 
     /// What an index stores to say how it was built. Equal names mean equal tokens.
     pub fn name(&self) -> String {
-        serde_json::json!([if self.is_legal() { Self::LEGAL_VERSION } else { Self::VERSION }, self])
-            .to_string()
+        let version = match (self.is_legal(), self.ascii_folding) {
+            (true, _) => Self::LEGAL_VERSION,
+            (false, true) => Self::FOLDED_VERSION,
+            (false, false) => Self::VERSION,
+        };
+        serde_json::json!([version, self]).to_string()
     }
 
     /// Whether texts and queries are given as arrays of tokens.
@@ -237,7 +243,7 @@ impl Analysis {
         if self.is_pre_tokenized() {
             return elements.for_each(|(token, at)| found(token, at, 0..token.len(), None));
         }
-        let is_greek = self.stemming == Some(Language::Greek);
+        let is_greek = self.is_greek();
         let analyzer = Analyzer::new(self.in_alyze(self.ascii_folding && !is_greek));
         BUFFER.with_borrow_mut(|(language, buffer)| {
             if self.stemming.is_some() && self.stemming != *language {
@@ -248,9 +254,15 @@ impl Analysis {
                 let legal =
                     self.is_legal().then(|| LegalText::new(text, with_sources, self.letters_apart));
                 let legal = legal.as_ref();
-                analyzer.analyze(legal.map_or(text, LegalText::as_str), buffer, |token| {
+                let text = legal.map_or(text, LegalText::as_str);
+                analyzer.analyze(text, buffer, |token| {
                     let position = first + token.position as u64;
-                    if is_greek {
+                    let word = &text[token.byte_range.clone()];
+                    if self.must_refold(word, token.text) {
+                        if let Some(refolded) = self.refold(word, token.text) {
+                            found(&refolded, position, token.byte_range, legal);
+                        }
+                    } else if is_greek {
                         found(&self.stem_greek(token.text), position, token.byte_range, legal);
                     } else {
                         found(token.text, position, token.byte_range, legal);
@@ -261,8 +273,13 @@ impl Analysis {
         });
     }
 
+    /// Whether words are stemmed as Greek, which `alyze` is not trusted with.
+    pub(super) fn is_greek(&self) -> bool {
+        self.stemming == Some(Language::Greek)
+    }
+
     /// Stems a lowered word, and then folds it if that is asked for.
-    fn stem_greek(&self, word: &str) -> String {
+    pub(super) fn stem_greek(&self, word: &str) -> String {
         freshet_governor::spend(GREEK_WORD_NANOS);
         let stem = frostem::Stemmer::new(frostem::Algorithm::Greek).stem(word);
         if !self.ascii_folding {
@@ -279,7 +296,7 @@ impl Analysis {
         folded
     }
 
-    fn in_alyze(&self, ascii_folding: bool) -> AnalysisOptions {
+    pub(super) fn in_alyze(&self, ascii_folding: bool) -> AnalysisOptions {
         let stop_words = self.stop_words.and_then(|language| language.in_alyze().1);
         AnalysisOptions {
             tokenizer: match self.tokenizer {

@@ -7,6 +7,7 @@ mod analysis;
 mod automaton;
 mod compiling;
 mod doubts;
+mod folding;
 mod fragments;
 mod initials;
 mod legal;

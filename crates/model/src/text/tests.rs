@@ -37,6 +37,68 @@ fn a_final_sigma_has_one_token_and_is_stored_as_it_was_lowered() {
     assert_eq!(tokens("true", "ΦΩΣ φως"), "0:φωσ 1:φωσ");
 }
 
+fn folded_stems(language: &str, text: &str) -> String {
+    let setting =
+        serde_json::json!({"stemming": true, "ascii_folding": true, "language": language});
+    tokens(&setting.to_string(), text)
+}
+
+#[test]
+fn folding_reaches_an_accent_that_is_a_character_of_its_own() {
+    let text = "Résumé İzmir ẹ\u{301}kọ\u{301} été indemnización йод άνθρωπος";
+    let decomposed = String::from_iter(unicode_normalization::UnicodeNormalization::nfd(text));
+    for tokenizer in ["word_v4", "legal", "whitespace"] {
+        let setting = format!(r#"{{"tokenizer": "{tokenizer}", "ascii_folding": true}}"#);
+        let bare = tokens(&setting, "resume izmir eko ete indemnizacion йод άνθρωπος");
+        assert_eq!([tokens(&setting, text), tokens(&setting, &decomposed)], [&*bare; 2]);
+    }
+    for language in LANGUAGES.split_whitespace() {
+        assert_eq!(folded_stems(language, &decomposed), folded_stems(language, text), "{language}");
+    }
+    let french = r#"{"remove_stopwords": true, "ascii_folding": true, "language": "french"}"#;
+    assert_eq!(tokens(french, "me\u{302}me signe\u{301}"), "1:signe");
+}
+
+#[test]
+fn stemming_keeps_the_matches_of_folding_in_english_german_and_dutch() {
+    for (language, text, bare) in [
+        (
+            "english",
+            "Résumé attachés naïvely ﬁling party’s",
+            "resume attaches naively filing party's",
+        ),
+        ("german", "Verträge Maßnahmen Exposé", "Vertrage Massnahmen Expose"),
+        ("dutch", "cliënten reçu crèches", "clienten recu creches"),
+    ] {
+        assert_eq!(folded_stems(language, text), folded_stems(language, bare));
+    }
+    // To fold these first would part them.
+    assert_eq!(
+        folded_stems("spanish", "indemnización"),
+        folded_stems("spanish", "indemnizaciones")
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug folding_after_stemming")]
+fn stemming_keeps_the_matches_of_folding_in_spanish() {
+    let [token, bare] = ["indemnización", "indemnizacion"].map(|it| folded_stems("spanish", it));
+    assert!(token == bare, "known bug folding_after_stemming");
+}
+
+#[test]
+#[should_panic(expected = "known bug folding_after_stemming")]
+fn a_stop_word_is_dropped_without_its_accents_too() {
+    let german = r#"{"remove_stopwords": true, "ascii_folding": true, "language": "german"}"#;
+    assert!(tokens(german, "für") == tokens(german, "fur"), "known bug folding_after_stemming");
+}
+
+#[test]
+fn indexes_of_folded_words_are_rebuilt() {
+    let options = TextOptions::parse(r#"{"ascii_folding": true}"#, None).unwrap();
+    assert!(options.analysis().name().starts_with("[3,"));
+}
+
 #[test]
 fn one_language_does_not_leave_its_stems_to_the_next() {
     let stem =
