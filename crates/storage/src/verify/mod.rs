@@ -1,7 +1,8 @@
 //! Checking what the bucket holds of a namespace. It only reads, so it claims and disturbs nothing.
 //!
 //! An owner may publish and collect meanwhile. So an object that cannot be read counts as damage
-//! only if a head read *afterwards* still needs it; otherwise the check goes on with that head.
+//! only if a head read *afterwards* still needs it, and its contents have not been replaced since.
+//! Otherwise the check goes on with that head.
 //! Objects are immutable, and none that was found sound is read twice.
 
 mod log;
@@ -123,7 +124,10 @@ impl Verifier<'_> {
             let latest = self.read_head(name).await?;
             // What looked like the log's end may have been an entry that was collected.
             let outrun = open_end.is_some_and(|end| end < after_log.position);
-            if !outrun && round.faults.keys().all(|part| latest.needs(*part)) {
+            // A copy replaces the contents and leaves the position alone. The entries after it were
+            // then held against the wrong schema, though both heads need them.
+            let is_replaced = latest.replacements() != head.replacements();
+            if !outrun && round.faults.keys().all(|part| !is_replaced && latest.needs(*part)) {
                 // A lost entry may be all that is wrong, and that has been found already.
                 if round.faults.is_empty() {
                     round.check_none_is_newer(&latest).await?;

@@ -269,6 +269,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Likewise holds back its listings.
+    pub fn hold_listings(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::List];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its reads of segments.
     pub fn hold_downloads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Download];

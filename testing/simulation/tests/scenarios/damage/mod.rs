@@ -14,6 +14,7 @@ mod recovery;
 mod ruled_out;
 mod shown;
 mod spares;
+mod verifying;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,0 +1,32 @@
+//! What changes under `freshet verify` is no damage.
+
+use super::*;
+
+/// A copy brings a schema and leaves the log's position alone, so the entries after it follow the old head too.
+#[test]
+fn a_copy_that_arrives_between_the_head_and_the_listing_raises_no_alarm() {
+    tell_afresh(async |rig| {
+        rig.write("source", &[1], &[]).await;
+        rig.index("source").await;
+        rig.write(NAME, &[1], &[]).await;
+        assert_eq!(rig.delete(NAME).await, 200);
+        rig.kill_indexer();
+
+        let computer = Computer::new(&rig.world, "operator", Default::default());
+        let host = computer.host();
+        let bucket = rig.world.bucket(OPERATOR, &host);
+        let verifier = Verifier { host: &host, bucket: &bucket, progress: &|_, _| {} };
+        let held = rig.world.hold_listings(OPERATOR);
+        let filling = async {
+            sleep(ms(1_000)).await;
+            let copy = json!({"copy_from_namespace": "source"});
+            assert_eq!(rig.call("POST", "/v2/namespaces/tenant", copy, None).await.0, 200);
+            rig.write(NAME, &[2], &[]).await;
+            drop(held);
+        };
+        let name = Name::new(NAME).unwrap();
+        let found = tokio::join!(verifier.verify(&name), filling).0.unwrap();
+        assert_eq!(found.damage, [""; 0]);
+        assert!(found.exists && found.segments == 1, "{found:?}");
+    });
+}
