@@ -197,6 +197,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | A GET and a PUT in each hour that has dead pulses | [sleeper_loses_its_pulse](bugs/sleeper_loses_its_pulse.md) |
 | Availability | A deletion no longer excuses a foreign entry that it did not see, once its node has stopped in good order | [copy_deletes_our_entries](bugs/copy_deletes_our_entries.md) |
 | Availability | If a seal is lost, a deposed owner writes in its place, and the namespace moves again before that entry is collected, it needs the manual repair | [entries_behind_a_copys_seal](bugs/entries_behind_a_copys_seal.md) |
+| Availability | A query that a follower lacks a text index for goes on to the owner, and waits if that is away | [follower_of_other_build_gives_409](bugs/follower_of_other_build_gives_409.md) |
 | Requests | A claim makes one more GET, beside its swap | [wrong_head](bugs/wrong_head.md) |
 | Requests | While deletions fail, a collector's pass makes up to 32 failed calls where it made one | [one_key_holds_up_collection](bugs/one_key_holds_up_collection.md) |
 | Requests | On S3 and Google, a read of an empty object takes a listing too. So does the PUT of a marker, if the store names no digest | [blank_page_is_damage](bugs/blank_page_is_damage.md) |

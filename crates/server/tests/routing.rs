@@ -31,6 +31,8 @@ struct Network {
     forwarded: usize,
     /// This node's answers to forwarded requests are turned into 429s.
     refusing: Option<usize>,
+    /// This node's are turned into 409s, as if its build wanted another version of a text index.
+    lacking_index: Option<usize>,
 }
 
 struct Wire(usize, Arc<Mutex<Network>>);
@@ -60,18 +62,26 @@ impl Transport for Wire {
         let reply = node.answer(to.incarnation, service, body).await.ok_or_else(refused)?;
         let is_refusing = self.1.lock().refusing == to.address.parse().ok();
         let reply =
-            if is_refusing && service == Service::Forward { as_refusal(reply) } else { reply };
+            if is_refusing && service == Service::Forward { refusal(reply, 429) } else { reply };
+        let lacks_index = self.1.lock().lacking_index == to.address.parse().ok();
+        let reply =
+            if lacks_index && service == Service::Forward { refusal(reply, 409) } else { reply };
         if loses_reply { Err(CallError::NoReply("lost".into())) } else { Ok(reply) }
     }
 }
 
 /// Edits the status in an encoded reply, which makes its fields one byte longer.
-fn as_refusal(reply: Bytes) -> Bytes {
+fn refusal(reply: Bytes, status: u16) -> Bytes {
     const OK: &[u8] = b"status\xcc\xc8";
     let Some(at) = reply.windows(OK.len()).position(|window| window == OK) else { return reply };
     let length = u32::from_le_bytes(reply[..4].try_into().unwrap()) + 1;
-    let parts =
-        [&length.to_le_bytes(), &reply[4..at], b"status\xcd\x01\xad", &reply[at + OK.len()..]];
+    let parts = [
+        &length.to_le_bytes(),
+        &reply[4..at],
+        b"status\xcd",
+        &status.to_be_bytes(),
+        &reply[at + OK.len()..],
+    ];
     parts.concat().into()
 }
 
@@ -223,6 +233,26 @@ async fn a_query_that_one_replica_refuses_is_answered_by_another() {
         fixture.network.lock().refusing = Some(refusing);
         fixture.host.sleep(Duration::from_millis(200)).await;
         assert_eq!(fixture.count().await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_owner_is_believed_to_lack_a_text_index() {
+    let mut fixture = Fixture::start(Settings::default()).await;
+    let nodes = fixture.network.lock().nodes.clone();
+    let pin = Bytes::from(json!({"pinning": {"replicas": 2}}).to_string());
+    let pin = Request::patch("/v1/namespaces/a/metadata").body(pin).unwrap();
+    assert_eq!(nodes[&fixture.owner].handle(pin).await.status(), 200);
+    fixture.host.sleep(Duration::from_secs(5)).await;
+    let follows =
+        |node: &usize| nodes[node].namespaces().is_ready_follower(&Name::new("a").unwrap());
+    let follower = (0..3).find(follows).unwrap();
+    fixture.router = 3 - fixture.owner - follower;
+
+    fixture.network.lock().lacking_index = Some(follower);
+    for _ in 0..40 {
+        fixture.host.sleep(Duration::from_millis(200)).await;
+        assert_eq!(fixture.post(QUERY, &json!({"top_k": 1}), None).await.status(), 200);
     }
 }
 

@@ -182,7 +182,8 @@ impl Follower {
             Err(Failure::Error(Error::Unavailable(ref reason))) if reason == SNAPSHOT_LOST => {
                 ("forwarded", answer)
             }
-            Err(Failure::Error(error @ Error::Unavailable(_))) => {
+            // The owner decides which version of a text index is built, and its build may not be ours.
+            Err(Failure::Error(error @ (Error::Unavailable(_) | Error::Indexing(_)))) => {
                 tracing::debug!(namespace = %self.replica().name(), %error, "a follower forwards");
                 ("forwarded", Err(Failure::Elsewhere(self.owner())))
             }

@@ -259,7 +259,9 @@ impl Router {
             Outcome::Replied(reply) => {
                 route.note_latency(host.now() - sent);
                 self.hear(&request.name, node, &reply);
-                return Some(reply);
+                // A follower of an earlier build sends this for a text index that the owner may have.
+                let is_owners_to_say = reply.status == 409 && node != route.set.owner;
+                return (!is_owners_to_say).then_some(reply);
             }
             // The owner is away, and its last writes could change this query's answer.
             Outcome::Elsewhere(_) => {}
