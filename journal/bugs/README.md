@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 267: 13 open, 20 partly fixed, 233 fixed, 1 refuted.
+There are 269: 13 open, 20 partly fixed, 235 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -119,6 +119,7 @@ There are 267: 13 open, 20 partly fixed, 233 fixed, 1 refuted.
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
+| [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
@@ -184,6 +185,7 @@ There are 267: 13 open, 20 partly fixed, 233 fixed, 1 refuted.
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
+| [follower_of_other_build_gives_409](follower_of_other_build_gives_409.md) | fixed | lost service | A follower of another build gives a 409 for a text index that its owner has in full |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
 | [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | fixed | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [foreign_floor_merged](foreign_floor_merged.md) | fixed | lost service | An owner merged another cluster's floor into its own, and its sound log then looked too short |
