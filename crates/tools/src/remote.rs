@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -92,12 +92,14 @@ impl Remote {
         let client = self.client.clone().with_header("idempotency-key", &key);
         let path = format!("/v2/namespaces/{name}");
         // After a deletion that could not keep its receipts, a node applies only what cannot be a resend.
-        let (first, is_in_doubt) =
-            (client.clone().with_header("x-stainless-retry-count", "0"), AtomicBool::new(false));
+        // So the count is of the earlier attempts that may have been applied.
+        let in_doubt = AtomicU64::new(0);
         let attempt = async || {
-            let client = if is_in_doubt.load(Relaxed) { &client } else { &first };
+            let count = in_doubt.load(Relaxed).to_string();
+            let client = client.clone().with_header("x-stainless-retry-count", &count);
             let reply = client.send("POST", &path, body.clone()).await;
-            is_in_doubt.fetch_or(!reply.as_ref().is_ok_and(|it| it.status == 429), Relaxed);
+            in_doubt
+                .fetch_add(u64::from(!reply.as_ref().is_ok_and(|it| it.status == 429)), Relaxed);
             let reply = reply?;
             let is_forged = reply.status == 200 && !has_field(&reply, "rows_affected");
             ensure!(!is_forged, "something other than a node answered (HTTP 200)");
@@ -138,7 +140,7 @@ async fn resend<F: Future<Output = Result<Reply>>>(
     loop {
         let sent = Instant::now();
         let (error, asked, is_in_doubt) = match attempt().await {
-            Ok(reply) if is_passing(reply.status) => {
+            Ok(reply) if is_passing(&reply) => {
                 (refusal(&reply), reply.retry_after(), reply.status >= 500)
             }
             Ok(reply) => return Ok(reply),
@@ -159,8 +161,9 @@ async fn resend<F: Future<Output = Result<Reply>>>(
 }
 
 /// Whether the trouble may pass. A 500 is damage or a bug, and 502 and 504 are a load balancer's.
-fn is_passing(status: u16) -> bool {
-    matches!(status, 408 | 429 | 502..=504)
+fn is_passing(reply: &Reply) -> bool {
+    matches!(reply.status, 408 | 429 | 502..=504)
+        && reply.headers.get("x-should-retry").is_none_or(|advice| advice != "false")
 }
 
 /// The body of a success, or else the node's reason.

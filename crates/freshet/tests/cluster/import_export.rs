@@ -5,6 +5,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{Cluster, Folder, until_true};
+use crate::proxy::{Forgery, Proxy};
 use crate::table::Table;
 use crate::tool::{tool, tool_with_input};
 
@@ -157,6 +158,27 @@ async fn a_batch_whose_reply_was_lost_does_not_undo_a_later_write() {
     };
     assert!(!ran.stderr.contains(" 0 requests"), "{ran:?}");
     table.check(&cluster.client(0)).await;
+}
+
+/// After a repair that lost receipts, only its count keeps a resend from creating the namespace again.
+#[tokio::test]
+async fn an_import_numbers_its_resends_and_stops_when_it_is_told_to() {
+    let cluster = Cluster::start(1, &[]).await;
+    let proxy = Proxy::start(&cluster.node(0).url()).await;
+    let line = format!("import counted - --patience 20 --url {}", proxy.url);
+    proxy.forge("POST", Forgery { status: 503, headers: "retry-after-ms: 1\r\n", body: "" });
+    let refuse = async {
+        until_true("it has resent", async || proxy.forged() >= 2).await;
+        proxy
+            .forge("POST", Forgery { status: 503, headers: "x-should-retry: false\r\n", body: "" });
+    };
+    let ran = tokio::join!(tool_with_input(&cluster, &line, r#"{"id":1}"#), refuse).0;
+    let head = proxy.last_forged_request().to_lowercase();
+    assert!(
+        head.contains(&format!("x-stainless-retry-count: {}\r\n", proxy.forged() - 1)),
+        "{head}"
+    );
+    assert!(!ran.failed("HTTP 503").stderr.contains("gave up"));
 }
 
 #[tokio::test]

@@ -21,6 +21,7 @@ struct State {
     /// The forgery, and the text that a request's first line must contain to get it.
     rule: watch::Sender<Option<(&'static str, Forgery)>>,
     forged: AtomicUsize,
+    last_forged_request: watch::Sender<String>,
 }
 
 pub struct Proxy {
@@ -52,6 +53,11 @@ impl Proxy {
         self.state.rule.send_replace(None);
     }
 
+    /// The start of the last request that it answered by itself.
+    pub fn last_forged_request(&self) -> String {
+        self.state.last_forged_request.borrow().clone()
+    }
+
     /// How many replies it has forged.
     pub fn forged(&self) -> usize {
         self.state.forged.load(Ordering::Relaxed)
@@ -81,6 +87,7 @@ async fn relay(mut client: TcpStream, store: String, state: Arc<State>) -> std::
         let rule =
             state.rule.borrow().filter(|(text, _)| first_line.is_some_and(|it| it.contains(text)));
         if let Some((_, forgery)) = rule {
+            state.last_forged_request.send_replace(text.to_string());
             state.forged.fetch_add(1, Ordering::Relaxed);
             return answer(client, forgery).await;
         }
