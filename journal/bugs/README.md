@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 271: 14 open, 20 partly fixed, 236 fixed, 1 refuted.
+There are 273: 14 open, 21 partly fixed, 237 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -16,6 +16,7 @@ There are 271: 14 open, 20 partly fixed, 236 fixed, 1 refuted.
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [folding_after_stemming](folding_after_stemming.md) | partly fixed | wrong answer | With `ascii_folding`, a word without its accents could miss the word with them |
+| [initials_across_a_line_break](initials_across_a_line_break.md) | partly fixed | wrong answer | Under the legal tokenizer, a citation that wrapped between two initials was not found |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [pages_across_a_merge](pages_across_a_merge.md) | open | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
@@ -83,6 +84,7 @@ There are 271: 14 open, 20 partly fixed, 236 fixed, 1 refuted.
 | [flipped_peer_frame](flipped_peer_frame.md) | fixed | wrong answer | Frames between peers had no checksum, so one flipped bit stored a wrong value or reached another tenant |
 | [follower_of_a_lost_head](follower_of_a_lost_head.md) | fixed | wrong answer | A new follower said that a namespace did not exist, when its head and floor were lost |
 | [foreign_head_over_one_entry](foreign_head_over_one_entry.md) | fixed | wrong answer | Another cluster's head and floor over a log of one entry were never noticed |
+| [fraction_joins_number](fraction_joins_number.md) | fixed | wrong answer | Under the legal tokenizer, `59½` had the word `591⁄2` |
 | [frozen_clock](frozen_clock.md) | fixed | wrong answer | A node that was frozen with its clock answered from old state, with default settings |
 | [frozen_owner_reports_damage](frozen_owner_reports_damage.md) | fixed | wrong answer | An owner that woke from a long freeze reported a sound namespace as damaged |
 | [fused_name_twice](fused_name_twice.md) | fixed | wrong answer | A fused row could have one name twice, for an attribute and for a computed value |

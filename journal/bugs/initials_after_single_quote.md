@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `initials_in_single_quotes_are_read_as_in_double_quotes` in `crates/model/src/text/tests.rs`
+- **Test:** `initials_in_single_quotes_are_read_as_in_double_quotes` and `an_s_after_punctuation_is_a_possessive_unless_it_begins_a_quotation` in `crates/model/src/text/tests.rs`
 
 ## How it showed
 
@@ -19,3 +19,7 @@ The mark is an apostrophe only after a letter or digit, or in a possessive such 
 ## Cost
 
 `legal` indexes have version 6, and are rebuilt by themselves [as before](small_promises.md).
+
+## Attempts to break it
+
+An independent tester of text search found that the fix joined the `s` of `“Tenant”’s. J. Doe` to the `J.`, which `ae91e24a` did not, and that `…‘S.E.C. rules’` was still missed. An `s` is now a possessive after any closing punctuation that is attached to a word, unless it goes on as `S.E.` does or is a capital after a small letter.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_end_of_a_longer_word_is_no_initial_or_abbreviation` in `crates/model/src/text/tests.rs`
+- **Test:** `the_end_of_a_longer_word_is_no_initial_or_abbreviation` and `no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced` in `crates/model/src/text/tests.rs`
 
 ## How it showed
 
@@ -21,3 +21,8 @@ Other letters after an apostrophe or a hyphen still end no sentence, since `Nat'
 ## Cost
 
 None was measured. No index depends on sentences.
+
+## Attempts to break it
+
+An independent tester of text search found that the fix cut `B&O. R. Co.` and `pre-1990-U. S. law` in two. Such a letter now ends no sentence before another initial or a word such as `Co.` A possessive still does, as in `Def's. Ex. 4`, which has the shape of `the tenant's. Mr. Doe`.
+The same tester found that a thin space or a tab after an abbreviation had always ended a sentence. Now only a line break does.

@@ -14,9 +14,9 @@ The last period of `U.S.'s` parts the `s` from the initials, while `US's` is one
 
 ## Fix
 
-A phrase is also read with such an `s` joined to its word, and with a small `s` parted from a word in capitals. No token changes, since to join them would hide `the S.E.C.'s rule` from a search for `S.E.C.`
-BM25, `ContainsAllTokens` and `ContainsAnyToken` go by tokens as before, because the lone `s` of such a reading would match every `S. Ct.`
+A query is also read with such an `s` joined to its word, and with a small `s` parted from a word in capitals. No token changes, since to join them would hide `the S.E.C.'s rule` from a search for `S.E.C.`
+`ContainsAllTokens` and `ContainsAnyToken` look for a parted possessive as a phrase, because its lone `s` would match every `S. Ct.` BM25 takes the best reading. These three were mended after an independent tester of text search had found that they missed too.
 
 ## Cost
 
-A phrase with a possessive has up to two more readings, and is charged for them.
+A query with a possessive has up to two more readings, and is charged for them. Without English stemming, BM25 of `SEC's` also scores a lone `SEC` or `s`, as that of `S.E.C.'s` always did.

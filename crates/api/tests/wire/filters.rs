@@ -285,6 +285,12 @@ fn a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods
             phrase("the S.E.C.", spellings[1]) && !phrase("the party's role", "the party(s) role")
         );
         assert!(!finds("ContainsAnyToken", "SEC's", "93 S. Ct. 705"));
+        for (query, text) in [("SEC's", spellings[1]), ("S.E.C.'s", spellings[0])] {
+            assert!(finds("ContainsAnyToken", &format!("{query} order"), text), "{query}");
+            assert!(finds("ContainsAllTokens", &format!("rule {query}"), text), "{query}");
+            assert!(!finds("ContainsAllTokens", &format!("order {query}"), text), "{query}");
+        }
+        assert_eq!(finds("ContainsAllTokens", "SEC's", "SEC, 93 S. Ct. 705"), stemming);
     }
 }
 
@@ -296,6 +302,28 @@ fn cuts(words: &[&str]) -> Vec<usize> {
     let is_inside =
         |at: usize| is_initial(words[at - 1].trim_start_matches('(')) && is_initial(words[at]);
     (0..=words.len()).filter(|at| [0, words.len()].contains(at) || !is_inside(*at)).collect()
+}
+
+#[test]
+fn a_legal_query_finds_the_wrapped_text_that_it_was_copied_from() {
+    let namespace = Namespace::with(
+        r#"{"schema": {"text": {"type": "string", "full_text_search": {"tokenizer": "legal"}}},
+            "upsert_rows": [{"id": 1, "text": "a"}]}"#,
+    );
+    let mut document = namespace.documents[0].clone();
+    for text in
+        ["42 U. S. C. § 1983", "the U. S. C. B sued", "in N.L. R.B. v. J. Doe", "2 A. B. 30 days"]
+    {
+        let words = Vec::from_iter(text.split(' '));
+        document.attributes[0].1 = Value::Scalar(Scalar::String(words.join("\n").as_str().into()));
+        for query in (1..=words.len()).flat_map(|length| words.windows(length)) {
+            for operator in ["ContainsTokenSequence", "ContainsAllTokens", "ContainsAnyToken"] {
+                let filter = format!(r#"["text", "{operator}", "{}"]"#, query.join("\\n"));
+                let is_found = bind(&namespace, &filter).unwrap().matches(&document);
+                assert!(is_found || query == ["§"], "{filter}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -10,7 +10,9 @@ use std::collections::BTreeSet;
 
 use freshet_governor::spend;
 
-use super::initials::{MAX_GAP, certain_initials, is_lone_letter, leading_initials, starts_word};
+use super::initials::{
+    MAX_GAP, WIDE_GAP, certain_initials, is_lone_letter, leading_initials, starts_word,
+};
 
 /// A token starts with a space only if accents follow it, which tells a mark from a token.
 const MARK: char = ' ';
@@ -21,7 +23,7 @@ const MARKING_NANOS: u64 = 200;
 pub(super) struct Initials {
     /// Where they start, and where they end.
     pub bytes: (usize, usize),
-    /// Where the next such letters start, if only periods and spaces come between.
+    /// Where the next such letters start, if only periods and white space come between.
     pub next: Option<usize>,
 }
 
@@ -35,7 +37,7 @@ pub(super) fn all_initials(text: &str) -> impl Iterator<Item = Initials> {
         }
         passed = start + certain_initials(&text[start..])?.len();
         let gap = text[passed..].bytes().take(MAX_GAP + ". ".len());
-        let next = passed + gap.take_while(|byte| b". ".contains(byte)).count();
+        let next = passed + gap.take_while(|byte| WIDE_GAP.contains(byte)).count();
         Some(Initials {
             bytes: (start, passed),
             next: is_lone_letter(&text[next..]).then_some(next),

@@ -70,7 +70,9 @@ impl Fragmenting {
                 return fragments;
             }
             Self::Sentence => uax29::sentence::tokenize(text, Default::default(), |end| {
-                if analysis.tokenizer != Tokenizer::Legal || !ends_in_abbreviation(&text[..end]) {
+                if analysis.tokenizer != Tokenizer::Legal
+                    || !ends_in_abbreviation(&text[..end], &text[end..])
+                {
                     cut_at(end);
                 }
                 true
@@ -83,29 +85,42 @@ impl Fragmenting {
     }
 }
 
-fn ends_in_abbreviation(text: &str) -> bool {
-    let Some(before) = text.trim_end_matches([' ', '\u{a0}']).strip_suffix('.') else {
+/// Whether the last period of `text`, which `rest` follows, ends no sentence.
+fn ends_in_abbreviation(text: &str, rest: &str) -> bool {
+    let is_space = |it: char| it.is_whitespace() && !LINE_BREAKS.contains(&it);
+    let Some(before) = text.trim_end_matches(is_space).strip_suffix('.') else {
         return false;
     };
     let start = before.ceil_char_boundary(before.len().saturating_sub(MAX_ENDING_BYTES));
     with_plain_characters(&before[start..], |ending| {
         let (stem, word) = ending.split_at(ending.trim_end_matches(char::is_alphanumeric).len());
-        is_initial(stem, word) || ABBREVIATIONS.iter().any(|known| known.eq_ignore_ascii_case(word))
+        is_initial(stem, word, rest)
+            || ABBREVIATIONS.iter().any(|known| known.eq_ignore_ascii_case(word))
     })
 }
 
 /// Whether `word`, which follows `stem`, is one letter that may stand for more. The last letter of
-/// `Nat'l` or `non-U` does, but not that of `tenant's`, `wasn't`, `AT&T` or `10-K`.
-fn is_initial(stem: &str, word: &str) -> bool {
+/// `Nat'l` or `non-U` does, but not that of `tenant's`, `wasn't`, `AT&T` or `10-K`, unless the
+/// `rest` of the text goes on with the name, as in `B&O. R. Co.`
+fn is_initial(stem: &str, word: &str, rest: &str) -> bool {
     let mut letters = word.chars();
     let (Some(letter), None) = (letters.next(), letters.next()) else { return false };
     let mut backwards = stem.chars().rev();
     let ends_longer_word = match (backwards.next(), backwards.next(), letter.to_ascii_lowercase()) {
         (Some('\''), Some(_), 's') => !starts_word(stem, word),
         (Some('\''), Some('n' | 'N'), 't') => true,
-        (Some('&'), Some(last), _) => last.is_alphanumeric(),
-        (Some('-' | '‐' | '–'), Some(last), _) => last.is_ascii_digit(),
+        (Some('&'), Some(last), _) => last.is_alphanumeric() && !continues_name(rest),
+        (Some('-' | '‐' | '–'), Some(last), _) => {
+            last.is_ascii_digit() && !continues_name(rest)
+        }
         _ => false,
     };
     (letter.is_ascii_alphabetic() || letter.is_uppercase()) && !ends_longer_word
+}
+
+/// Whether `text` starts with an initial, or with the short form of a kind of company.
+fn continues_name(text: &str) -> bool {
+    let (word, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_alphabetic).count());
+    let is_company = ["co", "corp", "inc", "ltd"].iter().any(|it| it.eq_ignore_ascii_case(word));
+    (word.len() == 1 || is_company) && rest.starts_with('.')
 }

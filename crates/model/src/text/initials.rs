@@ -48,6 +48,16 @@ const PARTIES: [&str; 28] = [
     "BV", "NV",
 ];
 
+/// Names that are joined across a line break even outside a citation. Other letters are not, since the
+/// second may be that of a heading, as in `Schedule A.` before `B. Payment`.
+const WRAPPED_NAMES: [&str; 16] = [
+    "US", "CFR", "UCC", "IRC", "NLRB", "SEC", "EEOC", "FTC", "FCC", "FDIC", "EPA", "IRS", "LLC",
+    "LLP", "SDNY", "EDNY",
+];
+
+/// What may stand between the letters of a citation or of such a name.
+pub(super) const WIDE_GAP: &[u8] = b". \t\r\n";
+
 /// The two or more initials that `text` starts with, from the first letter to the last.
 pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a str> {
     if !is_lone_letter(text) {
@@ -57,6 +67,11 @@ pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a st
     let mut end = 1;
     if let Some(cited) = between_numbers(before, text) {
         end = cited;
+    } else if let Some(wrapped) = wrapped_name(text) {
+        end = wrapped;
+        while let Some(next) = next_spaced(before, text, end).filter(|next| !starts_close(next)) {
+            end = next;
+        }
     } else if is_close(text, end) {
         while is_close(text, end) {
             end += ".X".len();
@@ -115,7 +130,9 @@ fn between_numbers(before: &str, text: &str) -> Option<usize> {
     }
     let mut end = 1;
     for _ in 0..MAX_CITED_LETTERS {
-        let rest = skip_gap(&text[end..], b". ");
+        // Letters without periods may be the cells of a table.
+        let gap = if text[end..].starts_with('.') { WIDE_GAP } else { b". " };
+        let rest = skip_gap(&text[end..], gap);
         if !is_lone_letter(rest) {
             let letters = &text[..end];
             let is_name = letters.contains('.') || !letters.contains(char::is_lowercase);
@@ -130,8 +147,26 @@ fn between_numbers(before: &str, text: &str) -> Option<usize> {
     None
 }
 
+/// The end of the [known name](WRAPPED_NAMES) that `text` starts with, if a line break or a tab is in it.
+fn wrapped_name(text: &str) -> Option<usize> {
+    let end_of = |name: &str| {
+        let mut end = 0;
+        for letter in name.bytes() {
+            let rest =
+                if end == 0 { text } else { skip_gap(text[end..].strip_prefix('.')?, WIDE_GAP) };
+            if !is_lone_letter(rest) || !rest.as_bytes()[0].eq_ignore_ascii_case(&letter) {
+                return None;
+            }
+            end = text.len() - rest.len() + 1;
+        }
+        let is_whole = text[end..].starts_with('.') && !is_close(text, end);
+        (is_whole && text[..end].contains(['\t', '\r', '\n'])).then_some(end)
+    };
+    WRAPPED_NAMES.into_iter().find_map(end_of)
+}
+
 fn follows_number(before: &str) -> bool {
-    let mut gap = before.bytes().rev().take(MAX_GAP + 1).skip_while(|byte| *byte == b' ');
+    let mut gap = before.bytes().rev().take(MAX_GAP + 1).skip_while(u8::is_ascii_whitespace);
     gap.next().is_some_and(|byte| byte.is_ascii_digit())
 }
 
@@ -280,8 +315,19 @@ pub(super) fn starts_word(before: &str, text: &str) -> bool {
     let Some(stem) = before.strip_suffix(APOSTROPHES) else {
         return !before.ends_with(char::is_alphanumeric);
     };
-    let is_possessive = stem.ends_with(['.', ')', ']']) && text.starts_with(['s', 'S']);
-    !stem.ends_with(char::is_alphanumeric) && !is_possessive
+    !stem.ends_with(char::is_alphanumeric) && !is_possessive(stem, text)
+}
+
+/// Whether `text`, which follows `stem` and an apostrophe, starts with the `s` of a possessive, as in
+/// `Inc.'s` or `Yahoo!'s`. Otherwise that mark opens a quotation.
+fn is_possessive(stem: &str, text: &str) -> bool {
+    if !text.starts_with(['s', 'S']) || is_close(text, 1) || stem.ends_with("..") {
+        return false;
+    }
+    let ends_search =
+        |it: &char| it.is_alphanumeric() || it.is_whitespace() || "([,:;-–—".contains(*it);
+    let last = stem.chars().rev().take(MAX_GAP).find(ends_search);
+    last.is_some_and(|it| it.is_alphanumeric() && !(it.is_lowercase() && text.starts_with('S')))
 }
 
 /// Whether `rest` makes a longer word of the letter before it, as in `O'Brien` or `X-ray`. A closing

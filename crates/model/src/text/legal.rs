@@ -42,32 +42,6 @@ pub(super) fn with_plain_characters<T>(text: &str, read: impl FnOnce(&str) -> T)
     read(&normalize_characters(text, Rewritten::blank(text, false)).text)
 }
 
-/// Spellings of a `phrase` with its possessives punctuated the other way, if it has any. The `s` of
-/// `the U.S.'s` is a word of its own, so that `U.S.` finds it, while `US's` is one word.
-pub(crate) fn other_possessives(phrase: &str) -> Vec<String> {
-    if !phrase.contains(['\'', '‘', '’', 'ʼ']) {
-        return Vec::new();
-    }
-    let phrase = LegalText::new(phrase, false, false);
-    let (mut joined, mut parted) = (String::new(), String::new());
-    for (place, piece) in phrase.as_str().split('\'').enumerate() {
-        if place > 0 {
-            if piece.starts_with(['s', 'S']) && ends_word(&piece[1..]) {
-                joined.truncate(joined.trim_end_matches(' ').len());
-                // Only a word in capitals may stand for initials.
-                let word = parted.rsplit(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
-                let are_initials = word.len() > 1 && word.bytes().all(|it| it.is_ascii_uppercase());
-                parted.extend((are_initials && piece.starts_with('s')).then_some(' '));
-            }
-            joined.push('\'');
-            parted.push('\'');
-        }
-        joined.push_str(piece);
-        parted.push_str(piece);
-    }
-    [joined, parted].into_iter().filter(|it| it != phrase.as_str()).collect()
-}
-
 /// A text after both steps of rewriting.
 pub(super) struct LegalText {
     characters: Rewritten,
@@ -160,7 +134,14 @@ fn normalize_characters(text: &str, mut out: Rewritten) -> Rewritten {
             '‘' | '’' | 'ʼ' => out.replace(source, ['\'']),
             // NFKC would make a footnote's number or a trade mark part of the word before it.
             '™' | '℠' | '¹' | '²' | '³' | '⁰' | '⁴'..='⁹' => {
-                out.replace(source, [' '])
+                // After a space, the apostrophe of a possessive would pass for a quotation mark.
+                let is_possessive = text[source.end..].starts_with(['\'', '’', 'ʼ']);
+                out.replace(source, [if is_possessive { '*' } else { ' ' }])
+            }
+            // It would also make `591⁄2` of `59½`.
+            '¼'..='¾' | '⅐'..='⅞' => {
+                let fraction = cluster.nfkc().map(|it| if it == '⁄' { '/' } else { it });
+                out.replace(source, [' '].into_iter().chain(fraction).chain([' ']))
             }
             _ if cluster.nfkc().eq(cluster.chars()) => out.text.push_str(cluster),
             _ => out.replace(source, cluster.nfkc()),

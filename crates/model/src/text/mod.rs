@@ -14,6 +14,7 @@ mod legal;
 mod matching;
 mod options;
 mod pattern;
+mod possessives;
 mod proximity;
 mod sigmas;
 
@@ -21,10 +22,11 @@ pub use self::analysis::{Analysis, Language, Position, Tokenizer};
 pub(crate) use self::doubts::Doubts;
 pub use self::fragments::Fragmenting;
 pub use self::initials::other_readings;
-pub(crate) use self::legal::{grows_by_more_than, other_possessives};
+pub(crate) use self::legal::grows_by_more_than;
 pub use self::matching::{TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};
 pub use self::pattern::{Fuzzy, Pattern};
+pub(crate) use self::possessives::Possessives;
 pub use self::proximity::{MAX_OPERANDS, Phrase, Proximity};
 
 #[cfg(test)]

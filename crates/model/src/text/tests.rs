@@ -338,6 +338,75 @@ fn the_v_of_a_caption_in_capitals_stays_apart_from_any_initials() {
 }
 
 #[test]
+fn an_s_after_punctuation_is_a_possessive_unless_it_begins_a_quotation() {
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    for owner in
+        ["“Tenant”’s", "\"Tenant\"'s", "Acme®’s", "Acme™’s", "ACME™’S", "Yahoo!'s", "x\u{301}'s"]
+    {
+        assert!(tokens(LEGAL, &format!("the {owner}. J. Doe")).contains(":j "), "{owner}");
+        let text = format!("It was the {owner}. Notice came.");
+        let sentences = Fragmenting::Sentence.divide(&text, &analysis, &mut Default::default());
+        assert_eq!(&text[sentences[sentences.len() - 1].clone()], "Notice came.");
+    }
+    for before in ["read . . .", "read …", "read…", "READ…", "read (a)", "said,“", "SO—", ""]
+    {
+        for initials in ["S.E.C.", "S. E. C."] {
+            let text = format!("{before}‘{initials} rules’");
+            assert!(tokens(LEGAL, &text).contains(":sec "), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_citation_or_a_known_name_is_one_word_across_a_line_break() {
+    for text in
+        ["42 U. S. C. § 1983", "29 C. F. R. 1630", "the U. S. courts", "N. L. R. B. v. Jones"]
+    {
+        for (at, _) in text.match_indices(' ') {
+            for gap in ["\n", "\r\n", " \n", "\t"] {
+                let wrapped = [&text[..at], gap, &text[at + 1..]].concat();
+                assert_eq!(tokens(LEGAL, &wrapped), tokens(LEGAL, text), "{wrapped:?}");
+            }
+        }
+    }
+    // Neither the letter of a heading nor a table's cell is an initial.
+    assert_eq!(tokens(LEGAL, "1\tY\tN\t2"), "0:1 1:y 2:n 3:2");
+    for text in ["Schedule A.\nB. Payment", "the U. S.\nC. Damages", "the U. S.\nA. Facts"] {
+        assert_eq!(tokens(LEGAL, text), tokens(LEGAL, &text.replace('\n', "; ")), "{text:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug initials_across_a_line_break")]
+fn any_initials_are_one_word_across_a_line_break() {
+    // These have the shape of a sentence's end and a heading, where they must stay apart.
+    let is_joined = tokens(LEGAL, "by J.\nP. Morgan") == tokens(LEGAL, "by J.P. Morgan");
+    assert!(is_joined, "known bug initials_across_a_line_break");
+}
+
+#[test]
+fn no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced() {
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    for name in [
+        "Roe v. Wade, 93 S. Ct. 705,",
+        "B&O. R. Co. v. Baugh",
+        "AT&T. Co. v. Smith",
+        "pre-1990-U. S. law",
+    ] {
+        for space in [". ", ".\u{202f}", ".\u{2009}", ".\u{2002}", ".\t"] {
+            let text = format!("The court in {} held so.", name.replace(". ", space));
+            let found = Fragmenting::Sentence.divide(&text, &analysis, &mut Default::default());
+            assert_eq!(found.len(), 1, "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_fraction_is_not_joined_to_the_number_before_it() {
+    assert_eq!(tokens(LEGAL, "age 59½ or ¾"), tokens(LEGAL, "age 59 1/2 or 3/4"));
+}
+
+#[test]
 fn no_token_is_taken_for_a_mark() {
     let setting = r#"{"tokenizer": "legal", "ascii_folding": true}"#;
     let analysis = TextOptions::parse(setting, None).unwrap().analysis();

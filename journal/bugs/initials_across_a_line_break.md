@@ -1,0 +1,26 @@
+# Under the legal tokenizer, a citation that wrapped between two initials was not found
+
+- **Status:** partly fixed
+- **Harm:** wrong answer
+- **Test:** `a_citation_or_a_known_name_is_one_word_across_a_line_break` in `crates/model/src/text/tests.rs`; `a_legal_query_finds_the_wrapped_text_that_it_was_copied_from` in `crates/api/tests/wire/filters.rs`
+- **Left:** Outside a citation, a line break or a tab still parts all initials but those of 16 common names, so `J.P. Morgan` misses a text that wraps after the `J.` So does a gap of over four characters, such as an indented line. `any_initials_are_one_word_across_a_line_break` is expected to fail.
+
+## How it showed
+
+An independent tester of the clients stored `42 U. S. C. § 1983` with a line break before the `C.`, as PDFs give it. Neither the phrase nor BM25 of `U.S.C.` found it.
+
+## Cause
+
+Only spaces counted as a gap between initials.
+
+## Fix
+
+Line breaks and tabs count too between a volume and a section or page, and inside known names such as `U. S.` and `N. L. R. B.` Such letters are [marked as in doubt](phrase_misses_its_text.md), so a token filter still finds them apart.
+
+## Cost
+
+The tokens change within version 6 of `legal` indexes, which no release had.
+
+## What failed
+
+No rule can finish this. A line that ends with `Schedule A.` before the heading `B. Payment` has the very shape of a wrapped `A. B. Payment`. To join them would hide `Schedule A` in most contracts that letter their headings.
