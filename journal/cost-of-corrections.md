@@ -123,7 +123,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
-| Time | The first listing that passes a name which an earlier build deleted takes one GET and one PUT for it. A deleted namespace's floor has 511 bytes | [unlisted_head](bugs/unlisted_head.md) |
+| Time | Each listing that passes a name which an earlier build deleted takes one GET for it. A deleted namespace's floor has 511 bytes | [unlisted_head](bugs/unlisted_head.md) |
 | Time | A write that creates a namespace takes eight round trips, or seven with a lease, where it took five. That was timed on one node at `9fc89dfd`, on a bucket that took exactly 300 ms | [The measurement](promise-checks.md#checked-by-hand-again) |
 | Time | Each change of the roster needs a read of its floor, which can make a failover one round trip longer | [old_roster](bugs/old_roster.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 273: 14 open, 21 partly fixed, 237 fixed, 1 refuted.
+There are 274: 14 open, 21 partly fixed, 238 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -201,6 +201,7 @@ There are 273: 14 open, 21 partly fixed, 237 fixed, 1 refuted.
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
+| [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
 | [long_scores_refused](long_scores_refused.md) | fixed | lost service | A ranking of eight million rows by times in nanoseconds got a 413 on a node of 1 GiB |

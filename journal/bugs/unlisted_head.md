@@ -19,14 +19,14 @@ A floor's size has the same parity. A name is left out only if both say that it 
 The write that creates a namespace waits for its floor.
 
 A floor that lost an odd number of bytes too still hid the namespace. So the floor of a deleted namespace now has exactly 511 bytes, and every other floor has fewer, so that none can be cut to that size.
-A floor of any other odd size is read. If it is an earlier build's sound floor, the listing saves it again in the new size.
+A floor of any other odd size is read. At first the listing also saved an earlier build's floor again in the new size, but [that made it wait for writes](listing_waits_for_floor_writes.md).
 
 Both cases that showed it now pass.
 
 ## Cost
 
 A namespace's first write takes one more round trip. Two listings, side by side, in place of one. Two GETs for each deleted name that has no floor, as those that an earlier build deleted.
-A deleted namespace's floor is about 350 bytes larger. The first listing that passes a floor in the earlier size takes one GET and one PUT for it.
+A deleted namespace's floor is about 350 bytes larger. Each listing that passes a floor in the earlier size takes one GET for it.
 
 ## What failed
 

@@ -132,17 +132,10 @@ impl Floor {
         floor.transpose().map_err(|error| unreadable(&key, error))
     }
 
-    /// Whether the floor is sound, and says that the namespace does not exist. If an earlier build wrote
-    /// it, it is saved again in [the size that shows this](DELETED_FLOOR_BYTES), to spare the next read.
+    /// Whether the floor is sound, and says that the namespace does not exist.
     pub(crate) async fn confirms_deletion(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
-        let key = paths::floor(name);
-        let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(false) };
-        let floor = Self::decode(&object.body, name).ok().filter(|floor| !floor.exists);
-        if let Some(floor) = floor.filter(|_| object.body.len() as u64 != DELETED_FLOOR_BYTES) {
-            // It says the same whether or not this is saved.
-            let _ = bucket.swap(&key, Some(&object.tag), floor.encode(name)).await;
-        }
-        Ok(floor.is_some())
+        let object = bucket.get(&paths::floor(name)).await.map_err(unreachable)?;
+        Ok(object.is_some_and(|it| Self::decode(&it.body, name).is_ok_and(|floor| !floor.exists)))
     }
 }
 

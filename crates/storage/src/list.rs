@@ -220,17 +220,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_floor_of_a_name_that_an_earlier_build_deleted_is_read_only_once() {
+    async fn names_that_an_earlier_build_deleted_are_passed_over_without_a_write() {
         let (store, bucket) = Scripted::new();
         let name = Name::new("gone").unwrap();
         store.plant(&paths::head(&name), "odd").await;
         store.plant(&paths::floor(&name), DELETED.encode_by_parity(&name)).await;
-        for is_read in [true, false] {
-            let listed = list(&store.host, &bucket, &[""], None, 10).await;
-            assert_eq!(listed.unwrap().names, []);
-            assert_eq!(store.gets.swap(0, Ordering::SeqCst) > 0, is_read);
-        }
-        assert_eq!(Floor::read(&bucket, &name).await, Ok(Some(DELETED)));
+        let listed = list(&store.host, &bucket, &[""], None, 10).await;
+        assert_eq!(listed.unwrap().names, []);
+        assert_eq!(store.puts.load(Ordering::SeqCst), 0);
     }
 
     #[tokio::test(start_paused = true)]
