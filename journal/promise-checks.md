@@ -159,6 +159,16 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `d792df98` | fourth | tight | 805968 | 52 | 72,921 | 18,980 | 9,237 | 13,342 | 59 | W7, D2 | none |
 | `d792df98` | fourth | starved | 271269 | 50 | 65,407 | 17,040 | 9,748 | 19,359 | 59 | W7, D2 | none |
 | `d792df98` | fourth | storm | 471688 | 105 | 70,494 | 17,408 | 5,271 | 19,679 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `ae91e24a` | fourth | tight --lease 1s | 501327 | 54 | 73,741 | 19,565 | 9,152 | 13,389 | 58 | B14, W7, D2 | none |
+| `ae91e24a` | fourth | keys --lease 1s | 538325 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `ae91e24a` | fourth | keys | 696017 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `ae91e24a` | fourth | default | 3465 | 50 | 72,237 | 19,905 | 10,530 | 12,129 | 58 | D1, D3, D4 | none |
+| `ae91e24a` | fourth | storm --lease 0 | 517758 | 80 | 67,412 | 16,766 | 4,909 | 19,538 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `ae91e24a` | fourth | long --lease 0 | 176636 | 9 | 56,336 | 14,171 | 84,540 | 16,554 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `ae91e24a` | fourth | starved --lease 1s | 647244 | 53 | 70,836 | 19,330 | 9,641 | 16,600 | 57 | B14, W7, D2 | B6 (1) |
+| `ae91e24a` | fourth | tight | 581741 | 49 | 69,899 | 18,422 | 9,573 | 13,271 | 59 | W7, D2 | none |
+| `ae91e24a` | fourth | storm --lease 1s | 902052 | 93 | 71,666 | 18,417 | 3,078 | 17,422 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `ae91e24a` | fourth | starved | 165985 | 43 | 61,007 | 15,995 | 8,033 | 21,716 | 59 | W7, D2 | none |
 
 <!-- end of runs -->
 
@@ -198,6 +208,7 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | B6, in `starved --pace 0.5` 275879 | A delete with no header went twice to a node that was cut off from its clients, and landed after its resend and a later write when the link came back. That is [plain_resend](bugs/plain_resend.md). |
 | W4, in `storm` 963299 | One late resend of a copy, sent five times, was given up as deadly a minute after its call had ended. Several nodes had been killed during that call. One witness was cut off when it ended, and all the others were killed within five seconds. By reading, that is what is left of [witness_misses_acquittal](bugs/witness_misses_acquittal.md). Nothing was applied twice. |
 | B6, in `long --lease 1s` 535194 and `storm --lease 1s` 970739 | In each, a write with no header was resent, and showed again after a later delete. That is [plain_resend](bugs/plain_resend.md). |
+| B6, in `starved --lease 1s` 647244 | A write with no header went to a node behind a lossy link. Its client hung up after 4 s and resent it through another node, and the first attempt showed after the next write, once the link had healed. That is [plain_resend](bugs/plain_resend.md). |
 
 The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c0564387` are of a release build. They ran at once on all 32 cores, beside other work, at a load of 110 to 240.
 L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.
@@ -277,6 +288,23 @@ The documents had some figures that passed for today's. These were measured on o
 | For a write that creates a namespace | 8 | 7 | 5 |
 
 Round trips are the request's time on a bucket that took exactly 300 ms.
+
+## Partial faults at `ae91e24a`
+
+The check always has four nodes, and cuts no link of an indexer by itself. Faults that it does not deal were staged on real processes, for 80 to 100 s each. These broke a promise.
+Each cost service until the fault ended. The causes are by reading.
+
+| Id | What happened | Why |
+|---|---|---|
+| L11, L9 | The indexers were cut off from the nodes, and evicted them all, again and again. Nearly all writes and about half of the queries got a 503. That happened in four of six runs with three nodes and two indexers, and in none of three with four nodes. With the indexers killed instead, nothing failed. | The detector knows no roles, so a side with no node can win a partition |
+| L11 | The link between the only two nodes was cut, or four were split in halves, while an indexer reached both sides. No node served every namespace, in four runs of four. | An indexer counts as a witness, but no detour goes through one |
+| L11 | With one link cut between two nodes, no namespace of one could be copied into a namespace of the other, in two runs of two. | Only clients' requests take detours |
+| L11 | With one link cut between a node and the only indexer, its namespace was not indexed, and then refused all writes. With two indexers it refused up to half at times. Each showed in two runs of two. | Jobs take no detour, and go to an indexer at random |
+| L12 | A node whose large packets to the bucket were dropped, or whose log entries were refused, stayed ready, and every write to its namespace failed, in four runs of four. | Any answered write, such as that of its pulse, shows its path to be sound |
+| L12 | A node whose large packets to its peers were dropped stayed ready, and every write and query through the others failed, in two runs of two. | Health goes by small pings, on a link of their own |
+
+A second checker, with a model of its own, raced up to five changes of every kind on one namespace beside queries, under the check's faults and random sets of cut links. Each of about 13,000 such bursts had a serial order.
+Values that were removed in 22 ways left the bucket by their deadline in ten runs of ten, each with a stop, a kill, a release or crowding just afterwards.
 
 ## Promises that are weaker than they were
 
