@@ -3,6 +3,7 @@
 //! Members form a ring, and each pings the next two. A peer that is silent, or refuses connections,
 //! is declared failed once a witness cannot reach it either, or after a longer wait if no witness
 //! answers. A peer that says it is cut off from the bucket is declared failed by those that are not.
+//! Indexers relay no requests, so a node also pings the next node, and no indexer clears one for it.
 //! Time during which we were stalled or cut off ourselves counts against nobody.
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use freshet_host::Instant;
 
 use crate::lease::Reach;
 use crate::stall::AdaptiveTimeout;
-use crate::{Incarnation, View};
+use crate::{Incarnation, Role, View};
 
 const WATCHED: usize = 2;
 /// Each suspect widens the watch, since those that it watched may have failed with it.
@@ -112,16 +113,21 @@ impl Detector {
     }
 
     /// The pings that are due. `random` picks the witnesses.
-    pub(crate) fn tick(&mut self, health: Health, random: u64) -> Vec<Ping> {
+    pub(crate) fn tick(&mut self, view: &View, health: Health, random: u64) -> Vec<Ping> {
         let now = health.now;
         let is_suspect = |peer: &Peer| peer.is_suspect(health);
         let suspects = self.peers.values().filter(|peer| is_suspect(peer)).count();
         let watched = &self.ring[..self.ring.len().min(WATCHED + WATCHED_PER_SUSPECT * suspects)];
+        // Indexers alone would not notice a node that has returned to a split, and it would evict the rest.
+        let is_node = |it| view.member(it).is_some_and(|member| member.role == Role::Node);
+        let next_node = self.ring.iter().copied().find(|it| is_node(*it));
+        let next_node = next_node.filter(|_| self.me.is_some_and(is_node));
         let (mut pings, mut accused) = (Vec::new(), Vec::new());
         for (&incarnation, peer) in &mut self.peers {
             let is_doubted = peer.watch.as_ref().is_some_and(|watch| watch.is_doubted);
             let is_suspect = is_suspect(peer);
-            if !is_doubted && !is_suspect && !watched.contains(&incarnation) {
+            let is_watched = watched.contains(&incarnation) || next_node == Some(incarnation);
+            if !is_doubted && !is_suspect && !is_watched {
                 peer.watch = None;
                 continue;
             }
@@ -137,16 +143,25 @@ impl Detector {
                 pings.push(Ping::Direct(incarnation));
             }
         }
-        let ping_indirectly =
-            |suspect| Ping::Indirect { suspect, witnesses: self.witnesses(health, random) };
+        let ping_indirectly = |suspect| {
+            let can_bridge = |it| self.me.is_some_and(|me| view.can_bridge(it, [me, suspect]));
+            Ping::Indirect { suspect, witnesses: self.witnesses(can_bridge, health, random) }
+        };
         pings.extend(accused.into_iter().map(ping_indirectly));
         pings
     }
 
-    fn witnesses(&self, health: Health, random: u64) -> Vec<Incarnation> {
+    /// Those that could clear the suspect come first. The others can only confirm that it has failed.
+    fn witnesses(
+        &self,
+        can_bridge: impl Fn(Incarnation) -> bool,
+        health: Health,
+        random: u64,
+    ) -> Vec<Incarnation> {
         let (before, after) = self.ring.split_at(random as usize % self.ring.len());
         let sound = after.iter().chain(before).filter(|it| !self.peers[it].is_suspect(health));
-        sound.take(WITNESSES).copied().collect()
+        let (bridges, others): (Vec<_>, Vec<_>) = sound.copied().partition(|it| can_bridge(*it));
+        bridges.into_iter().chain(others).take(WITNESSES).collect()
     }
 
     /// `peer` answered a ping sent at `sent`, saying whether it is cut off from the bucket.

@@ -10,7 +10,7 @@ use freshet_host::Instant;
 
 use crate::roster::Change;
 use crate::self_check::Verdict;
-use crate::{ClusterConfig, Incarnation, Member, Roster, RosterVersion};
+use crate::{ClusterConfig, Incarnation, Member, Role, Roster, RosterVersion};
 
 /// The wait before rejoining doubles with each short membership, up to `MAX_DOUBLINGS` times.
 const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
@@ -66,6 +66,10 @@ impl Membership {
 
     pub(crate) fn token(&self) -> u64 {
         self.token
+    }
+
+    pub(crate) fn role(&self) -> Role {
+        self.config.role
     }
 
     pub(crate) fn set_weight(&mut self, weight: u32) {

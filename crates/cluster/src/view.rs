@@ -67,6 +67,13 @@ fn quarantine(roster: &Roster) -> Duration {
 }
 
 impl View {
+    /// Whether `third` could carry calls between two members whose own link is cut. An indexer
+    /// carries none between nodes.
+    pub(crate) fn can_bridge(&self, third: Incarnation, ends: [Incarnation; 2]) -> bool {
+        let is_indexer = |it| self.member(it).is_some_and(|it| it.role == Role::Indexer);
+        !is_indexer(third) || ends.into_iter().any(is_indexer)
+    }
+
     /// The view of `roster`, which arrived by `now` and is newer than `previous`.
     pub(crate) fn new(
         previous: Option<&View>,

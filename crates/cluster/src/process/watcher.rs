@@ -18,7 +18,7 @@ use crate::detector::{Ping, WITNESS_WAIT};
 use crate::peer_clocks::{MAX_READING_AGE, RENEWAL_AGE};
 use crate::roster::Change;
 use crate::stall::TICK;
-use crate::{Incarnation, JoinError, Member, RosterVersion, Service};
+use crate::{Incarnation, JoinError, Member, Role, RosterVersion, Service};
 
 /// More than the largest cluster asks for at once; those refused swap for themselves.
 const MAX_DELEGATED: usize = 4096;
@@ -51,7 +51,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 next_look_ahead = now + LOOK_AHEAD_INTERVAL;
                 host.detach(roster_floor::look_ahead(shared.clone(), now));
             }
-            state.detector.tick(health, host.random())
+            state.detector.tick(&shared.view.load(), health, host.random())
         };
         pings.into_iter().for_each(|due| host.detach(send_ping(shared.clone(), due)));
         if host.timeout(TICK, shared.watcher_wanted.notified()).await.is_ok() {
@@ -137,7 +137,12 @@ pub(super) async fn rejoin(shared: Arc<Shared>) {
             shared.host.sleep(PING_LIMIT).await;
             continue;
         }
-        let members = &view.roster.members;
+        // A node that only indexers hear would be evicted again by the nodes that do not.
+        let mut members = Vec::from_iter(&view.roster.members);
+        let is_node = |member: &&Member| member.role == Role::Node;
+        if shared.lock().0.membership.role() == Role::Node && members.iter().any(is_node) {
+            members.retain(is_node);
+        }
         let first = shared.host.random() as usize % members.len().max(1);
         let chosen = members.iter().cycle().skip(first).take(REJOIN_PINGS.min(members.len()));
         let ping_one = async |member| (member, ping(&shared, member, WITNESS_WAIT).await);
@@ -218,12 +223,17 @@ async fn send_ping(shared: Arc<Shared>, due: Ping) {
 }
 
 /// The first reply counts: a witness that can reach the suspect is the quickest to say so.
+/// But it is no comfort that a witness reaches the suspect if no call can go that way.
 async fn ping_indirectly(shared: &Shared, suspect: Incarnation, witnesses: &[Incarnation]) {
     let (asked, request) = (shared.host.now(), Request::IndirectPing(suspect));
-    let mut replies: FuturesUnordered<_> =
-        witnesses.iter().map(|&witness| ask(shared, witness, &request, PING_LIMIT)).collect();
-    while let Some(reply) = replies.next().await {
-        if let Some(Reply::IndirectPong { was_reached }) = reply {
+    let view = shared.view.load_full();
+    let can_bridge = |witness| view.me.is_some_and(|me| view.can_bridge(witness, [me, suspect]));
+    let ask_one = async |witness| (witness, ask(shared, witness, &request, PING_LIMIT).await);
+    let mut replies: FuturesUnordered<_> = witnesses.iter().map(|&it| ask_one(it)).collect();
+    while let Some((witness, reply)) = replies.next().await {
+        if let Some(Reply::IndirectPong { was_reached }) = reply
+            && (!was_reached || can_bridge(witness))
+        {
             let (mut state, now) = shared.lock();
             state.detector.on_indirect_pong(suspect, was_reached, asked, now);
             return shared.watcher_wanted.notify_one();

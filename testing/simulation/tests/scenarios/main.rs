@@ -9,6 +9,7 @@ mod containment;
 mod copies;
 mod copy_sources;
 mod crowding;
+mod cut_links;
 mod damage;
 mod deadly_requests;
 mod followers;
