@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 275: 14 open, 21 partly fixed, 239 fixed, 1 refuted.
+There are 277: 14 open, 21 partly fixed, 241 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -184,6 +184,8 @@ There are 275: 14 open, 21 partly fixed, 239 fixed, 1 refuted.
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
 | [copy_of_unopened_source](copy_of_unopened_source.md) | fixed | lost service | A copy of a source whose head or log was damaged got a 503 for ever |
 | [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
+| [cut_link_stops_copies](cut_link_stops_copies.md) | fixed | lost service | One cut link between two nodes stopped every copy and branch between their namespaces |
+| [cut_link_stops_indexing](cut_link_stops_indexing.md) | fixed | lost service | One cut link between a node and an indexer stopped that node's indexing, and then its writes |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |

@@ -21,7 +21,7 @@ And each node pings the next node in the ring, even if two indexers come first. 
 
 No message has changed. In a rolling upgrade, an older node keeps the older rule, and one newer node is enough to evict.
 
-The first test was seen to fail without the fix. The second guards against evicting too much, and passed before it too.
+The first test was seen to fail without the fix. The second guards against evicting too much, and passed before it too. In both cases that showed it, one side now serves every request.
 
 ## Cost
 

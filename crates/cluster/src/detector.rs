@@ -18,7 +18,7 @@ use crate::{Incarnation, Role, View};
 const WATCHED: usize = 2;
 /// Each suspect widens the watch, since those that it watched may have failed with it.
 const WATCHED_PER_SUSPECT: usize = 4;
-const WITNESSES: usize = 3;
+pub(crate) const WITNESSES: usize = 3;
 const PING_INTERVAL: Duration = Duration::from_millis(150);
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 /// How long a witness waits for the suspect.

@@ -121,7 +121,18 @@ pub(crate) async fn ask(
     message: Message,
 ) -> Result<Reply, Error> {
     let body = envelope::encode(&message);
-    let reply = context.cluster.call(node, Service::Namespace, body).await.map_err(unavailable)?;
+    let reply = match message {
+        // Only the owner can answer these. For the others, another node or the bucket will do.
+        Message::Describe { .. } | Message::Hold(..) | Message::Visit(..) => {
+            context.cluster.call_by_any_way(node, Service::Namespace, body).await
+        }
+        _ => context.cluster.call(node, Service::Namespace, body).await,
+    };
+    // Clients are not told the transport's reasons, which name addresses inside the cluster.
+    let reply = reply.map_err(|error| {
+        tracing::debug!(%error, "a call to another node failed");
+        unavailable("another node cannot be reached")
+    })?;
     match envelope::decode(&reply).map_err(unavailable)? {
         Reply::Failed(reason) => Err(unavailable(reason)),
         reply => Ok(reply),

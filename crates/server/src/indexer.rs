@@ -47,6 +47,9 @@ impl Callee for IndexerNode {
         if self.cluster.view().me != Some(to) {
             return None;
         }
+        if let Some(reply) = self.cluster.pass_on(service, &body).await {
+            return Some(reply);
+        }
         match service {
             Service::Cluster => Some(self.cluster.handle(body).await),
             Service::Job => Some(self.indexer.handle(body).await),

@@ -400,6 +400,9 @@ impl Callee for Node {
             return (is_probe && view.own_incarnations.contains(&to)).then(Bytes::new);
         }
         drop(view);
+        if let Some(reply) = self.cluster().pass_on(service, &body).await {
+            return Some(reply);
+        }
         match service {
             Service::Forward => self.answer_router(to, body).await,
             Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),

@@ -8,6 +8,7 @@ mod absence;
 mod adoption;
 mod bootstrap;
 mod challenge;
+mod detour;
 mod inquiry;
 mod locality;
 mod messages;
@@ -41,7 +42,7 @@ use self::state::{Shared, Trust};
 use crate::peer_clocks::MAX_READING_AGE;
 use crate::{
     CallError, ClusterConfig, Incarnation, JoinError, LastPause, Member, NoProof, RosterVersion,
-    Service, Standing, Transport, View,
+    Service, Transport, View,
 };
 
 /// A process that cannot join within this time gives up.
@@ -51,11 +52,6 @@ const CHANGE_LIMIT: Duration = Duration::from_secs(5);
 /// Requests are held through a shorter loss of the bucket. Through a longer one they would pile up.
 const OUTAGE_AFTER: Duration = Duration::from_secs(3);
 const OUTAGE_CHECK: Duration = Duration::from_millis(500);
-/// How long a call waits for a roster that is new enough to show its callee.
-const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
-/// A callee that was evicted may be alive and about to reply. Hanging up at once would turn its
-/// definite answer to a write into an unknown outcome. Its successor must wait longer in any case.
-const MAX_WAIT_AFTER_EVICTION: Duration = Duration::from_millis(100);
 
 /// This process's membership. Cheap to clone; its tasks end with the last clone.
 #[derive(Clone)]
@@ -323,21 +319,23 @@ impl Cluster {
         service: Service,
         body: Bytes,
     ) -> Result<Bytes, CallError> {
-        let shared = &self.shared;
-        if self.view().standing(to) == Standing::Unseen {
-            shared.expect(to.admitted);
-            let seen = shared.view_where(|view| view.standing(to) != Standing::Unseen);
-            let _ = shared.host.timeout(UNSEEN_LIMIT, seen).await;
-        }
-        let evicted = async {
-            shared.view_where(|view| view.member(to).is_none()).await;
-            shared.host.sleep(MAX_WAIT_AFTER_EVICTION).await;
-        };
-        tokio::select! {
-            biased;
-            reply = shared.send(to, service, body) => reply,
-            () = evicted => Err(CallError::NoReply("it was evicted".into())),
-        }
+        self.shared.call(to, service, body).await
+    }
+
+    /// As [`Self::call`], but through a third member if an earlier call went unanswered, and only
+    /// others reach the callee. For [`Service::Namespace`] and [`Service::Job`].
+    pub async fn call_by_any_way(
+        &self,
+        to: Incarnation,
+        service: Service,
+        body: Bytes,
+    ) -> Result<Bytes, CallError> {
+        detour::call(&self.shared, to, service, body).await
+    }
+
+    /// Passes a call on, if `body` asks for that, and gives the reply for its sender.
+    pub async fn pass_on(&self, service: Service, body: &[u8]) -> Option<Bytes> {
+        detour::pass_on(&self.shared, service, body).await
     }
 
     /// Calls the address of a node that has left the roster, to learn whether its process still runs.

@@ -32,6 +32,11 @@ const MIN_STALL: Duration = Duration::from_millis(10);
 /// A process that has missed its pulse for this long counts as cut off, so that sound peers evict it.
 /// Peers that were led to the same copy have noticed by then, and leave the copy's roster alone.
 const CUT_OFF_WITHOUT_PULSE: Duration = Duration::from_secs(3);
+/// How long a call waits for a roster that is new enough to show its callee.
+const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
+/// A callee that was evicted may be alive and about to reply. Hanging up at once would turn its
+/// definite answer to a write into an unknown outcome. Its successor must wait longer in any case.
+const MAX_WAIT_AFTER_EVICTION: Duration = Duration::from_millis(100);
 
 pub(super) struct Shared {
     pub(super) host: Host,
@@ -51,6 +56,8 @@ pub(super) struct Shared {
     /// See [`crate::Cluster::blind_spots`].
     pub(super) blind_spots: AtomicU64,
     pub(super) raising_floor: AsyncMutex<()>,
+    /// The members that have left a call unanswered, so that the next may need a [detour](super::detour).
+    pub(super) unanswered: Mutex<BTreeSet<Incarnation>>,
     /// Wakes all who wait for a roster read to be answered.
     pub(super) answered: Notify,
     pub(super) reader_wanted: Notify,
@@ -182,6 +189,7 @@ impl Shared {
             clearance: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
             blind_spots: AtomicU64::new(0),
             raising_floor: AsyncMutex::default(),
+            unanswered: Mutex::default(),
             state: Mutex::new(state),
             views: watch::Sender::new(view.clone()),
             view: ArcSwap::new(view),
@@ -354,6 +362,29 @@ impl Shared {
     pub(super) async fn view_where(&self, test: impl Fn(&View) -> bool) {
         // We hold the sender, so the channel cannot close.
         let _ = self.views.subscribe().wait_for(|view| test(view)).await;
+    }
+
+    /// See [`crate::Cluster::call`].
+    pub(super) async fn call(
+        &self,
+        to: Incarnation,
+        service: Service,
+        body: Bytes,
+    ) -> Result<Bytes, CallError> {
+        if self.view.load().standing(to) == Standing::Unseen {
+            self.expect(to.admitted);
+            let seen = self.view_where(|view| view.standing(to) != Standing::Unseen);
+            let _ = self.host.timeout(UNSEEN_LIMIT, seen).await;
+        }
+        let evicted = async {
+            self.view_where(|view| view.member(to).is_none()).await;
+            self.host.sleep(MAX_WAIT_AFTER_EVICTION).await;
+        };
+        tokio::select! {
+            biased;
+            reply = self.send(to, service, body) => reply,
+            () = evicted => Err(CallError::NoReply("it was evicted".into())),
+        }
     }
 
     /// One call to a member, whose failure makes us watch it.

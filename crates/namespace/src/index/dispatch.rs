@@ -109,11 +109,16 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Erro
         return Err(unavailable("a smaller indexer has joined since the job was planned"));
     }
     let indexer = indexer.incarnation;
-    let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;
+    let reply =
+        context.cluster.call_by_any_way(indexer, Service::Job, envelope::encode(&job)).await;
     let reply = reply.map_err(|error| match error {
         // A process that dies breaks its links at once. One that is evicted first is only out of reach.
         CallError::NoReply(_) if context.cluster.view().member(indexer).is_some() => lost_job(),
-        _ => unavailable(error),
+        // A copy's client may be told this, and the transport's reasons name addresses inside the cluster.
+        _ => {
+            tracing::debug!(%error, "a call to an indexer failed");
+            unavailable("an indexer cannot be reached")
+        }
     })?;
     let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;
     Ok(result?)

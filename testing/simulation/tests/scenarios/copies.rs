@@ -88,7 +88,7 @@ impl<'a> Stalled<'a> {
     }
 
     /// Rewrites all of the source again and again, for longer than its purge deadline.
-    async fn churn(&self) {
+    pub async fn churn(&self) {
         let end = self.client.fleet.world.now() + STALL;
         while self.client.fleet.world.now() < end {
             self.client.perform(NAME, upsert(self.client, 0..20, 2)).await;

@@ -48,3 +48,48 @@ fn a_cut_link_that_a_node_bridges_evicts_nobody_however_many_indexers_there_are(
         assert_eq!(version(), before);
     });
 }
+
+#[test]
+fn a_copy_goes_around_a_cut_link_between_its_two_owners() {
+    tell(copies::adjust, async |client| {
+        let (owner, _) = create(client).await;
+        let (name, node) = copies::choose_destination(client);
+        let (_cut, copy) = (sever(client, owner, node), copies::copy());
+        // Nothing shows that the link is cut until a call has been lost on it.
+        let attempt = || client.attempt(node, &name, &copy, Some(copies::KEY), ms(30_000));
+        let attempts = [attempt().await, attempt().await];
+        assert_eq!(attempts[1], Attempt::Answered(Answer::Yes), "{attempts:?}");
+        assert_eq!(client.fleet.holders(NAME), [owner]);
+    });
+}
+
+#[test]
+fn a_long_copy_keeps_its_hold_when_the_link_to_its_source_is_cut() {
+    tell(copies::adjust, async |client| {
+        let (stalled, stall) = copies::Stalled::begin(client, Some(copies::KEY)).await;
+        let _cut = sever(client, client.fleet.holders(NAME)[0], stalled.node);
+        stalled.churn().await;
+        drop(stall);
+        assert_eq!(stalled.finish(Some(copies::KEY)).await, stalled.rows);
+    });
+}
+
+#[test]
+fn jobs_go_around_a_cut_link_between_an_owner_and_an_indexer() {
+    for (nodes, indexers) in [(3, 1), (3, 2), (1, 2)] {
+        let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (nodes, indexers);
+        tell(adjust, async |client| {
+            let ((owner, _), world) = (create(client).await, &client.fleet.world);
+            let _cut = sever(client, owner, nodes);
+            let mut slow_rounds = 0;
+            for round in 0..12 {
+                client.perform(NAME, upsert(client, [round], round)).await;
+                let began = world.now();
+                client.await_index(NAME).await;
+                slow_rounds += u32::from(world.now() - began > ms(10_000));
+            }
+            // Nothing shows that the link is cut until a job has been lost on it.
+            assert!(slow_rounds <= 1, "{slow_rounds} rounds waited for a lost job");
+        });
+    }
+}
