@@ -392,6 +392,9 @@ fn no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced() {
         "B&O. R. Co. v. Baugh",
         "AT&T. Co. v. Smith",
         "pre-1990-U. S. law",
+        "Def's. Ex. 4",
+        "Pl.’s. Mot. 4",
+        "Def. Ex. 4",
     ] {
         for space in [". ", ".\u{202f}", ".\u{2009}", ".\u{2002}", ".\t"] {
             let text = format!("The court in {} held so.", name.replace(". ", space));
