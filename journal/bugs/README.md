@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 277: 14 open, 21 partly fixed, 241 fixed, 1 refuted.
+There are 279: 16 open, 21 partly fixed, 241 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -30,6 +30,8 @@ There are 277: 14 open, 21 partly fixed, 241 fixed, 1 refuted.
 | [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [pings_hide_black_hole](pings_hide_black_hole.md) | open | lost service | A node that can exchange only small packets with its peers keeps its namespaces |
+| [pulse_hides_failing_log](pulse_hides_failing_log.md) | open | lost service | A node whose small requests to the bucket succeed never gives way, though its log cannot be written |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | open | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |

@@ -24,6 +24,8 @@ use super::{Phase, Step, World, ms};
 const LONGEST_HOLD_UP: Duration = ms(4_000);
 /// The longest after its call has failed that a write is delivered.
 const MAX_LATENESS_MS: u64 = 2_000;
+/// The most that gets through a path which drops large packets.
+const SMALL_PACKET_BYTES: usize = 1_400;
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,6 +66,8 @@ pub struct Network {
     delays: Mutex<Delays>,
     /// Callers and callees between which no connection can be made.
     broken_links: Mutex<Vec<(usize, usize)>>,
+    /// The processes that can exchange only small packets with their peers.
+    black_holes: Mutex<Vec<usize>>,
     /// The last call that had a successor prepare for a handover.
     last_preparation: Mutex<Option<(Member, Secret, Bytes)>>,
 }
@@ -111,6 +115,19 @@ impl Network {
     /// Sets the chance that a message is held up for long, and that a connection is reset.
     pub fn set_trouble(&self, chance: f64) {
         *self.trouble.lock() = chance;
+    }
+
+    /// From now on no large call or reply passes between `address` and its peers, as with a wrong MTU.
+    pub fn drop_large_packets(&self, address: usize) {
+        self.black_holes.lock().push(address);
+    }
+
+    /// Never completes if `message` is too large for either of its `ends`.
+    async fn fit_through(&self, ends: [usize; 2], message: &[u8]) {
+        let is_narrow = ends.iter().any(|end| self.black_holes.lock().contains(end));
+        if is_narrow && message.len() > SMALL_PACKET_BYTES {
+            std::future::pending().await
+        }
     }
 
     /// The address of the node that was last asked to prepare for a handover.
@@ -309,7 +326,10 @@ impl Transport for Dialer {
             });
             return Err(CallError::NoReply("connection reset".into()));
         }
+        let (network, ends) = (&self.world.network, [self.address, address]);
+        network.fit_through(ends, &sent).await;
         let reply = self.world.exchange(from, to, accept).await?;
+        network.fit_through(ends, reply.as_deref().unwrap_or_default()).await;
         if service == Service::Job {
             sleep(self.extra_job_time(&sent)).await;
         }

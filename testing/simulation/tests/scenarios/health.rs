@@ -188,3 +188,61 @@ fn a_node_on_probation_is_ready_once_it_is_the_last() {
         },
     );
 }
+
+/// Whether one of the large writes that are sent through `node` for a minute is acknowledged.
+async fn takes_a_large_write(client: &Client, node: usize) -> bool {
+    let (world, began) = (&client.fleet.world, client.fleet.world.now());
+    while world.now() - began < ms(60_000) {
+        let attempt = client.try_once(node, NAME, upsert(client, 0..100, 1), ms(3_000)).await;
+        if matches!(attempt, Attempt::Answered(_)) {
+            return true;
+        }
+        sleep(ms(200)).await;
+    }
+    false
+}
+
+/// Whether writes through another node come back while the owner suffers from a `fault`.
+fn owner_gives_way<Guard>(fault: impl FnOnce(&Client, usize) -> Guard) -> bool {
+    let told = world::run(0, async |world| {
+        let client = Client::new(Fleet::launch(&world, Plan::default()));
+        client.fleet.settle().await;
+        let (owner, other) = create(&client).await;
+        assert!(takes_a_large_write(&client, other).await);
+        let _fault = fault(&client, owner);
+        takes_a_large_write(&client, other).await
+    });
+    told.unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known bug pulse_hides_failing_log")]
+fn a_node_that_alone_cannot_write_its_log_gives_way() {
+    assert!(owner_gives_way(|client, owner| client.fleet.world.refuse_all_but_the_roster(owner)));
+    let gives_way = owner_gives_way(|client, owner| client.fleet.world.refuse_appends(owner));
+    assert!(gives_way, "known bug pulse_hides_failing_log");
+}
+
+/// The nodes that have nothing to write cannot know that they share the trouble.
+#[test]
+fn nobody_gives_way_when_the_bucket_refuses_every_nodes_log_entries() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (_, other)) = (&client.fleet, create(client).await);
+            let version = fleet.world.storage.roster().unwrap().version;
+            let _refusals = Vec::from_iter((0..3).map(|node| fleet.world.refuse_appends(node)));
+            assert!(!takes_a_large_write(client, other).await);
+            assert_eq!(fleet.world.storage.roster().unwrap().version, version);
+            assert!((0..3).all(|node| is_ready(client, node)));
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug pings_hide_black_hole")]
+fn a_node_that_can_exchange_only_small_packets_with_its_peers_gives_way() {
+    let gives_way =
+        owner_gives_way(|client, owner| client.fleet.world.network.drop_large_packets(owner));
+    assert!(gives_way, "known bug pings_hide_black_hole");
+}
