@@ -641,3 +641,66 @@ fn a_successors_seal_in_that_slot_is_no_sign_of_an_old_head() {
         },
     );
 }
+
+/// The guide's steps for the copy, in which the wrong head stays.
+async fn clear_the_copy(rig: &Rig) {
+    rig.replace(FLOOR, None);
+    for _ in 0..20 {
+        let (damage, keys) = (rig.damage().await, rig.keys("namespaces/"));
+        let Some(first) = damage.first() else { return };
+        let is_of_other_history = |it: &&String| it.contains("rules out") || it.contains("another");
+        let is_named =
+            |key: &&String| damage.iter().filter(is_of_other_history).any(|it| it.contains(*key));
+        let mut unwanted = Vec::from_iter(keys.iter().filter(is_named));
+        if unwanted.is_empty() {
+            let (entry, _) = first.split_once(": the object is missing").expect(first);
+            let (epoch, _) = entry.rsplit_once('/').unwrap();
+            let is_seal =
+                |key: &&String| rig.world.storage.read(key).unwrap().len() as u64 == SEAL_BYTES;
+            let mut later =
+                keys.iter().filter(|key| key.starts_with(epoch) && key.as_str() > entry);
+            unwanted.push(later.find(is_seal).expect(first));
+        }
+        unwanted.into_iter().for_each(|key| drop(rig.replace(key, None)));
+    }
+    panic!("the steps never end");
+}
+
+/// The true history has left a seal, and perhaps entries, in the epoch that the wrong head uses again.
+#[test]
+fn the_guide_gets_back_writes_from_an_epoch_that_the_true_history_sealed() {
+    for left_entries in [0, 2, 3] {
+        tell_afresh(async |rig| {
+            rig.write(NAME, &[1], &[]).await;
+            rig.index(NAME).await;
+            rig.fleet.stop(NODE).await;
+            rig.kill_all_and_let_requests_land().await;
+            let older = rig.objects();
+            for ids in [2..7, 7..8] {
+                rig.restart_node().await;
+                rig.append(NAME, ids).await;
+            }
+            rig.kill_all_and_let_requests_land().await;
+            // It is as if the first entries had been indexed and collected.
+            for place in 0..5 - left_entries {
+                assert!(rig.replace(&slot(NAME, 2, place), None).is_some());
+            }
+            rig.replace(&slot(NAME, 3, 0), None);
+            for key in [HEAD, FLOOR] {
+                rig.replace(key, Some(older[key].clone()));
+            }
+            let unswept = rig.world.refuse_listings(NODE);
+            rig.restart_node().await;
+            rig.append(NAME, 100..102).await;
+            let last_seen = rig.rows(NAME).await;
+            rig.kill_all_and_let_requests_land().await;
+            drop(unswept);
+
+            assert!(rig.damage().await.iter().any(|it| it.contains(&slot(NAME, 2, 2))));
+            clear_the_copy(rig).await;
+            rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            assert_eq!(rig.rows(NAME).await, Ok(last_seen.unwrap()));
+        });
+    }
+}
