@@ -14,6 +14,7 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use serde_json::Value;
+use tokio::time::{Instant, timeout_at};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -29,6 +30,7 @@ pub struct Client {
     url: String,
     headers: Vec<(String, String)>,
     timeout: Duration,
+    allows_long_downloads: bool,
 }
 
 /// A reply of any status.
@@ -90,7 +92,13 @@ impl Client {
         let pool =
             hyper_util::client::legacy::Client::builder(TokioExecutor::new()).build(connector);
         let headers = vec![("content-type".into(), "application/json".into())];
-        Self { pool, url: url.to_owned(), headers, timeout: DEFAULT_TIMEOUT }
+        Self {
+            pool,
+            url: url.to_owned(),
+            headers,
+            timeout: DEFAULT_TIMEOUT,
+            allows_long_downloads: false,
+        }
     }
 
     /// Also sends this header with each request.
@@ -104,6 +112,11 @@ impl Client {
         Self { timeout, ..self }
     }
 
+    /// Counts the timeout anew from each piece of a reply's body, so that only a stall ends a download.
+    pub fn allowing_long_downloads(self) -> Self {
+        Self { allows_long_downloads: true, ..self }
+    }
+
     /// An error means that no whole reply came, so a write may or may not have been applied.
     pub async fn send(&self, method: &str, path: &str, body: impl Into<Bytes>) -> Result<Reply> {
         let url = format!("{}{path}", self.url);
@@ -112,13 +125,25 @@ impl Client {
             request = request.header(name, value);
         }
         let exchange = async {
-            let response = self.pool.request(request.body(Full::new(body.into()))?).await?;
-            let (head, body) = response.into_parts();
-            let body = body.collect().await?.to_bytes();
-            anyhow::Ok(Reply { status: head.status.as_u16(), headers: head.headers, body })
+            let mut deadline = Instant::now() + self.timeout;
+            let response = self.pool.request(request.body(Full::new(body.into()))?);
+            let response = timeout_at(deadline, response).await.context("timed out")??;
+            let ((head, mut pieces), mut body) = (response.into_parts(), Vec::new());
+            while let Some(piece) =
+                timeout_at(deadline, pieces.frame()).await.context("timed out")?
+            {
+                body.extend_from_slice(&piece?.into_data().unwrap_or_default());
+                if self.allows_long_downloads {
+                    deadline = Instant::now() + self.timeout;
+                }
+            }
+            anyhow::Ok(Reply {
+                status: head.status.as_u16(),
+                headers: head.headers,
+                body: body.into(),
+            })
         };
-        let outcome = tokio::time::timeout(self.timeout, exchange).await;
-        outcome.context("timed out").flatten().with_context(|| format!("{method} {url}"))
+        exchange.await.with_context(|| format!("{method} {url}"))
     }
 
     /// A GET.

@@ -19,6 +19,9 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from
 /// A node remembers a write's key for five minutes, and may hold an attempt for half a minute.
 const MAX_DOUBT: Duration = Duration::from_secs(240);
 
+/// The slowest pace at which a node takes a body.
+const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
+
 /// The flags that say where a cluster is.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -59,6 +62,7 @@ impl Connection {
         let mut client = Client::trusting(url, self.ca_certificate.as_deref())?;
         // A wrong address or certificate would otherwise be waited out like an outage.
         client.get("/livez").await.with_context(|| format!("cannot reach {url}"))?;
+        client = client.allowing_long_downloads();
         if let Some(key) = &self.api_key {
             client = client.with_header("authorization", &format!("Bearer {}", key.trim()));
         }
@@ -96,7 +100,11 @@ impl Remote {
         let in_doubt = AtomicU64::new(0);
         let attempt = async || {
             let count = in_doubt.load(Relaxed).to_string();
-            let client = client.clone().with_header("x-stainless-retry-count", &count);
+            let mut client = client.clone().with_header("x-stainless-retry-count", &count);
+            // An attempt that follows one in doubt gets no longer, or it could outlast their key.
+            if in_doubt.load(Relaxed) == 0 {
+                client = client.with_timeout(time_to_send(body.len()));
+            }
             let reply = client.send("POST", &path, body.clone()).await;
             in_doubt
                 .fetch_add(u64::from(!reply.as_ref().is_ok_and(|it| it.status == 429)), Relaxed);
@@ -125,6 +133,11 @@ impl Remote {
         })
         .await
     }
+}
+
+/// The usual minute, or more for a body that may need it. Time is left for a resend.
+fn time_to_send(bytes: usize) -> Duration {
+    Duration::from_secs((25 + bytes as u64 / MIN_BYTES_PER_SECOND).clamp(60, 180))
 }
 
 /// Makes attempts until one has a final answer. Once one may have been applied, it goes on for no
@@ -183,7 +196,44 @@ fn refusal(reply: &Reply) -> anyhow::Error {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
     use super::*;
+
+    /// Answers each request with 70 bytes, of which it sends `sent`, ten a second. `/livez` gets none.
+    #[allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
+    async fn download_slowly(sent: usize) -> Result<Reply> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let url = format!("http://{}", listener.local_addr()?);
+        tokio::spawn(async move {
+            let mut held = Vec::new();
+            for length in [0, 70] {
+                let mut lines = BufReader::new(listener.accept().await?.0).lines();
+                while lines.next_line().await?.is_some_and(|line| !line.is_empty()) {}
+                let mut link = lines.into_inner();
+                let head = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length:";
+                link.write_all(format!("{head} {length}\r\n\r\n").as_bytes()).await?;
+                for _ in 0..sent.min(length) {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    link.write_all(b" ").await?;
+                }
+                held.push(link);
+            }
+            std::future::pending::<Result<()>>().await
+        });
+        let connection = Connection { url, api_key: None, ca_certificate: None, patience: 0 };
+        let mut remote = connection.open().await?;
+        remote.client = remote.client.with_timeout(Duration::from_secs(5));
+        remote.get("/page").await
+    }
+
+    #[tokio::test]
+    async fn a_download_may_outlast_the_timeout_unless_it_stalls() {
+        let (steady, stalled) = tokio::join!(download_slowly(70), download_slowly(3));
+        assert_eq!(steady.unwrap().body.len(), 70);
+        assert!(format!("{:#}", stalled.unwrap_err()).contains("timed out"));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_write_in_doubt_is_not_resent_once_its_key_may_be_forgotten() {

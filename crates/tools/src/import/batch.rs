@@ -28,7 +28,8 @@ pub(super) struct Batch {
     pub rows: Vec<String>,
     /// Each id as JSON, and the place of its row.
     places: HashMap<String, usize>,
-    bytes: u64,
+    /// Of the rows, including those that were replaced.
+    pub bytes: u64,
 }
 
 impl Batch {
