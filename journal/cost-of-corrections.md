@@ -152,6 +152,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Protocol | Clients get a 422 for another request under a used key, a 400 for a condition that would be ignored, and a 413 for what can never fit | [reused_key](bugs/reused_key.md), [condition_beside_filter](bugs/condition_beside_filter.md), [too_large_gets_429](bugs/too_large_gets_429.md) |
 | Availability | The asynchronous Python SDK needs a key to delete one name twice in five minutes. Forwarded requests have a new optional field | [async_delete_applied_twice](bugs/async_delete_applied_twice.md) |
 | Availability | An import stops, and says where to go on, if two nodes die while they have one of its batches | [import_resend_passes_the_gap](bugs/import_resend_passes_the_gap.md) |
+| Availability | An import of CSV needs `--schema` for a number such as `12.50`, even if the namespace has the attribute | [import_second_csv_changes_values](bugs/import_second_csv_changes_values.md) |
 | Limit | Without a lease, about 55 busy nodes on S3 (an estimate, from 5,500 reads a second of one key) | [frozen_clock](bugs/frozen_clock.md) |
 | Limit | 11,000 SDK writes a second in a namespace, and about 4,000 for a key on a node of 1 GiB | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [receipts_fill_memory](bugs/receipts_fill_memory.md) |
 | Limit | For five minutes after a takeover, receipts can take a whole pool beside those that were inherited, until memory is tight | [inherited_receipts_crowd](bugs/inherited_receipts_crowd.md) |

@@ -247,3 +247,36 @@ async fn an_import_takes_no_page_of_a_load_balancer_for_a_nodes_answer() {
     balancer.forge("/metadata", Forgery { status: 404, headers: "", body: "No such page" });
     tool_with_input(&cluster, &line, r#"{"id":1}"#).await.failed("HTTP 404");
 }
+
+/// The namespace's type may be only what an earlier import guessed.
+#[tokio::test]
+async fn a_second_csv_file_must_declare_its_respelt_numbers_too() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let import = async |rows: &str, flags: &str| {
+        let path = save(&folder, "part.csv", format!("id,n,whole,text\n{rows}\n"));
+        tool(&cluster, &format!("import parts {path}{flags}")).await
+    };
+    import("1,1.1,1,a", "").await.ok();
+    import("2,12.50,2,b", "").await.failed("12.50");
+    import("2,12.50,2,b", r#" --schema {"n":{"filterable":true}}"#).await.failed("12.50");
+    import("2,1.5,12E3,b", "").await.failed("12E3");
+    assert_eq!(exported(&cluster, "parts").await.1.len(), 1);
+
+    import("2,12.50,2,1.10", r#" --schema {"n":"float"}"#).await.ok();
+    let expected = json!({"id": 2, "n": 12.5, "whole": 2, "text": "1.10"});
+    assert_eq!(exported(&cluster, "parts").await.1[1], expected);
+}
+
+#[tokio::test]
+async fn the_flag_for_the_metric_leaves_the_recall_target_alone() {
+    let cluster = Cluster::start(1, &[]).await;
+    let schema = |metric: &str| {
+        let ann = json!({"distance_metric": metric, "recall_target": 0.98});
+        json!({"type": "[2]f32", "ann": ann})
+    };
+    let line = json!({"$schema": {"vector": schema("euclidean_squared")}});
+    let file = format!("{line}\n{}\n", json!({"id": 1, "vector": [1, 2]}));
+    tool_with_input(&cluster, "import kept - --metric cosine_distance", &file).await.ok();
+    let (found, _) = exported(&cluster, "kept").await;
+    assert_eq!(found["vector"]["ann"], schema("cosine_distance")["ann"]);
+}

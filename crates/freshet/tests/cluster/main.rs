@@ -36,6 +36,7 @@ mod revocation;
 mod server;
 mod serving;
 mod settings;
+mod slow_link;
 mod status_command;
 mod table;
 mod text_index;

@@ -10,7 +10,7 @@ mod types;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use freshet_model::Name;
@@ -23,7 +23,10 @@ use self::batch::{Batch, Batcher, Ids};
 use self::preamble::{Preamble, overlay, parse_schema};
 use crate::progress;
 use crate::remote::{Connection, Remote, accepted};
-use crate::source::{Declarations, Format, Input, Record, Source};
+use crate::source::{Declarations, Declared, Format, Input, Record, Source};
+
+/// A node allows any body this long. Batches that share a narrow link for longer could all be refused.
+const TIME_IN_FLIGHT: Duration = Duration::from_secs(15);
 
 /// The flags of `freshet import`.
 #[derive(clap::Args)]
@@ -62,8 +65,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let metadata = remote.metadata(&arguments.namespace).await?.unwrap_or_default();
         let existing = metadata["schema"].as_object().cloned().unwrap_or_default();
         let (preamble, batches) = start_reading(&arguments, &existing, &bar)?;
+        let (in_flight, window_bytes, done_rows) = Default::default();
         let mut sender =
-            Sender { remote, arguments: &arguments, bar, in_flight: VecDeque::new(), done_rows: 0 };
+            Sender { remote, arguments: &arguments, bar, in_flight, window_bytes, done_rows };
         let sent = sender.send_all(preamble, batches).await;
         sender.bar.finish_and_clear();
         let (done, resends) = (sender.done_rows, sender.remote.resends());
@@ -91,10 +95,12 @@ fn start_reading(
 ) -> Result<(Preamble, mpsc::Receiver<Result<Batch>>)> {
     let (given, id_column) =
         (arguments.schema.clone().unwrap_or_default(), &arguments.input.id_column);
-    let mut declared = existing.clone();
-    overlay(&mut declared, &given)?;
-    if let Some(id) = declared.get("id").cloned() {
-        declared.insert(id_column.clone(), id);
+    let mut declared = Declared { all: existing.clone(), by_user: given.clone() };
+    overlay(&mut declared.all, &given)?;
+    for declarations in [&mut declared.all, &mut declared.by_user] {
+        if let Some(id) = declarations.get("id").cloned() {
+            declarations.insert(id_column.clone(), id);
+        }
     }
     let Source { mut implied, records } = arguments.input.open(&declared, bar)?;
     // The node infers every other type of id.
@@ -112,7 +118,7 @@ fn start_reading(
     let ids = first_id.map_or_else(|| Ids::Column(id_column.clone()), Ids::CountedFrom);
     let mut batcher = Batcher::new(ids, arguments.batch_bytes, arguments.skip);
     let mut settled = implied.clone();
-    settled.extend(declared.into_iter().filter(|(_, it)| it["type"].is_string()));
+    settled.extend(declared.all.into_iter().filter(|(_, it)| it["type"].is_string()));
     batcher.types.may_cut_times = arguments.input.lossy;
     batcher.types.declare(&settled);
 
@@ -136,8 +142,10 @@ struct Sender<'a> {
     remote: Remote,
     arguments: &'a Arguments,
     bar: ProgressBar,
-    /// Oldest first.
-    in_flight: VecDeque<(Arc<Batch>, JoinHandle<Result<()>>)>,
+    /// Oldest first. Each task gives the window that its own time suggests.
+    in_flight: VecDeque<(Arc<Batch>, JoinHandle<Result<u64>>)>,
+    /// How much may be in flight. A larger batch goes alone.
+    window_bytes: u64,
     /// The file's rows before this one are acknowledged, or were skipped.
     done_rows: u64,
 }
@@ -166,6 +174,9 @@ impl Sender<'_> {
                 unrelated.unwrap_or(usize::from(self.arguments.concurrency) - 1),
             )
             .await?;
+            while !self.in_flight.is_empty() && self.bytes_with(&batch) > self.window_bytes {
+                self.wait_until_at_most(self.in_flight.len() - 1).await?;
+            }
             self.start(batch, preamble.render()?);
             if alone {
                 self.wait_until_at_most(0).await?;
@@ -174,10 +185,18 @@ impl Sender<'_> {
         self.wait_until_at_most(0).await
     }
 
+    fn bytes_with(&self, next: &Batch) -> u64 {
+        self.in_flight.iter().map(|(batch, _)| batch.bytes).sum::<u64>() + next.bytes
+    }
+
     fn start(&mut self, batch: Arc<Batch>, start: String) {
         let (remote, name, sent) =
             (self.remote.clone(), self.arguments.namespace.clone(), batch.clone());
-        let task = tokio::spawn(async move { write(&remote, &name, &start, &sent.rows).await });
+        let (bytes, began) = (self.bytes_with(&batch), Instant::now());
+        let task = tokio::spawn(async move {
+            write(&remote, &name, &start, &sent.rows).await?;
+            Ok((bytes as f64 * TIME_IN_FLIGHT.div_duration_f64(began.elapsed())) as u64)
+        });
         self.in_flight.push_back((batch, task));
     }
 
@@ -186,7 +205,8 @@ impl Sender<'_> {
             && let Some((batch, task)) = self.in_flight.pop_front()
         {
             let span = &batch.span;
-            task.await?
+            self.window_bytes = task
+                .await?
                 .with_context(|| format!("writing rows {} to {}", span.start + 1, span.end))?;
             self.done_rows = span.end;
             let (rows, resends) = (HumanCount(span.end), self.remote.resends());

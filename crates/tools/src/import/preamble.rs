@@ -52,8 +52,14 @@ impl Preamble {
         for declaration in schema.values_mut() {
             let type_name = declaration["type"].as_str().unwrap_or_default();
             let is_vector = type_name.starts_with('[') && !type_name.starts_with("[]");
-            if is_vector && (self.metric.is_some() || declaration["ann"].is_null()) {
-                declaration["ann"] = true.into();
+            if !is_vector {
+                continue;
+            }
+            match &mut declaration["ann"] {
+                // The flag overrides the metric, and no other option.
+                Value::Object(ann) if self.metric.is_some() => drop(ann.remove("distance_metric")),
+                ann if self.metric.is_some() || ann.is_null() => *ann = true.into(),
+                _ => {}
             }
         }
         let (schema, metric) = (Value::from(schema), json!(self.metric));

@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Number, json};
 
-use super::record::{Declarations, Record, Source, check_columns, check_is_plain_file};
+use super::record::{Declarations, Declared, Record, Source, check_columns, check_is_plain_file};
 
 /// What the first pass found of a column.
 #[derive(Clone, Default)]
@@ -24,7 +24,7 @@ struct Surveyed {
 
 pub(super) fn open(
     path: &Path,
-    declared: &Declarations,
+    declared: &Declared,
     vectors: &[String],
     dropped: &[String],
     bar: &ProgressBar,
@@ -39,16 +39,23 @@ pub(super) fn open(
 
     let (mut implied, mut quoted) = (Declarations::new(), Vec::new());
     for (name, Surveyed { narrowest, respelt }) in names.iter().zip(columns) {
-        let given = declared.get(name).and_then(|declaration| declaration["type"].as_str());
+        let given = declared.all.get(name).and_then(|declaration| declaration["type"].as_str());
         let [is_vector, is_dropped] = [vectors, dropped].map(|all| all.iter().any(|it| it == name));
         let is_text = matches!(given.or(narrowest), Some("string" | "uuid" | "datetime" | "bytes"));
         quoted.push(is_dropped || is_text && !is_vector);
-        if let (None, Some("float"), Some((cell, line)), false) =
-            (given, narrowest, respelt, is_dropped)
-        {
+        let is_number = matches!(given.or(narrowest), Some("float" | "int" | "uint"));
+        let is_meant = declared.by_user.get(name).is_some_and(|it| it["type"].is_string());
+        if let Some((cell, line)) = respelt.filter(|_| is_number && !is_meant && !is_dropped) {
+            let advice = match given {
+                None => "declare the column as `string` or `float` with --schema".into(),
+                Some(given) => format!(
+                    "if it is a number, declare the column as `{given}` with --schema; \
+                     if not, it needs a new attribute or namespace"
+                ),
+            };
             bail!(
                 "line {line}: `{name}` has {cell}, which a float would not give back as it is \
-                 written: declare the column as `string` or `float` with --schema"
+                 written: {advice}"
             );
         }
         if let Some(narrowest) = narrowest.filter(|_| !is_vector) {

@@ -13,7 +13,7 @@ use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
 
 pub use self::npy::Npy;
-pub(crate) use self::record::{Declarations, EXPORT_FAILED, Record, SCHEMA_KEY, Source};
+pub(crate) use self::record::{Declarations, Declared, EXPORT_FAILED, Record, SCHEMA_KEY, Source};
 use self::record::{
     check_columns, check_is_plain_file, encode_vector, repeated_column, vector_declaration,
 };
@@ -74,7 +74,7 @@ impl Input {
     }
 
     /// Reading moves `bar`. Where text could mean several things, it is read as `declared`.
-    pub fn open(&self, declared: &Declarations, bar: &ProgressBar) -> Result<Source> {
+    pub fn open(&self, declared: &Declared, bar: &ProgressBar) -> Result<Source> {
         let format = self.format()?;
         let mut source = match (format, &self.attributes) {
             (Format::Npy, _) => self.open_vectors(declared, bar)?,
@@ -91,7 +91,7 @@ impl Input {
         &self,
         path: &Path,
         format: Format,
-        declared: &Declarations,
+        declared: &Declared,
         bar: &ProgressBar,
     ) -> Result<Source> {
         // Parquet may guess which column is the vector, but only if nothing else says so.
@@ -101,7 +101,7 @@ impl Input {
             Format::Ndjson => ndjson::open(path, &self.drop_column, bar),
             Format::Parquet => parquet::open(
                 path,
-                declared,
+                &declared.all,
                 (!may_guess).then_some(vectors),
                 &self.drop_column,
                 &self.id_column,
@@ -123,7 +123,7 @@ impl Input {
         Ok(Source { implied, records: Box::new(records) })
     }
 
-    fn open_vectors(&self, declared: &Declarations, bar: &ProgressBar) -> Result<Source> {
+    fn open_vectors(&self, declared: &Declared, bar: &ProgressBar) -> Result<Source> {
         let (vectors, name) = (Npy::open(&self.file)?, self.vector_names().swap_remove(0));
         bar.set_length(vectors.rows());
         let Source { implied, mut records } = self.open_attributes(vectors.rows(), declared)?;
@@ -147,7 +147,7 @@ impl Input {
     }
 
     /// One row for each of so many `vectors`, and any schema lines.
-    fn open_attributes(&self, vectors: u64, declared: &Declarations) -> Result<Source> {
+    fn open_attributes(&self, vectors: u64, declared: &Declared) -> Result<Source> {
         let Some(path) = &self.attributes else {
             check_columns([], &self.drop_column)?;
             let records = Box::new((0..vectors).map(|_| Ok(Record::new())));

@@ -21,6 +21,13 @@ pub(crate) type Record = BTreeMap<String, Box<RawValue>>;
 /// Declarations by attribute, as the API takes them.
 pub(crate) type Declarations = Map<String, Value>;
 
+/// What is said of the columns before the file is read.
+pub(crate) struct Declared {
+    /// By the user, or else by the namespace, whose types may be an earlier import's guesses.
+    pub all: Declarations,
+    pub by_user: Declarations,
+}
+
 /// An open file.
 pub(crate) struct Source {
     /// The types that the format itself implies.
