@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 283: 16 open, 21 partly fixed, 245 fixed, 1 refuted.
+There are 284: 16 open, 21 partly fixed, 246 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -215,6 +215,7 @@ There are 283: 16 open, 21 partly fixed, 245 fixed, 1 refuted.
 | [long_shortlists_read_many_times](long_shortlists_read_many_times.md) | fixed | lost service | A cold search with a long shortlist read its segments many times over, and a deep one could outgrow a small node |
 | [lost_receipts](lost_receipts.md) | fixed | lost service | Lost receipts outlasted the deletion that is meant to repair a namespace |
 | [lost_roster](lost_roster.md) | fixed | lost service | With the roster lost or damaged, no command could reach the data again |
+| [misled_node_stops_sound_ones](misled_node_stops_sound_ones.md) | fixed | lost service | After an outage, one node on a copy of the bucket stopped the sound ones for good |
 | [misread_entry_rules_out_head](misread_entry_rules_out_head.md) | fixed | lost service | One reply with another cluster's entry made a sound namespace answer 500 until it was repaired |
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [modest_keys_fill_the_node](modest_keys_fill_the_node.md) | fixed | lost service | Many keys with small backlogs made a node short of memory |

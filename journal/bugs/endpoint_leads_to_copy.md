@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives`, `a_cluster_that_comes_back_on_its_own_store_goes_on`, `so_does_a_node_whose_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `nor_is_one_on_a_copy_that_is_exactly_current` and `nor_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, a copy that was made during the pause passes too, unless a peer that it knew before the pause is still on the original and answers. `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well.
+- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `nor_is_one_on_a_copy_that_is_exactly_current` and `nor_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, a copy that was made during the pause passes too, unless a peer that it knew before the pause is still on the original, was not absent too, and answers. `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ write and leaves the roster alone. It goes on once it finds the pulse again, as 
 then its own latest pulse. If a peer that used to share the store cannot find that object, the process stops for good. The hourly deletion of dead pulses does nothing if no pulse at all has changed, since it would leave nobody to vouch.
 
 A copy that is made while a process is paused, or cut off from the bucket, has its latest pulse however old it is. So after a pause of a second, or three seconds with no pulse, a process asks up to three members to vouch for its store,
-and acknowledges no change until they have answered or two seconds have passed. It stops for good if one of them twice fails to find a new object of the asker's, and yet finds its own latest pulse, unless a second inquiry clears the store.
+and acknowledges no change until they have answered or two seconds have passed. It stops for good if one of them twice fails to find a new object of the asker's, and yet finds its own latest pulse, unless another vouches, then or in a second inquiry. A member that [has been absent too](misled_node_stops_sound_ones.md) says no only once someone has vouched for it.
 Only a member that used to share the store counts, so a node that started on a copy is not stopped by the original's. If none can tell, it goes on.
 
 What is left cannot be closed by any request. A copy that is exactly current gives the same reply to each as the original would. Nor can a process that *starts* on a copy know it: it serves there, and vouches for the store.
@@ -38,11 +38,11 @@ An endpoint that sends a single PUT to a copy, and the next requests to the orig
 
 One small PUT a second for each process, about $13 a month on S3, and one more round trip when a process founds a cluster or stops. A crash leaves an object of under 100 bytes.
 Each entry takes up to one more GET, beside the swap of its floor. If someone deletes a pulse, its process's writes have unknown outcomes until it has written it anew.
-If **every** pulse is deleted or damaged, the whole cluster refuses, and raises `FreshetRosterDistrusted`, until any one process is restarted. Members have one more message, `Vouch`. One of `f357e41` declines it.
+If **every** pulse is deleted or damaged, the whole cluster refuses, and raises `FreshetRosterDistrusted`, until any one process is restarted. Members have two more messages, `Vouch` and `VouchAfterAbsence`. One of `ae91e24a` declines the second. One of `f357e41` declines both.
 
 After a pause or an outage of the bucket, a process makes one PUT and one DELETE, and each member that it asks two GETs. Its changes wait for those three round trips, and for two seconds if a member is silent. Queries do not wait.
 While a pulse takes over two seconds to save, that happens at every pulse. A process that ends during an inquiry leaves an object of 9 bytes under `probes/`.
-If two members do run on different stores, the one that asks stops, even if it is the one on the original.
+If a member has been led to an exactly current copy and has noticed no absence, it stops an asker on the original for which nobody vouches.
 
 ## Attempts to break it
 

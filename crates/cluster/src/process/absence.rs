@@ -4,8 +4,9 @@
 //! however many writes it lacks. Only a peer that is still on the original can tell the two apart.
 //!
 //! The guarantee: after such an *absence* a process acknowledges no change until some members have been
-//! asked to vouch for its store, and it stops for good if one that used to share it now runs on another.
-//! If none can tell in a few seconds it goes on, since they may all be dead.
+//! asked to vouch for its store, and it stops for good if one that used to share it now runs on another,
+//! and none vouches. If none can tell in a few seconds it goes on, since they may all be dead.
+//! A member that has been absent too may be the one on the copy, so it stops nobody until it is vouched for.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use tokio::sync::oneshot;
 
 use super::challenge::Verdict;
 use super::inquiry::ask_peers;
+use super::locality;
+use super::messages::{Reply, Request};
 use super::state::{Absence, Shared, Trust};
 use crate::LastPause;
 
@@ -54,6 +57,17 @@ pub(super) async fn await_inquiry(shared: &Arc<Shared>) -> Result<bool, Unreacha
     Err(Unreachable("this process keeps being paused".into()))
 }
 
+/// Answers a peer's inquiry.
+pub(super) async fn vouch(shared: &Arc<Shared>, token: u64) -> Reply {
+    let reply = locality::vouch(shared, token).await;
+    // We may not have noticed our own absence yet.
+    inquire_if_due(shared);
+    match reply {
+        Reply::ChallengeAbsent if shared.lock().0.absence.is_in_doubt => Reply::Declined,
+        reply => reply,
+    }
+}
+
 /// Gives the last pause, which the latest inquiry follows.
 fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
     let (mut state, now) = shared.lock();
@@ -61,7 +75,12 @@ fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
     let pause = state.stalls.last_pause;
     if pause != state.absence.pause || now - state.absence.watched_from >= MAX_STILLNESS {
         let ((ended, inquiry), asker) = (oneshot::channel(), shared.clone());
-        state.absence = Absence { watched_from: now, pause, inquiry: Some(inquiry.shared()) };
+        state.absence = Absence {
+            watched_from: now,
+            pause,
+            is_in_doubt: true,
+            inquiry: Some(inquiry.shared()),
+        };
         drop(state);
         shared.host.detach(async move {
             if is_on_another_store(&asker).await {
@@ -75,6 +94,13 @@ fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
 
 /// Stopping is final, so the peers get a second chance to vouch. Silence then does not clear the store.
 async fn is_on_another_store(shared: &Shared) -> bool {
-    matches!(ask_peers(shared).await, Some(Verdict::OtherStore))
-        && !matches!(ask_peers(shared).await, Some(Verdict::SameStore { .. }))
+    let ask = || ask_peers(shared, Request::VouchAfterAbsence);
+    let vouches = |verdict: &Verdict| matches!(verdict, Verdict::SameStore { .. });
+    let verdicts = ask().await;
+    if verdicts.is_empty() {
+        return false;
+    }
+    let is_cleared = verdicts.iter().any(vouches) || ask().await.iter().any(vouches);
+    shared.lock().0.absence.is_in_doubt &= !is_cleared;
+    !is_cleared
 }

@@ -13,8 +13,8 @@ use crate::Member;
 const MAX_ASKED: usize = 3;
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 
-/// What some members say of our store. `None` if none of them can tell.
-pub(super) async fn ask_peers(shared: &Shared) -> Option<Verdict> {
+/// What some members say of our store, when they are asked `question`. Those who cannot tell are left out.
+pub(super) async fn ask_peers(shared: &Shared, question: fn(u64) -> Request) -> Vec<Verdict> {
     let (view, token) = (shared.view.load_full(), shared.host.random());
     let others = view.roster.members.iter().filter(|it| Some(it.incarnation) != view.me);
     let mut peers = Vec::from_iter(others);
@@ -22,10 +22,10 @@ pub(super) async fn ask_peers(shared: &Shared) -> Option<Verdict> {
     peers.rotate_left(first);
     peers.truncate(MAX_ASKED);
     if peers.is_empty() || challenge::write(&shared.bucket, token).await.is_err() {
-        return None;
+        return Vec::new();
     }
     let ask = async |peer: &Member| {
-        let request = Request::Vouch(token);
+        let request = question(token);
         let call = challenge::send(&*shared.transport, peer, &view.roster.secret, &request);
         let verdict = shared.host.timeout(ANSWER_LIMIT, call).await.ok()?.ok()?;
         // A member that never shared our store says nothing by not sharing it now.
@@ -35,5 +35,5 @@ pub(super) async fn ask_peers(shared: &Shared) -> Option<Verdict> {
     let verdicts = join_all(peers.into_iter().map(ask)).await;
     let bucket = shared.bucket.clone();
     shared.host.detach(async move { challenge::delete(&bucket, token).await });
-    verdicts.into_iter().flatten().max_by_key(|it| matches!(it, Verdict::OtherStore))
+    verdicts.into_iter().flatten().collect()
 }

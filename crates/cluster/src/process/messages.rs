@@ -23,6 +23,8 @@ pub(super) enum Request {
     ReadPulse { first_token: u64, me: Option<Incarnation> },
     /// Does your store hold this challenge, and your own latest pulse too?
     Vouch(u64),
+    /// The same, but say no only if your own store has been in no doubt since your last absence.
+    VouchAfterAbsence(u64),
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use super::challenge::Verdict;
 use super::inquiry::ask_peers;
+use super::messages::Request;
 use super::state::Shared;
 use super::{absence, reader, retired_pulses};
 use crate::PULSES_PREFIX;
@@ -138,7 +139,8 @@ impl Pulse {
                 None => {
                     shared.miss_pulse();
                     let is_retired = || retired_pulses::has(&shared.bucket, &key, saved);
-                    match ask_peers(shared).await {
+                    let verdicts = ask_peers(shared, Request::Vouch).await.into_iter();
+                    match verdicts.max_by_key(|it| matches!(it, Verdict::OtherStore)) {
                         Some(Verdict::SameStore { .. }) => saved,
                         Some(Verdict::OtherStore) => continue,
                         None if is_retired().await.unwrap_or(false) => saved,

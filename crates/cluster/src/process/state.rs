@@ -100,6 +100,8 @@ pub(super) struct Absence {
     pub(super) watched_from: Instant,
     /// The end of the last pause that peers have been asked about.
     pub(super) pause: LastPause,
+    /// Whether no peer has vouched for the store since the last absence.
+    pub(super) is_in_doubt: bool,
     /// Ends when the peers that were asked last have answered, or have had their time.
     pub(super) inquiry: Option<future::Shared<oneshot::Receiver<()>>>,
 }
@@ -176,7 +178,12 @@ impl Shared {
             self_check: SelfCheck::default(),
             is_busy: false,
             pulse: Checks::default(),
-            absence: Absence { watched_from: now, pause: LastPause::default(), inquiry: None },
+            absence: Absence {
+                watched_from: now,
+                pause: LastPause::default(),
+                is_in_doubt: false,
+                inquiry: None,
+            },
         };
         state.detector.on_view(&view, now);
         Arc::new(Self {

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use super::messages::{Reply, Request};
 use super::roster_floor::{self, LOOK_AHEAD_INTERVAL};
 use super::state::{Shared, State};
-use super::{challenge, locality, pulse};
+use super::{absence, challenge, locality, pulse};
 use crate::detector::{Ping, WITNESS_WAIT};
 use crate::peer_clocks::{MAX_READING_AGE, RENEWAL_AGE};
 use crate::roster::Change;
@@ -178,6 +178,7 @@ pub(super) async fn answer(shared: &Arc<Shared>, body: &[u8]) -> Bytes {
             locality::answer(shared, &pulse::key(first_token), me).await
         }
         Ok(Request::Vouch(token)) => locality::vouch(shared, token).await,
+        Ok(Request::VouchAfterAbsence(token)) => absence::vouch(shared, token).await,
         Err(_) => Reply::Declined,
     };
     envelope::encode(&reply)

@@ -111,3 +111,29 @@ fn so_does_a_node_whose_peers_have_all_died_or_fallen_silent() {
         });
     }
 }
+
+/// The misled node has its latest pulse in the copy, so it takes the others for the misled ones.
+#[test]
+fn a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other() {
+    for nodes in [2, 3, 5] {
+        tell_of_absences(nodes, async |client, misled, absence| {
+            let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+            let others = || fleet.addresses().filter(|it| *it != misled);
+            let away = Vec::from_iter(fleet.addresses().map(|it| absence.begin(client, it)));
+            sleep(ms(5_000)).await;
+            storage.lead_to(misled, storage.copy());
+            drop(away);
+            sleep(ms(15_000)).await;
+            // Nor does it when one of them is paused later. But if every clock stood still, nobody
+            // knows of the outage, and then it takes a third node to tell which store is the copy.
+            let can_tell = nodes > 2 || !matches!(absence, Absence::Frozen);
+            let away = can_tell.then(|| Absence::Paused.begin(client, others().next().unwrap()));
+            sleep(ms(1_500)).await;
+            drop(away);
+            sleep(ms(15_000)).await;
+            fleet.kill(misled);
+            sleep(ms(30_000)).await;
+            assert!(others().all(|node| fleet.node(node).unwrap().is_ready()));
+        });
+    }
+}
