@@ -98,3 +98,7 @@ These are the changes since `2dae3d4`.
 | the tests of deadly requests have 600 s by the clock again | It undoes the change that left out the time spent waiting for a core | As strict as before that change, by a second reading: the file is the same again, byte for byte |
 | Have a witness keep its notes through an eviction again (d792df98, not marked as a change of a test) | The test of an old note is an expected failure again, and that of witnesses that return while a resend runs no longer is | No story, time or assertion changed, only the marks and two messages, by a second reader, who ran all 25 stories of deadly requests. The first test is as it was before `a6be755e`, and only its last assertion gives the expected message, so a broken staging still fails it. The second is stricter, since it must now pass. But CI does require less in one case: a harmless resend may again be refused after a witness's eviction. That follows from the undoing, and is [listed as open](bugs/witness_misses_acquittal.md) |
 | the emptied floor that a restore has typed is really in the store | The four keys hold empty objects and only reads of objects are forged, where nothing was stored and every reply was forged | As strict, by a second reader, who ran it with and without [the fix](bugs/blank_page_is_damage.md). The four assertions are the same. The old form required a blank page to pass for a floor that did not exist, which was the bug. The three reads that must fail now have listings that agree, so only the rule about types can fail them |
+| legal indexes have version 6 | One number | As strict, by an independent reader: both versions are still pinned, and the change of tokens requires the new number |
+| load a repaired namespace with a retry count of 0 beside the key; load a repaired namespace with a key alone again | The first changed three tests of the repair so that a fix would pass them. The second undoes it, and [the fix was narrowed](bugs/deletion_forgets_receipts.md#what-failed) instead | As strict as before, by an independent reader: the second is the exact inverse of the first. The narrowing loosened one test that had come with that fix, whose resend now has a count |
+| no longer excuse a head and a floor that are both cut short | An exclusion is removed | Stricter, by an independent reader |
+| give the deleted names of the listing's tests real floors | The floors are real, where they were three bytes | The same assertions, counts and limits, by an independent reader. But the large tests then covered no floor of an earlier build, which is slower to list, so a case with those was added |

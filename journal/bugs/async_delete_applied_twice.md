@@ -23,9 +23,14 @@ Both tests fail on `ae91e24a`. In the tester's script, none of 20 namespaces is 
 ## Cost
 
 That client [cannot delete one name twice in five minutes](second_deletion_told_unknown.md) without an `Idempotency-Key`. That is a new bug, but it raises an error and loses nothing.
-Its deletion of a missing namespace takes a PUT, and leaves an empty head. Forwarded requests have a new optional field, which an owner of an earlier build ignores.
+Its deletion of a missing namespace takes a PUT, and leaves an empty head. Forwarded requests have a new optional field, so the fix holds only once both the router and the owner have it.
+With `max_retries=0`, a deletion also gets a 503 if that name's deletion got a 404 or was refused in the last five minutes.
 
 ## What was tried first
 
 Answering such a deletion with a 307 to an address that holds a random key would tell copies from calls, at no cost in refusals. That was built, and the SDK could not follow it:
 its transport raises `RequestNotRead` on any redirected request that keeps its method. A 303 would turn the deletion into a GET, which a proxy that allows only reads would let through.
+
+## Attempts to break it
+
+An independent tester put a kill, a stop, a pause or a full restart between the two copies, on a release build. All 72 namespaces survived. Through a router of `ae91e24a` the copy still took effect.

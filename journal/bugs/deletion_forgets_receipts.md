@@ -47,3 +47,6 @@ Someone else read the fix, and found nothing beyond what is left. It was not run
 Another broke it twice. [Its receipts could outgrow the node](deletion_outgrows_node.md), and [refused listings held it up for far more than five minutes](deletion_refused_for_long.md). Both are fixed.
 On real processes, six deletions at once of a backlog of 255 MiB, with ids in its receipts, ended within 9 s on a node of 200 MiB, which stayed within that. In the simulation, a corrupt entry did not hide the receipt behind it.
 Forged entries and a handover were only read about: a namespace that cannot be loaded is released, and never handed over.
+
+An independent tester attacked the gaps on real processes. Six kinds of loss, with takeovers and an owner of `ae91e24a` in between, brought nothing back, and the gaps ended after about 310 s. With an entry too large for the node, 3 of 3 resends were refused, where `ae91e24a` applied all.
+That tester got [an import's resend](import_resend_passes_the_gap.md) through, which is fixed.

@@ -26,3 +26,5 @@ One more GET for each opening of a damaged namespace.
 ## Attempts to break it
 
 Every scenario of real damage still gets its 500 and its alert.
+
+An independent tester saw no alert in three runs on real processes. That is weak evidence, since `ae91e24a` raised it in only one of three. The recall call was only read.

@@ -19,3 +19,7 @@ Every failure after the flags have been parsed writes it. The test failed withou
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The tester's script now ends with a refused import. Another tester failed exports in other ways, and every file was marked.

@@ -19,3 +19,7 @@ A 200 counts only if it has a node's `rows_affected`. Otherwise the batch is in 
 ## Cost
 
 One more parse of each short reply, which was not timed.
+
+## Attempts to break it
+
+The tester's script now ends with all 5,000 rows. Another tester forged replies to 24 imports, and none claimed a false success, but a gateway's JSON could still pass for a schema.

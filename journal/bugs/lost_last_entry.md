@@ -76,3 +76,6 @@ In the first case they took 2.3 s at the median and at most 3.5 s, against 0.43 
 queries were answered, and writes were normal when they were next tried, 30 s after the fault. `throttled_keys.rs` keeps smaller cases of both.
 
 Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). The loss was noticed beside every second damage but one to the floor.
+
+An independent tester lost runs of 2 to 24 entries beside real followers that make their own looks. All four were refused, where `ae91e24a` was stale in two of two.
+With 30 followed namespaces that all probed, p90 was 2.4-3.8 s, against 0.7-1.8 s before, in three runs each on a busy machine.

@@ -25,3 +25,5 @@ While its owner is away, a follower on a node that is nearly full refuses querie
 
 By reading, a follower that catches up also reads confirmed entries without asking. That was left: those are part of its tail, for which followers are declined and given up, though only after the tail has grown.
 Nor does a probe ask before it builds the rows of an entry that it has decoded.
+
+An independent tester ran it on a real follower of 256 MiB, once for each build. The peak was 225 MB, against 365 MB on `ae91e24a`.

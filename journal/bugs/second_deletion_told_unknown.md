@@ -3,7 +3,7 @@
 - **Status:** open
 - **Harm:** lost service
 - **Test:** `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`
-- **Left:** If a namespace was deleted by an SDK in the last five minutes and exists again, `AsyncTurbopuffer`'s `delete_all()` under the same API key raises an error and deletes nothing. It works with an `Idempotency-Key`, and the synchronous client is not affected. `test_without_keys_a_name_can_be_used_and_deleted_twice` is expected to fail.
+- **Left:** If a namespace was deleted by an SDK in the last five minutes and exists again, `AsyncTurbopuffer`'s `delete_all()` under the same API key raises an error and deletes nothing. With `max_retries=0`, so it does after a deletion that found no namespace or was refused. It works with an `Idempotency-Key`, and the synchronous client is not affected. `test_without_keys_a_name_can_be_used_and_deleted_twice` is expected to fail.
 
 ## How it showed
 

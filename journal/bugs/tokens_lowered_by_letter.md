@@ -33,3 +33,6 @@ To store one token for both forms would be simpler, but every text index in any 
 
 A second person read the fix, and had `ae91e24a` index 8,000 rows of mixed case on real processes. Each row also had its text with one other letter for every sigma, as a reference.
 Of 168 token filters, phrases, prefixes, `ContainsNear` and BM25 queries, with the default and the `legal` tokenizer, that build answered 97 otherwise than the reference. With this fix none differed, on the same segments, nor after a ninth of the rows were overwritten.
+
+An independent tester ran rolling upgrades and rollbacks under writes, on 4,000 rows that `ae91e24a` had indexed. The new build matched the reference in all 468 queries, and every answer of a mixed cluster was that of one build or the other.
+Very large queries with many sigmas crashed nothing and starved no other namespace, though the worst went from 0.5 s to 5.8 s on a debug build. Greek stemming was not tried.

@@ -42,3 +42,5 @@ Only a listing of each deleted name's own folder could tell them apart, which is
 A namespace that has neither a head nor a floor is left out of the list. That is part of [what is left of a missing head](missing_head.md).
 
 Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). That found the floor that was cut too. The developer who fixed that found what is left.
+
+An independent tester made 1,500 checks of listings with both builds, and 32 real damages, and no namespace was left out. That tester found that [the listing waited for writes](listing_waits_for_floor_writes.md).
