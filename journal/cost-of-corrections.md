@@ -123,7 +123,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
 | Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
-| Time | Each listing that passes a name which an earlier build deleted takes one GET for it. A deleted namespace's floor has 511 bytes | [unlisted_head](bugs/unlisted_head.md) |
+| Time | Each listing that passes a name which an earlier build deleted takes one GET for it, so a listing [fails behind about 17,000 of those](bugs/listing_takes_too_long.md), where it was 30,000. A deleted namespace's floor has 511 bytes | [unlisted_head](bugs/unlisted_head.md) |
 | Time | A write that creates a namespace takes eight round trips, or seven with a lease, where it took five. That was timed on one node at `9fc89dfd`, on a bucket that took exactly 300 ms | [The measurement](promise-checks.md#checked-by-hand-again) |
 | Time | Each change of the roster needs a read of its floor, which can make a failover one round trip longer | [old_roster](bugs/old_roster.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
@@ -152,6 +152,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Protocol | Clients get a 422 for another request under a used key, a 400 for a condition that would be ignored, and a 413 for what can never fit | [reused_key](bugs/reused_key.md), [condition_beside_filter](bugs/condition_beside_filter.md), [too_large_gets_429](bugs/too_large_gets_429.md) |
 | Availability | The asynchronous Python SDK needs a key to delete one name twice in five minutes. Forwarded requests have a new optional field | [async_delete_applied_twice](bugs/async_delete_applied_twice.md) |
 | Availability | An import stops, and says where to go on, if two nodes die while they have one of its batches | [import_resend_passes_the_gap](bugs/import_resend_passes_the_gap.md) |
+| Availability | An import stops if a batch proves too large after an attempt at it has failed | [import_splits_a_batch_in_doubt](bugs/import_splits_a_batch_in_doubt.md) |
 | Availability | An import of CSV needs `--schema` for a number such as `12.50`, even if the namespace has the attribute | [import_second_csv_changes_values](bugs/import_second_csv_changes_values.md) |
 | Limit | Without a lease, about 55 busy nodes on S3 (an estimate, from 5,500 reads a second of one key) | [frozen_clock](bugs/frozen_clock.md) |
 | Limit | 11,000 SDK writes a second in a namespace, and about 4,000 for a key on a node of 1 GiB | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [receipts_fill_memory](bugs/receipts_fill_memory.md) |

@@ -22,6 +22,9 @@ const MAX_DOUBT: Duration = Duration::from_secs(240);
 /// The slowest pace at which a node takes a body.
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
 
+/// A load balancer's own page can have any status, and can be JSON.
+const NOT_A_NODE: &str = "something other than a node answered (HTTP 200)";
+
 /// The flags that say where a cluster is.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -79,10 +82,13 @@ impl Remote {
     /// `None` if there is no such namespace.
     pub async fn metadata(&self, name: &Name) -> Result<Option<Value>> {
         let reply = self.get(&format!("/v2/namespaces/{name}/metadata")).await?;
-        if reply.status == 404 && has_field(&reply, "error") {
+        let body = json_of(&reply);
+        if reply.status == 404 && body["status"] == "error" && body["error"].is_string() {
             return Ok(None);
         }
-        Ok(Some(serde_json::from_slice(&accepted(reply)?)?))
+        accepted(reply)?;
+        ensure!(body["schema"].is_object() && body["approx_row_count"].is_u64(), NOT_A_NODE);
+        Ok(Some(body))
     }
 
     pub async fn query(&self, name: &Name, query: &Value) -> Result<Reply> {
@@ -91,6 +97,7 @@ impl Remote {
     }
 
     /// All attempts share one idempotency key, so none can land on top of a later write.
+    /// A 413 is returned only if no attempt can have been applied, so its rows may go under other keys.
     pub async fn write(&self, name: &Name, body: Bytes) -> Result<Reply> {
         let key = format!("{:032x}", rand::random::<u128>());
         let client = self.client.clone().with_header("idempotency-key", &key);
@@ -109,11 +116,18 @@ impl Remote {
             in_doubt
                 .fetch_add(u64::from(!reply.as_ref().is_ok_and(|it| it.status == 429)), Relaxed);
             let reply = reply?;
-            let is_forged = reply.status == 200 && !has_field(&reply, "rows_affected");
-            ensure!(!is_forged, "something other than a node answered (HTTP 200)");
+            let is_forged = reply.status == 200 && json_of(&reply)["rows_affected"].is_null();
+            ensure!(!is_forged, NOT_A_NODE);
             Ok(reply)
         };
-        resend(self.patience, MAX_DOUBT, &self.resends, attempt).await
+        let reply = resend(self.patience, MAX_DOUBT, &self.resends, attempt).await?;
+        // The count includes the last attempt. What refuses a body for its size looks for no receipt.
+        if reply.status == 413 && in_doubt.load(Relaxed) > 1 {
+            let advice =
+                "a batch that may have been applied was too large to resend: lower --batch-bytes";
+            return Err(refusal(&reply).context(advice));
+        }
+        Ok(reply)
     }
 
     /// How many times a request had to be sent again.
@@ -184,13 +198,13 @@ pub(crate) fn accepted(reply: Reply) -> Result<Bytes> {
     if reply.status == 200 { Ok(reply.body) } else { Err(refusal(&reply)) }
 }
 
-/// Tells a node's reply from a load balancer's own page, which can have any status.
-fn has_field(reply: &Reply, name: &str) -> bool {
-    serde_json::from_slice::<Value>(&reply.body).is_ok_and(|body| body.get(name).is_some())
+/// Null if the body is not JSON.
+fn json_of(reply: &Reply) -> Value {
+    serde_json::from_slice(&reply.body).unwrap_or_default()
 }
 
 fn refusal(reply: &Reply) -> anyhow::Error {
-    let body: Value = serde_json::from_slice(&reply.body).unwrap_or_default();
+    let body = json_of(reply);
     anyhow!("{} (HTTP {})", body["error"].as_str().unwrap_or("no reason was given"), reply.status)
 }
 

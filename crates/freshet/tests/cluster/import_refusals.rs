@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
-use crate::fixture::{BINARY, Cluster, Folder};
+use crate::fixture::{BINARY, Cluster, Folder, until_true};
 use crate::import_export::{exported, save};
 use crate::proxy::{Forgery, Proxy};
 use crate::table::Table;
@@ -246,6 +246,44 @@ async fn an_import_takes_no_page_of_a_load_balancer_for_a_nodes_answer() {
 
     balancer.forge("/metadata", Forgery { status: 404, headers: "", body: "No such page" });
     tool_with_input(&cluster, &line, r#"{"id":1}"#).await.failed("HTTP 404");
+}
+
+#[tokio::test]
+async fn an_import_takes_no_json_of_a_gateway_for_a_namespaces_metadata() {
+    let cluster = Cluster::start(1, &[]).await;
+    let gateway = Proxy::start(&cluster.node(0).url()).await;
+    let line = format!("import leases - --url {}", gateway.url);
+    for (status, body) in [(200, r#"{"status":"OK"}"#), (404, r#"{"error":"No","status":404}"#)] {
+        gateway.forge("/metadata", Forgery { status, headers: "", body });
+        tool_with_input(&cluster, &line, r#"{"id":1}"#).await.failed(&format!("HTTP {status}"));
+    }
+    assert_eq!(cluster.client(0).metadata("leases").await.unwrap().status, 404);
+}
+
+/// Each half would have a new key, and so be applied on top of whatever has followed the whole.
+#[tokio::test]
+async fn a_batch_is_split_only_if_no_attempt_at_it_may_have_been_applied() {
+    let cluster = Cluster::start(1, &[]).await;
+    for (first_status, may_split) in [(429, true), (504, false)] {
+        let balancer = Proxy::start(&cluster.node(0).url()).await;
+        let line = format!("import leases - --url {}", balancer.url);
+        let forgery = |status| Forgery { status, headers: "retry-after-ms: 10\r\n", body: "" };
+        balancer.forge("POST", forgery(first_status));
+        let last_key = || {
+            let request = balancer.last_forged_request().to_lowercase();
+            request.lines().find(|line| line.starts_with("idempotency-key:")).unwrap().to_owned()
+        };
+        let refuse = async {
+            until_true("the batch was sent", async || balancer.forged() > 0).await;
+            let first_key = last_key();
+            balancer.forge("POST", forgery(413));
+            first_key
+        };
+        let import = tool_with_input(&cluster, &line, "{\"id\":1}\n{\"id\":2}\n");
+        let (ran, first_key) = tokio::join!(import, refuse);
+        ran.failed("HTTP 413");
+        assert_eq!(last_key() != first_key, may_split, "after a {first_status}");
+    }
 }
 
 /// The namespace's type may be only what an earlier import guessed.
