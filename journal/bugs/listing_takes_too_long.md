@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_time`, `a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read`, `all_of_a_keys_prefixes_share_one_time_limit`, `a_count_is_never_cut_short` in `crates/storage/src/list.rs`
-- **Left:** The list call must pass over every deleted name. Until it has found one live name it is held for up to 45 s, where reads were promised 10 s. If the bucket takes 1.5 s to list a page, 30,000 deleted names in a row make every try fail with a 503. A longer `prefix` still works. A key with `max_namespaces` and that many deleted names in all can create no namespace. Nothing is lost. `a_namespace_is_listed_behind_any_number_of_deleted_ones` and `a_listing_is_held_no_longer_than_any_other_read` are expected to fail.
+- **Test:** `names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_time`, `a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read`, `all_of_a_keys_prefixes_share_one_time_limit`, `a_count_is_never_cut_short`, `a_listing_passes_fewer_names_if_an_earlier_build_deleted_them` in `crates/storage/src/list.rs`
+- **Left:** The list call must pass over every deleted name. Until it has found one live name it is held for up to 45 s, where reads were promised 10 s. If the bucket takes 1.5 s to list a page, 30,000 deleted names in a row make every try fail with a 503. If an earlier build deleted them and a read takes 150 ms, 17,000 do. A longer `prefix` still works. A key with `max_namespaces` and that many deleted names in all can create no namespace. Nothing is lost. `a_namespace_is_listed_behind_any_number_of_deleted_ones` and `a_listing_is_held_no_longer_than_any_other_read` are expected to fail.
 
 ## How it showed
 
@@ -22,6 +22,10 @@ By reading, `2dae3d4` had the same limit of 45 s. No document told of it.
 
 A deleted namespace keeps its head for ever, so that no old owner can write to it again. Only the head's size says that it is deleted, so a listing reads past them all, 1,000 at a time and one page after another.
 A resend begins again from the same place.
+
+Since [unlisted_head](unlisted_head.md) was fixed, every listing also reads the floor of each name that an earlier build deleted. A reader of the tests noticed that no large one had such floors.
+On a scripted store and a simulated clock, with 1.5 s for a page and 150 ms for a read, a listing passed 10,000 of those names in 28.5 s and 16,000 in 44.7 s, and failed at 17,000.
+So that fix nearly halved the limit for them. Reads that vary in time would lower it further, since a slow one holds up those behind it.
 
 ## Fix
 

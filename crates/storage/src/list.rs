@@ -201,7 +201,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::Ordering;
 
-    use freshet_scripted::{Fate, Scripted, ms};
+    use freshet_scripted::{Fate, Scripted, ms, take};
 
     use super::*;
 
@@ -228,6 +228,30 @@ mod tests {
         let listed = list(&store.host, &bucket, &[""], None, 10).await;
         assert_eq!(listed.unwrap().names, []);
         assert_eq!(store.puts.load(Ordering::SeqCst), 0);
+    }
+
+    /// Each of their floors must be read, which here takes 150 ms.
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_passes_fewer_names_if_an_earlier_build_deleted_them() {
+        for (deleted, found) in [(15_000, Ok(1)), (17_000, Err(too_slow()))] {
+            let (store, bucket) = Scripted::new();
+            for number in 0..deleted {
+                let name = Name::new(&format!("gone-{number}")).unwrap();
+                store.plant(&paths::head(&name), "odd").await;
+                store.plant(&paths::floor(&name), DELETED.encode_by_parity(&name)).await;
+            }
+            store.plant(&format!("{}live", paths::HEADS), "even").await;
+            // A read is counted just before its fate is decided, which tells it from a listing.
+            let counter = Arc::downgrade(&store);
+            store.weather(move |_| {
+                let is_read = take(&counter.upgrade().unwrap().gets) > 0;
+                Fate::Takes(ms(if is_read { 150 } else { 1500 }))
+            });
+            let (listed, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
+            assert_eq!(listed.map(|page| page.names.len()), found, "{deleted} in {took:?}");
+            assert!(took <= ms(46_000));
+            assert_eq!(take(&store.puts), 0);
+        }
     }
 
     #[tokio::test(start_paused = true)]
