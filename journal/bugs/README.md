@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 284: 16 open, 21 partly fixed, 246 fixed, 1 refuted.
+There are 287: 17 open, 21 partly fixed, 248 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -36,6 +36,7 @@ There are 284: 16 open, 21 partly fixed, 246 fixed, 1 refuted.
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
+| [follower_unaware_of_itself](follower_unaware_of_itself.md) | open | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
@@ -59,6 +60,7 @@ There are 284: 16 open, 21 partly fixed, 246 fixed, 1 refuted.
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
 | [glob_and_accents](glob_and_accents.md) | fixed | lost data | In a glob, `?` and classes matched bytes, so a delete removed rows with accents that it should have kept |
 | [head_of_another_cluster](head_of_another_cluster.md) | fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
+| [import_believes_forged_metadata](import_believes_forged_metadata.md) | fixed | lost data | An import took a gateway's JSON for a namespace's metadata, and then cut times without a word |
 | [import_changes_values](import_changes_values.md) | fixed | lost data | `freshet import` cut times to milliseconds and made NaN null, and reported success |
 | [import_drops_rows](import_drops_rows.md) | fixed | lost data | `freshet import` dropped rows and columns of a CSV file, and reported success |
 | [import_merges_times](import_merges_times.md) | fixed | lost data | `freshet import` made one row of those whose ids were Parquet times in one millisecond, and reported success |
@@ -96,6 +98,7 @@ There are 284: 16 open, 21 partly fixed, 246 fixed, 1 refuted.
 | [hang_up_unseen](hang_up_unseen.md) | fixed | wrong answer | A hang-up went unseen if any byte followed the write, and a deleted row came back |
 | [highlight_marks_too_much](highlight_marks_too_much.md) | fixed | wrong answer | A highlight marked words in places where its phrase did not match |
 | [import_resend_passes_the_gap](import_resend_passes_the_gap.md) | fixed | wrong answer | An import's resend created a namespace again that had been deleted as a repair |
+| [import_splits_a_batch_in_doubt](import_splits_a_batch_in_doubt.md) | fixed | wrong answer | An import split a batch that had already been applied, and a deleted row came back |
 | [initials_after_single_quote](initials_after_single_quote.md) | fixed | wrong answer | Under the legal tokenizer, initials after an opening single quote were not found |
 | [initials_by_case](initials_by_case.md) | fixed | wrong answer | The legal tokenizer joined two letters before any capitalised word, so a phrase could miss its own text |
 | [long_integers_tie](long_integers_tie.md) | fixed | wrong answer | A score could not tell apart integers above 2^53 that round to one float |

@@ -62,6 +62,27 @@ fn followers_answer_for_as_long_as_a_takeover_lasts() {
 }
 
 #[test]
+#[should_panic(expected = "known bug follower_unaware_of_itself")]
+fn a_follower_answers_its_nodes_first_query_while_the_owner_is_away() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+            let pinning = json!({"pinning": {"replicas": 3}});
+            assert_eq!(update_metadata(client, owner, pinning).await.0, 200);
+            sleep(ms(10_000)).await;
+            let [used, unused] = followers(client).try_into().unwrap();
+            succeed(client, used, READ).await;
+            let _pause = fleet.computer(owner).unwrap().pause();
+            let ask = |node| client.try_once(node, NAME, READ, ms(1_000));
+            let (control, first) = tokio::join!(ask(used), ask(unused));
+            assert!(matches!(control, Attempt::Answered(_)), "{control:?}");
+            assert!(matches!(first, Attempt::Answered(_)), "known bug follower_unaware_of_itself");
+        },
+    );
+}
+
+#[test]
 fn followers_outlast_a_long_quarantine_in_which_no_query_comes() {
     tell(
         |plan| plan.lease = ms(30_000),
