@@ -4,6 +4,7 @@
 //! is declared failed once a witness cannot reach it either, or after a longer wait if no witness
 //! answers. A peer that says it is cut off from the bucket is declared failed by those that are not.
 //! Indexers relay no requests, so a node also pings the next node, and no indexer clears one for it.
+//! Nor can they serve in a node's place, so an indexer takes a node for unreachable only if another node agrees.
 //! Time during which we were stalled or cut off ourselves counts against nobody.
 
 use std::collections::BTreeMap;
@@ -65,6 +66,8 @@ struct Peer {
     grace_ends: Instant,
     /// Added to timeouts, for its own slow replies.
     extra_timeout: AdaptiveTimeout,
+    /// Our own failure to reach it is not enough to evict it, however long that lasts.
+    needs_witness: bool,
     watch: Option<Watch>,
 }
 
@@ -108,7 +111,8 @@ impl Detector {
         self.ring.sort_by_key(|member| member.token.wrapping_sub(me.token));
         self.peers.retain(|&peer, _| view.member(peer).is_some());
         for &peer in &self.ring {
-            self.peers.entry(peer).or_insert(Peer { grace_ends: now + grace, ..Peer::default() });
+            let (grace_ends, needs_witness) = (now + grace, !view.can_accuse(me, peer));
+            self.peers.entry(peer).or_insert(Peer { grace_ends, needs_witness, ..Peer::default() });
         }
     }
 
@@ -256,7 +260,8 @@ impl Peer {
         let is_ours_sound = health.reach.answered >= watch.silent_since + OUTAGE_SKEW;
         self.is_suspect(health)
             && (watch.has_refused || is_ours_sound)
-            && (watch.is_confirmed || self.is_silent_for(alone_after, health))
+            && (watch.is_confirmed
+                || !self.needs_witness && self.is_silent_for(alone_after, health))
     }
 
     fn is_cut_off_alone(&self, Health { now, reach, .. }: Health) -> bool {

@@ -70,8 +70,17 @@ impl View {
     /// Whether `third` could carry calls between two members whose own link is cut. An indexer
     /// carries none between nodes.
     pub(crate) fn can_bridge(&self, third: Incarnation, ends: [Incarnation; 2]) -> bool {
-        let is_indexer = |it| self.member(it).is_some_and(|it| it.role == Role::Indexer);
-        !is_indexer(third) || ends.into_iter().any(is_indexer)
+        !self.is_indexer(third) || ends.into_iter().any(|it| self.is_indexer(it))
+    }
+
+    /// Whether `suspect` may be evicted because `accuser` cannot reach it. Indexers alone must not
+    /// evict nodes, or the side that wins a partition may have nobody to serve requests.
+    pub(crate) fn can_accuse(&self, accuser: Incarnation, suspect: Incarnation) -> bool {
+        !self.is_indexer(accuser) || self.is_indexer(suspect)
+    }
+
+    fn is_indexer(&self, member: Incarnation) -> bool {
+        self.member(member).is_some_and(|it| it.role == Role::Indexer)
     }
 
     /// The view of `roster`, which arrived by `now` and is newer than `previous`.

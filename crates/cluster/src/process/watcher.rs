@@ -225,15 +225,18 @@ async fn send_ping(shared: Arc<Shared>, due: Ping) {
 
 /// The first reply counts: a witness that can reach the suspect is the quickest to say so.
 /// But it is no comfort that a witness reaches the suspect if no call can go that way.
+/// And a node is not found to have failed unless we or the witness are one too.
 async fn ping_indirectly(shared: &Shared, suspect: Incarnation, witnesses: &[Incarnation]) {
     let (asked, request) = (shared.host.now(), Request::IndirectPing(suspect));
     let view = shared.view.load_full();
     let can_bridge = |witness| view.me.is_some_and(|me| view.can_bridge(witness, [me, suspect]));
+    let can_confirm =
+        |witness| view.me.into_iter().chain([witness]).any(|it| view.can_accuse(it, suspect));
     let ask_one = async |witness| (witness, ask(shared, witness, &request, PING_LIMIT).await);
     let mut replies: FuturesUnordered<_> = witnesses.iter().map(|&it| ask_one(it)).collect();
     while let Some((witness, reply)) = replies.next().await {
         if let Some(Reply::IndirectPong { was_reached }) = reply
-            && (!was_reached || can_bridge(witness))
+            && if was_reached { can_bridge(witness) } else { can_confirm(witness) }
         {
             let (mut state, now) = shared.lock();
             state.detector.on_indirect_pong(suspect, was_reached, asked, now);

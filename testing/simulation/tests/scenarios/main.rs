@@ -22,6 +22,7 @@ mod long_queries;
 mod lookups;
 mod moves;
 mod other_stores;
+mod pools;
 mod purging;
 mod read_only;
 mod receipts;

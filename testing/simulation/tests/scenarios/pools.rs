@@ -1,0 +1,78 @@
+//! Indexers beside nodes that they cannot reach, whether those are alive or dead.
+
+use super::*;
+
+const SHAPES: [(usize, usize); 4] = [(1, 1), (1, 2), (3, 2), (2, 6)];
+
+fn incarnations(client: &Client) -> Vec<Option<freshet_cluster::Incarnation>> {
+    let nodes = client.fleet.node_addresses().into_iter();
+    nodes.map(|node| client.fleet.cluster(node).unwrap().view().me).collect()
+}
+
+/// Parts every node from every indexer with `part`, and expects the nodes to serve throughout.
+fn nodes_outlast<Fault>(part: impl Fn(&Client, usize, usize) -> Fault) {
+    for (nodes, indexers) in SHAPES {
+        let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (nodes, indexers);
+        tell(adjust, async |client| {
+            // Of two that have no witness, the later to join gives way.
+            client.fleet.restart_with_lease(0, client.fleet.plan.lease).await;
+            client.perform(NAME, upsert(client, 0..20, 0)).await;
+            sleep(ms(5_000)).await;
+            let before = incarnations(client);
+            let links =
+                (0..nodes).flat_map(|it| (0..indexers).map(move |other| (it, nodes + other)));
+            let faults = Vec::from_iter(links.map(|(node, indexer)| part(client, node, indexer)));
+            for second in 0..60 {
+                sleep(ms(1_000)).await;
+                assert_eq!(incarnations(client), before, "a node was evicted");
+                succeed(client, second % nodes, upsert(client, [1], 0)).await;
+                succeed(client, second % nodes, READ).await;
+            }
+            drop(faults);
+            client.fleet.settle().await;
+        });
+    }
+}
+
+#[test]
+fn indexers_that_cannot_reach_the_nodes_evict_none() {
+    nodes_outlast(|client, node, indexer| {
+        client.fleet.world.sever(Place::Process(node), Place::Process(indexer))
+    });
+}
+
+#[test]
+fn indexers_that_a_firewall_refuses_evict_no_node() {
+    nodes_outlast(|client, node, indexer| {
+        let world = &client.fleet.world;
+        [world.break_link(node, indexer), world.break_link(indexer, node)]
+    });
+}
+
+#[test]
+fn the_last_node_evicts_all_the_dead_ones_among_many_indexers() {
+    let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (4, 12);
+    tell(adjust, async |client| {
+        sleep(ms(5_000)).await;
+        (1..4).for_each(|node| client.fleet.kill(node));
+        let took = client.fleet.settle().await;
+        assert!(took < ms(5_000), "{took:?}");
+    });
+}
+
+#[test]
+fn a_node_of_another_name_takes_over_after_every_node_has_died() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            (0..3).for_each(|node| client.fleet.kill(node));
+            sleep(ms(60_000)).await;
+            let node = client.fleet.add(freshet_cluster::Role::Node);
+            client.fleet.start(node);
+            let took = client.fleet.settle().await;
+            assert!(took < ms(10_000), "{took:?}");
+            succeed(client, node, upsert(client, [1], 1)).await;
+        },
+    );
+}
