@@ -236,6 +236,31 @@ async fn blank_pages_in_place_of_a_log_are_not_damage() {
     table.check(&client).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "known bug page_with_a_body_is_damage")]
+async fn pages_with_a_body_in_place_of_a_log_are_not_damage() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let cluster = Cluster::start_on(Some(bucket), 1, &[]).await;
+    Table::new("orders", 4).upsert(&cluster.client(0), 0..10, 1).await;
+    // The tag is the MD5 of the body.
+    let headers =
+        "content-type: application/octet-stream\r\netag: \"e0aa021e21dddbd6d8cecec71e9cf564\"\r\n";
+    let page = Forgery { status: 200, headers, body: "OK" };
+    proxy.forge("GET /freshet/live/namespaces/orders/log/", page);
+    cluster.restart_nodes(|_| ()).await;
+    let (client, query) = (cluster.client(0), json!({"rank_by": ["id", "asc"], "top_k": 10}));
+    let is_served = async || {
+        let reply = client.send("POST", "/v2/namespaces/orders/query", query.to_string()).await;
+        let status = reply.map(|reply| reply.status).ok();
+        assert_ne!(status, Some(500), "known bug page_with_a_body_is_damage");
+        status == Some(200)
+    };
+    until_true("a page is taken in", async || !is_served().await && proxy.forged() > 0).await;
+    proxy.heal();
+    until_true("the namespace is served", is_served).await;
+}
+
 /// The note is all that leads a sweep to the parts, which may hold rows that are to be purged.
 #[tokio::test]
 async fn the_note_of_an_upload_stays_if_its_abort_gets_a_forged_reply() {

@@ -79,6 +79,29 @@ fn a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_live
 }
 
 #[test]
+#[should_panic(expected = "known bug stale_query_during_inquiry")]
+fn a_node_that_wakes_on_a_copy_answers_no_query_from_it() {
+    tell_of_absences(2, async |client, owner, absence| {
+        let storage = &client.fleet.world.storage;
+        let away = absence.begin(client, owner);
+        sleep(ms(200)).await;
+        storage.lead_to(owner, storage.copy());
+        sleep(ms(10_000)).await;
+        succeed(client, 1 - owner, remove(2)).await;
+        let right = client.attempt(1 - owner, NAME, &READ, None, ms(5_000)).await;
+        assert!(matches!(right, Attempt::Answered(_)), "{right:?}");
+        drop(away);
+        let query = async |step: u64| {
+            sleep(ms(step * 20)).await;
+            client.attempt(owner, NAME, &READ, None, ms(5_000)).await
+        };
+        let attempts = join_all((0..100).map(query)).await;
+        let is_stale = |it: &Attempt<_>| matches!(it, Attempt::Answered(_)) && *it != right;
+        assert!(!attempts.iter().any(is_stale), "known bug stale_query_during_inquiry");
+    });
+}
+
+#[test]
 fn a_cluster_that_comes_back_on_its_own_store_goes_on() {
     for nodes in [1, 3] {
         tell_of_absences(nodes, async |client, owner, absence| {
