@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 287: 17 open, 21 partly fixed, 248 fixed, 1 refuted.
+There are 290: 19 open, 21 partly fixed, 249 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -21,6 +21,7 @@ There are 287: 17 open, 21 partly fixed, 248 fixed, 1 refuted.
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [pages_across_a_merge](pages_across_a_merge.md) | open | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
+| [stale_query_during_inquiry](stale_query_during_inquiry.md) | open | wrong answer | With a lease, a node that wakes on a copy of the bucket answers stale queries until a peer has told it |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | open | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
@@ -30,6 +31,7 @@ There are 287: 17 open, 21 partly fixed, 248 fixed, 1 refuted.
 | [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [page_with_a_body_is_damage](page_with_a_body_is_damage.md) | open | lost service | A proxy's page that has the form of an object makes a sound namespace answer 500 for a while |
 | [pings_hide_black_hole](pings_hide_black_hole.md) | open | lost service | A node that can exchange only small packets with its peers keeps its namespaces |
 | [pulse_hides_failing_log](pulse_hides_failing_log.md) | open | lost service | A node whose small requests to the bucket succeed never gives way, though its log cannot be written |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | open | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
@@ -206,6 +208,7 @@ There are 287: 17 open, 21 partly fixed, 248 fixed, 1 refuted.
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
 | [indexer_witness_blocks_failover](indexer_witness_blocks_failover.md) | fixed | lost service | When only an indexer bridged a partition, nobody was evicted and nothing was relayed |
+| [indexers_evict_all_nodes](indexers_evict_all_nodes.md) | fixed | lost service | Indexers that could not reach the nodes evicted them all, again and again |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |
 | [jitter_cuts_reads_off](jitter_cuts_reads_off.md) | fixed | lost service | A bucket whose delay varied was taken for a narrow link |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
