@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 290: 19 open, 21 partly fixed, 249 fixed, 1 refuted.
+There are 291: 19 open, 21 partly fixed, 250 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -76,6 +76,7 @@ There are 290: 19 open, 21 partly fixed, 249 fixed, 1 refuted.
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
+| [peer_stays_in_doubt](peer_stays_in_doubt.md) | fixed | lost data | After an ordinary outage a sound node stayed in doubt for ever, so it caught no copy |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |

@@ -16,9 +16,9 @@ After an outage every member asks the others. The misled one found its latest pu
 ## Fix
 
 One member that vouches now clears the asker. And a member that has been absent itself says no only once someone has vouched for it. The question is a new message, so that a missing pulse is judged as before.
-The test failed without the fix.
+The test failed without the fix. A first form of it left [a peer in doubt for ever](peer_stays_in_doubt.md).
 
 ## Cost
 
-After an outage that all members shared, the misled node may go on, as it did before there were inquiries. That is part of [the open bug](endpoint_leads_to_copy.md).
+After an outage that all members shared, the misled node may go on, as it did before there were inquiries: for 5 s if two others vouch for each other, and otherwise until the roster changes. That is part of [the open bug](endpoint_leads_to_copy.md).
 If it then evicts a peer in the copy's roster, that peer distrusts its own until it is restarted, as it did before too. A draft of the test, which cut a sound node off from the bucket a second time, showed that.

@@ -17,7 +17,6 @@ use tokio::sync::oneshot;
 
 use super::challenge::Verdict;
 use super::inquiry::ask_peers;
-use super::locality;
 use super::messages::{Reply, Request};
 use super::state::{Absence, Shared, Trust};
 use crate::LastPause;
@@ -26,11 +25,19 @@ use crate::LastPause;
 const MAX_STILLNESS: Duration = Duration::from_secs(3);
 /// A caller waits for this many inquiries, each of which was overtaken by another absence.
 const MAX_INQUIRIES: usize = 3;
+/// While nobody has vouched, the peers are asked again this often. No change waits for that.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// Call it when the pulse has been raised. If that ends an absence, the peers are asked at once.
 pub(super) fn note_beat(shared: &Arc<Shared>) {
     inquire_if_due(shared);
     begin_watching(shared);
+    let (mut state, now) = shared.lock();
+    if state.absence.in_doubt.is_some_and(|asked| now - asked >= ASK_AGAIN_AFTER) {
+        state.absence.in_doubt = Some(now);
+        drop(state);
+        shared.host.detach(inquire(shared.clone()));
+    }
 }
 
 /// The time until now is no absence. A starting process has just asked its peers, and waited for that.
@@ -57,13 +64,12 @@ pub(super) async fn await_inquiry(shared: &Arc<Shared>) -> Result<bool, Unreacha
     Err(Unreachable("this process keeps being paused".into()))
 }
 
-/// Answers a peer's inquiry.
-pub(super) async fn vouch(shared: &Arc<Shared>, token: u64) -> Reply {
-    let reply = locality::vouch(shared, token).await;
+/// What to tell a peer's inquiry, if our store gives `reply`.
+pub(super) fn qualify(shared: &Arc<Shared>, reply: Reply) -> Reply {
     // We may not have noticed our own absence yet.
     inquire_if_due(shared);
     match reply {
-        Reply::ChallengeAbsent if shared.lock().0.absence.is_in_doubt => Reply::Declined,
+        Reply::ChallengeAbsent if shared.lock().0.absence.in_doubt.is_some() => Reply::Declined,
         reply => reply,
     }
 }
@@ -78,14 +84,12 @@ fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
         state.absence = Absence {
             watched_from: now,
             pause,
-            is_in_doubt: true,
+            in_doubt: Some(now),
             inquiry: Some(inquiry.shared()),
         };
         drop(state);
         shared.host.detach(async move {
-            if is_on_another_store(&asker).await {
-                asker.stop_for_good();
-            }
+            inquire(asker).await;
             let _ = ended.send(());
         });
     }
@@ -93,14 +97,16 @@ fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
 }
 
 /// Stopping is final, so the peers get a second chance to vouch. Silence then does not clear the store.
-async fn is_on_another_store(shared: &Shared) -> bool {
-    let ask = || ask_peers(shared, Request::VouchAfterAbsence);
+async fn inquire(shared: Arc<Shared>) {
+    let ask = || ask_peers(&shared, Request::VouchAfterAbsence);
     let vouches = |verdict: &Verdict| matches!(verdict, Verdict::SameStore { .. });
     let verdicts = ask().await;
     if verdicts.is_empty() {
-        return false;
+        return;
     }
-    let is_cleared = verdicts.iter().any(vouches) || ask().await.iter().any(vouches);
-    shared.lock().0.absence.is_in_doubt &= !is_cleared;
-    !is_cleared
+    if verdicts.iter().any(vouches) || ask().await.iter().any(vouches) {
+        shared.lock().0.absence.in_doubt = None;
+    } else {
+        shared.stop_for_good();
+    }
 }

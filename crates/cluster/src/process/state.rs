@@ -100,8 +100,8 @@ pub(super) struct Absence {
     pub(super) watched_from: Instant,
     /// The end of the last pause that peers have been asked about.
     pub(super) pause: LastPause,
-    /// Whether no peer has vouched for the store since the last absence.
-    pub(super) is_in_doubt: bool,
+    /// If no peer has vouched for the store since the last absence, when they were last asked.
+    pub(super) in_doubt: Option<Instant>,
     /// Ends when the peers that were asked last have answered, or have had their time.
     pub(super) inquiry: Option<future::Shared<oneshot::Receiver<()>>>,
 }
@@ -181,7 +181,7 @@ impl Shared {
             absence: Absence {
                 watched_from: now,
                 pause: LastPause::default(),
-                is_in_doubt: false,
+                in_doubt: None,
                 inquiry: None,
             },
         };

@@ -178,7 +178,9 @@ pub(super) async fn answer(shared: &Arc<Shared>, body: &[u8]) -> Bytes {
             locality::answer(shared, &pulse::key(first_token), me).await
         }
         Ok(Request::Vouch(token)) => locality::vouch(shared, token).await,
-        Ok(Request::VouchAfterAbsence(token)) => absence::vouch(shared, token).await,
+        Ok(Request::VouchAfterAbsence(token)) => {
+            absence::qualify(shared, locality::vouch(shared, token).await)
+        }
         Err(_) => Reply::Declined,
     };
     envelope::encode(&reply)

@@ -160,3 +160,24 @@ fn a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other() {
         });
     }
 }
+
+#[test]
+fn a_peer_whose_own_inquiry_went_unanswered_still_catches_a_copy_later() {
+    tell_of_absences(2, async |client, owner, absence| {
+        let storage = &client.fleet.world.storage;
+        let [late, early] = [owner, 1 - owner].map(|it| Absence::CutOff.begin(client, it));
+        sleep(ms(5_000)).await;
+        drop(early);
+        sleep(ms(6_000)).await;
+        drop(late);
+        sleep(ms(60_000)).await;
+
+        let away = absence.begin(client, owner);
+        sleep(ms(30_000)).await;
+        storage.lead_to(owner, storage.copy());
+        drop(away);
+        for name in write_through(client, owner).await {
+            assert!(storage.read(&format!("heads/{name}")).is_some(), "`{name}` is lost");
+        }
+    });
+}
