@@ -20,3 +20,7 @@ Only a type in `--schema` lets such a number into a numeric column. The tester's
 ## Cost
 
 To import `12.50` into a `float` attribute that exists, one must now give `--schema '{"fee": "float"}'`. The message says so.
+
+## Attempts to break it
+
+An independent tester found that `1.10` with a space beside it, and the text `null`, still entered a guessed `float` column changed. A column that has any text is now refused there too, unless `--schema` gives its type. The test has those cells, and failed without that.

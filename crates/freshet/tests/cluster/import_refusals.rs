@@ -298,6 +298,9 @@ async fn a_second_csv_file_must_declare_its_respelt_numbers_too() {
     import("2,12.50,2,b", "").await.failed("12.50");
     import("2,12.50,2,b", r#" --schema {"n":{"filterable":true}}"#).await.failed("12.50");
     import("2,1.5,12E3,b", "").await.failed("12E3");
+    for padded in ["1.10 ", " 1.10", "\t12E3", "null"] {
+        import(&format!("2,{padded},2,b"), "").await.failed("`n` has text");
+    }
     assert_eq!(exported(&cluster, "parts").await.1.len(), 1);
 
     import("2,12.50,2,1.10", r#" --schema {"n":"float"}"#).await.ok();

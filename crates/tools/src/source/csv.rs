@@ -45,6 +45,13 @@ pub(super) fn open(
         quoted.push(is_dropped || is_text && !is_vector);
         let is_number = matches!(given.or(narrowest), Some("float" | "int" | "uint"));
         let is_meant = declared.by_user.get(name).is_some_and(|it| it["type"].is_string());
+        // JSON would trim `1.10 ` to a number, and take `null` for none.
+        let is_scalar = is_number || given == Some("bool");
+        ensure!(
+            !is_scalar || narrowest != Some("string") || is_meant || is_dropped,
+            "`{name}` has text, or a value with spaces, and its attribute holds none: \
+             if it may be read as that attribute's type, declare it so with --schema"
+        );
         if let Some((cell, line)) = respelt.filter(|_| is_number && !is_meant && !is_dropped) {
             let advice = match given {
                 None => "declare the column as `string` or `float` with --schema".into(),
