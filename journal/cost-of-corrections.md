@@ -144,7 +144,6 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Format | Vectors have a new rotation, and `legal` text indexes a new version. Affected segments are slow until they are rewritten | [rotation](bugs/rotation.md), [small_promises](bugs/small_promises.md) |
 | Format | `legal` text indexes have version 6, so those of `ae91e24a` are rebuilt. Meanwhile a search reads the rows, or gets a 409 while over 100,000 are left | [initials_after_single_quote](bugs/initials_after_single_quote.md) |
 | Format | Text indexes with `ascii_folding` have a new version, and are rebuilt in the same way. Some of their words with accents are analysed up to four times | [folding_after_stemming](bugs/folding_after_stemming.md) |
-| Time | A `legal` query with a possessive has up to two more readings | [possessive_of_initials](bugs/possessive_of_initials.md) |
 | Format | A `legal` text index has a small second index of doubtful initials, and is rebuilt once more. A token filter with a lone letter reads the rows that have such initials and its other words | [two_initials_before_a_word](bugs/two_initials_before_a_word.md) |
 | Time | A word that ends with a sigma is looked up twice, and BM25 merges its two lists where a segment has both. A token that joins over six such words is refused | [tokens_lowered_by_letter](bugs/tokens_lowered_by_letter.md) |
 | Protocol | Each frame between peers has a checksum. Attempts, jobs, assignments and copies have new fields, and there are new messages | [flipped_peer_frame](bugs/flipped_peer_frame.md), [mixed_leases](bugs/mixed_leases.md), [replicated_roster](bugs/replicated_roster.md), [deadly_request](bugs/deadly_request.md) |

@@ -21,6 +21,9 @@ Under `ascii_folding`, a word with separate accents is composed and analysed aga
 
 Indexes with `ascii_folding` have version 3, or 6 under `legal`, and are rebuilt by themselves [as others were](small_promises.md). No other index changes. Such words are analysed up to four times, which was not timed.
 
+An independent tester of words found another price. In those three languages a word with accents now has the stem of its bare spelling, with all that follows from it. So with `stemming`, `Nestlé` matches `nestled`, `Andrés` and `Andre` match, and the prefix `résumé` no longer finds `résumé`, whose stem is `resum`. `ae91e24a` answered so only for the bare spellings.
+The fix was kept, since that is what stems and prefixes are documented to do, while the old miss broke the promise of `ascii_folding`.
+
 ## What failed
 
 Folding first was tried on Debian's word lists for ten languages, with plurals added to the Spanish one. It mends each word that its bare spelling missed. But it parts others from most of the forms that shared their stem, such as `amplificación` from `amplificador`, and that harms those who spell rightly.

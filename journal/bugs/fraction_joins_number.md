@@ -1,8 +1,9 @@
-# Under the legal tokenizer, `59½` had the word `591⁄2`
+# Under the legal tokenizer, `59½` has the word `591⁄2`
 
-- **Status:** fixed
+- **Status:** open
 - **Harm:** wrong answer
-- **Test:** `a_fraction_is_not_joined_to_the_number_before_it` in `crates/model/src/text/tests.rs`
+- **Test:** `a_fraction_is_not_joined_to_the_number_before_it` in `crates/model/src/text/tests.rs` is expected to fail
+- **Left:** Under `legal`, a fraction that is one character joins the number or word before it, so neither `59` nor `59 1/2` finds `age 59½`. Search for both spellings.
 
 ## How it showed
 
@@ -12,10 +13,7 @@ A query's plan showed that token, in a script of an independent tester of the cl
 
 NFKC spells a fraction with plain digits, and with a slash that parts no words.
 
-## Fix
+## What failed
 
-A fraction is set apart and gets a plain slash.
-
-## Cost
-
-The tokens change within version 6 of `legal` indexes, which no release had.
+A fix set each fraction apart and gave it a plain slash. An independent tester of words found that `½` then missed `1⁄2`, its own normal form, and `NE¼` missed `NE1⁄4`. It also matched `§ 1.2`, and any of its tokens matched `May 1`. `ae91e24a` answered all of those rightly.
+To part at every fraction slash would mend only the first, since nothing says where the fraction of `591⁄2` starts. So the fix was undone. `a_fraction_is_one_word_and_the_same_as_its_normal_form` keeps those cases.

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_citation_or_a_known_name_is_one_word_across_a_line_break` in `crates/model/src/text/tests.rs`; `a_legal_query_finds_the_wrapped_text_that_it_was_copied_from` in `crates/api/tests/wire/filters.rs`
-- **Left:** Outside a citation, a line break or a tab still parts all initials but those of 16 common names, so `J.P. Morgan` misses a text that wraps after the `J.` So does a gap of over four characters, such as an indented line. `any_initials_are_one_word_across_a_line_break` is expected to fail.
+- **Test:** `a_cited_code_is_one_word_across_a_line_break` in `crates/model/src/text/tests.rs`; `a_legal_query_finds_the_wrapped_text_that_it_was_copied_from` in `crates/api/tests/wire/filters.rs`
+- **Left:** A line break or a tab still parts all initials but those of `U. S. C.` and `C. F. R.` between a number and a `§`, so `J.P. Morgan` misses a text that wraps after the `J.` So does a gap of over four characters, such as an indented line. `any_initials_are_one_word_across_a_line_break` is expected to fail.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Only spaces counted as a gap between initials.
 
 ## Fix
 
-Line breaks and tabs count too between a volume and a section or page, and inside known names such as `U. S.` and `N. L. R. B.` Such letters are [marked as in doubt](phrase_misses_its_text.md), so a token filter still finds them apart.
+Line breaks and tabs count too inside `U. S. C.` and `C. F. R.`, between a title's number and a section sign. Such letters are [marked as in doubt](phrase_misses_its_text.md), so a token filter still finds them apart.
 
 ## Cost
 
@@ -24,3 +24,5 @@ The tokens change within version 6 of `legal` indexes, which no release had.
 ## What failed
 
 No rule can finish this. A line that ends with `Schedule A.` before the heading `B. Payment` has the very shape of a wrapped `A. B. Payment`. To join them would hide `Schedule A` in most contracts that letter their headings.
+
+A wider fix joined any letters between two numbers. An independent tester of words found that it made one word of `5 p.m.` and the `A.` of a transcript's next line, `A. 6, I think`, and likewise of a heading's letter, which `ae91e24a` did not. It also joined 16 known names anywhere, which has the same fault: an address that ends with `S.E.`, before the heading `C. Notices`. Both rules were undone, and the test keeps those cases.

@@ -22,4 +22,4 @@ The mark is an apostrophe only after a letter or digit, or in a possessive such 
 
 ## Attempts to break it
 
-An independent tester of text search found that the fix joined the `s` of `“Tenant”’s. J. Doe` to the `J.`, which `ae91e24a` did not, and that `…‘S.E.C. rules’` was still missed. An `s` is now a possessive after any closing punctuation that is attached to a word, unless it goes on as `S.E.` does or is a capital after a small letter.
+An independent tester of text search found that the fix [joined some possessives to the next initials](possessive_joins_next_initials.md), and that `…‘S.E.C. rules’` was still missed. Both are mended.

@@ -24,5 +24,4 @@ None was measured. No index depends on sentences.
 
 ## Attempts to break it
 
-An independent tester of text search found that the fix cut `B&O. R. Co.` and `pre-1990-U. S. law` in two. Such a letter now ends no sentence before another initial or a word such as `Co.` It also cut `Def's. Ex. 4`, so `Def.` and `Pl.` are now known as abbreviations, with their possessives.
-The same tester found that a thin space or a tab after an abbreviation had always ended a sentence. Now only a line break does.
+An independent tester of text search found that the fix [cut some names in two](sentence_cut_in_a_name.md).

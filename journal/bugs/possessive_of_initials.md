@@ -1,8 +1,9 @@
-# Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` did not find each other
+# Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other
 
-- **Status:** fixed
+- **Status:** open
 - **Harm:** wrong answer
-- **Test:** `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` in `crates/api/tests/wire/filters.rs` is expected to fail
+- **Left:** Under `legal`, `the SEC's rule` and `the S.E.C.'s rule` do not find each other, since the last period parts the `s` from the initials. Search for both spellings.
 
 ## How it showed
 
@@ -12,11 +13,12 @@ An independent tester of the clients stored 34 citations in three spellings each
 
 The last period of `U.S.'s` parts the `s` from the initials, while `US's` is one word, like any other possessive.
 
-## Fix
+## What failed
 
-A query is also read with such an `s` joined to its word, and with a small `s` parted from a word in capitals. No token changes, since to join them would hide `the S.E.C.'s rule` from a search for `S.E.C.`
-`ContainsAllTokens` and `ContainsAnyToken` look for a parted possessive as a phrase, because its lone `s` would match every `S. Ct.` BM25 takes the best reading. These three were mended after an independent tester of text search had found that they missed too.
+To join the `s` in the index would hide `the S.E.C.'s rule` from a search for `S.E.C.` So a fix read each query also with such an `s` joined to its word, and with a small `s` parted from a word in capitals. An independent tester of words found three faults in it that `ae91e24a` did not have:
 
-## Cost
+- A quoted `'S'` passed for a possessive. With stemming, a delete by the phrase `Exhibit 'S'` removed every exhibit.
+- The index knows no apostrophes, so `DOJ's` matched `DOJ, S. Rep.` and `LLC's` matched `LLC(s)`.
+- `ContainsAllTokens` of `SEC's` read every row that had `Sec.` and `S.`, which took a debug build 30 s for 100,000 rows.
 
-A query with a possessive has up to two more readings, and is charged for them. Without English stemming, BM25 of `SEC's` also scores a lone `SEC` or `s`, as that of `S.E.C.'s` always did.
+The second cannot be mended without reading the rows or marking apostrophes in the index, and a false match deletes rows that nobody named. So the fix was undone whole. `a_legal_filter_takes_no_other_s_for_a_possessive` keeps the cases of the first two.

@@ -135,7 +135,6 @@ fn describe(test: &Filter) -> String {
                 ValueTest::Pattern(_) => "matches a pattern",
                 ValueTest::Fuzzy(_) => "nearly holds a text",
                 ValueTest::Phrases(_) => "has a word in the place of each dropped one",
-                ValueTest::Every(_) => "has each possessive beside its word",
                 ValueTest::Verbatim { .. } => "has those words with doubtful initials kept apart",
                 ValueTest::InFragment(..) => "has those in one sentence or paragraph",
             };

@@ -56,8 +56,6 @@ pub enum ValueTest {
     /// The tokens pass a test whose phrases start or end with dropped words, or whose analysis no
     /// index has.
     Phrases(TokenTest),
-    /// The tokens pass all of these. Unlike those of an `And`, none marks a text that fails another.
-    Every(Vec<TokenTest>),
     /// The text has the `marks` of some doubtful initials, and passes a test that keeps those apart.
     Verbatim {
         /// What it asks of the marks.
@@ -80,7 +78,6 @@ impl ValueTest {
             Self::Pattern(pattern) => texts.any(|text| pattern.matches(text)),
             Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
             Self::Phrases(test) => test.matches(texts),
-            Self::Every(tests) => tests.iter().all(|test| test.matches(texts.clone())),
             Self::Verbatim { marks, tests } => {
                 marks.matches(texts) && tests.iter().any(|test| test.matches(elements))
             }
@@ -101,10 +98,7 @@ impl ValueTest {
             Self::Verbatim { marks, tests } if marks.matches([text]) => {
                 tests.iter().flat_map(|test| test.locate(text)).collect()
             }
-            Self::Every(tests) if tests.iter().all(|test| test.matches([text])) => {
-                tests.iter().flat_map(|test| test.locate(text)).collect()
-            }
-            Self::Verbatim { .. } | Self::Every(_) => Vec::new(),
+            Self::Verbatim { .. } => Vec::new(),
             Self::InFragment(fragmenting, test) => {
                 let (mut found, mut memory) = (Vec::new(), Scratch::default());
                 for Range { start, end } in fragmenting.divide(text, &test.analysis, &mut memory) {
@@ -150,7 +144,6 @@ impl Filter {
                     && matches!(
                         **test,
                         ValueTest::Phrases(_)
-                            | ValueTest::Every(_)
                             | ValueTest::InFragment(..)
                             | ValueTest::Verbatim { .. }
                     ) =>

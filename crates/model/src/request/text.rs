@@ -13,8 +13,8 @@ use super::limits::{
 };
 use super::{Literal, excerpt};
 use crate::text::{
-    Analysis, Fragmenting, Phrase, Position, Possessives, Proximity, TextOptions, TokenRule,
-    TokenTest, other_readings,
+    Analysis, Fragmenting, Phrase, Position, Proximity, TextOptions, TokenRule, TokenTest,
+    other_readings,
 };
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
 
@@ -129,7 +129,7 @@ impl<'a> TextField<'a> {
 
     /// The score of the best [reading](Self::readings).
     pub fn bind_score(&self, Keywords { text, last_as_prefix }: &Keywords) -> Result<Score, Error> {
-        let readings = self.readings(text, !self.analysis.drops_possessives())?;
+        let readings = self.readings(text)?;
         let scores = readings.iter().map(|text| self.score(text, *last_as_prefix));
         Ok(only_or(scores.collect::<Result<_, _>>()?, Score::Max))
     }
@@ -169,12 +169,11 @@ impl<'a> TextField<'a> {
         let of_words = |Keywords { text, last_as_prefix }: &Keywords, rule: TokenRule| {
             self.check_nothing_lost(text, *last_as_prefix)?;
             let mut filters = Vec::new();
-            for reading in self.readings(text, false)? {
+            for reading in self.readings(text)? {
                 let (tokens, prefix) = self.split_prefix(&reading, *last_as_prefix)?;
                 let test = self.test(&tokens, Vec::from_iter(prefix), rule.clone());
                 filters.push(self.filter(test)?);
             }
-            filters.extend(self.parted_possessives(text, *last_as_prefix, rule)?);
             Ok(only_or(filters, Filter::Or))
         };
         match request {
@@ -185,42 +184,6 @@ impl<'a> TextField<'a> {
                 self.bind_near(&self.analyse_operands(operands)?, *reach, *ordered)
             }
         }
-    }
-
-    /// The further ways to have any or all words of `text`: with its [possessives](Possessives) parted.
-    /// Each of those is a phrase, so that no other lone `s` passes for it.
-    fn parted_possessives(
-        &self,
-        text: &Literal,
-        last_as_prefix: bool,
-        rule: TokenRule,
-    ) -> Result<Vec<Filter>, Error> {
-        let may_differ = self.analysis.is_legal() && !self.analysis.drops_possessives();
-        let query = as_str(text).filter(|_| may_differ).unwrap_or_default();
-        let Possessives { parted, words, .. } = Possessives::of(query, MAX_QUERY_TEXT_CHARS);
-        let Some(parted) = parted else { return Ok(Vec::new()) };
-        let (mut filters, mut tests) = (Vec::new(), Vec::new());
-        for word in words {
-            hold((word.len() + CLAUSE_BYTES) as u64 * RESIDENT_PER_READING_BYTE);
-            let phrases = [self.phrases(&Literal::String(word.into()))?];
-            match rule {
-                TokenRule::Any => filters.push(self.within(&phrases, 0, true)?),
-                // A possessive that is dropped whole asks for nothing.
-                _ if phrases[0].is_empty() => {}
-                _ => tests.push(self.near(&phrases, 0, true, Ends::Kept)),
-            }
-        }
-        if rule == TokenRule::All {
-            hold(2 * (parted.len() + CLAUSE_BYTES) as u64 * RESIDENT_PER_READING_BYTE);
-            let (tokens, prefix) =
-                self.split_prefix(&Literal::String(parted.into()), last_as_prefix)?;
-            let has_all = self.test(&tokens, Vec::from_iter(prefix), rule);
-            if !tests.is_empty() {
-                tests.push(has_all.clone());
-                filters.push(self.narrowed(has_all, ValueTest::Every(tests))?);
-            }
-        }
-        Ok(filters)
     }
 
     fn bind_near(
@@ -314,25 +277,18 @@ impl<'a> TextField<'a> {
             Ok(Analysed::Words(self.tokens(text, analysis)?, words as Position))
         };
         let mut phrases =
-            self.readings(text, true)?.iter().map(phrase).collect::<Result<Vec<_>, Error>>()?;
+            self.readings(text)?.iter().map(phrase).collect::<Result<Vec<_>, Error>>()?;
         // All the words of one reading may be dropped, and not those of another.
         phrases.retain(|it| !matches!(it, Analysed::Words(tokens, _) if tokens.is_empty()));
         Ok(phrases)
     }
 
     /// `text`, and other spellings of its [initials](other_readings) if they have other tokens and drop
-    /// no more words, since a dropped word would match any. Its [possessives](Possessives) are also read
-    /// joined, and `with_parted` also parted, though their lone `s` could then match anywhere.
-    fn readings<'t>(
-        &self,
-        text: &'t Literal,
-        with_parted: bool,
-    ) -> Result<Vec<Cow<'t, Literal>>, Error> {
+    /// no more words, since a dropped word would match any.
+    fn readings<'t>(&self, text: &'t Literal) -> Result<Vec<Cow<'t, Literal>>, Error> {
         let (analysis, mut readings) = (self.analysis, vec![Cow::Borrowed(text)]);
         let Some(query) = as_str(text).filter(|_| analysis.is_legal()) else { return Ok(readings) };
-        let mut others = other_readings(query);
-        let Possessives { joined, parted, .. } = Possessives::of(query, MAX_QUERY_TEXT_CHARS);
-        others.extend(joined.into_iter().chain(parted.filter(|_| with_parted)));
+        let others = other_readings(query);
         if others.is_empty() {
             return Ok(readings);
         }

@@ -147,11 +147,6 @@ impl Analysis {
         self.tokenizer == Tokenizer::Legal
     }
 
-    /// Whether a possessive has the token of its word.
-    pub(crate) fn drops_possessives(&self) -> bool {
-        self.stemming == Some(Language::English)
-    }
-
     /// The analysis that keeps every word which `tokenizer` finds, just as it is.
     pub(crate) fn unfiltered(tokenizer: Tokenizer) -> Self {
         Self {

@@ -11,13 +11,13 @@ use super::initials::starts_word;
 use super::legal::with_plain_characters;
 
 /// Under the `legal` tokenizer, a period after one of these, or after an initial, ends no sentence.
-const ABBREVIATIONS: [&str; 45] = [
+const ABBREVIATIONS: [&str; 44] = [
     "amend", "ann", "app", "art", "cal", "cf", "ch", "cir", "civ", "cl", "co", "const", "corp",
-    "crim", "ct", "dist", "dr", "ed", "evid", "ex", "fed", "id", "inc", "jr", "ltd", "mot", "mr",
-    "mrs", "ms", "no", "nos", "para", "pp", "pub", "reg", "rep", "rev", "sec", "sess", "st",
-    "stat", "subd", "sup", "supp", "vs",
+    "crim", "ct", "dist", "dr", "ed", "evid", "ex", "fed", "id", "inc", "jr", "ltd", "mr", "mrs",
+    "ms", "no", "nos", "para", "pp", "pub", "reg", "rep", "rev", "sec", "sess", "st", "stat",
+    "subd", "sup", "supp", "vs",
 ];
-/// Nor does a period after one of these, or after its possessive, as in `Def's. Ex. 4`.
+/// Nor does a period after the possessive of one of these, as in `Def's. Ex. 4`.
 const PARTIES: [&str; 4] = ["def", "defs", "pl", "pls"];
 /// Enough of the text before a period to hold any abbreviation and show where it starts.
 const MAX_ENDING_BYTES: usize = 24;
@@ -89,7 +89,8 @@ impl Fragmenting {
 
 /// Whether the last period of `text`, which `rest` follows, ends no sentence.
 fn ends_in_abbreviation(text: &str, rest: &str) -> bool {
-    let is_space = |it: char| it.is_whitespace() && !LINE_BREAKS.contains(&it);
+    // A tab may part the cells of a table.
+    let is_space = |it: char| it.is_whitespace() && it != '\t' && !LINE_BREAKS.contains(&it);
     let Some(before) = text.trim_end_matches(is_space).strip_suffix('.') else {
         return false;
     };
@@ -97,7 +98,7 @@ fn ends_in_abbreviation(text: &str, rest: &str) -> bool {
     with_plain_characters(&before[start..], |ending| {
         let (stem, word) = ending.split_at(ending.trim_end_matches(char::is_alphanumeric).len());
         is_initial(stem, word, rest)
-            || ends_in_party(ending)
+            || ends_in_party_possessive(ending)
             || ABBREVIATIONS.iter().any(|known| known.eq_ignore_ascii_case(word))
     })
 }
@@ -128,9 +129,11 @@ fn continues_name(text: &str) -> bool {
     (word.len() == 1 || is_company) && rest.starts_with('.')
 }
 
-fn ends_in_party(text: &str) -> bool {
-    let owner = text.strip_suffix(['s', 'S']).and_then(|it| it.strip_suffix('\''));
-    let text = owner.map_or(text, |it| it.strip_suffix('.').unwrap_or(it));
+fn ends_in_party_possessive(text: &str) -> bool {
+    let Some(owner) = text.strip_suffix(['s', 'S']).and_then(|it| it.strip_suffix('\'')) else {
+        return false;
+    };
+    let text = owner.strip_suffix('.').unwrap_or(owner);
     let word = text.rsplit(|it: char| !it.is_alphanumeric()).next().unwrap_or_default();
     PARTIES.iter().any(|it| it.eq_ignore_ascii_case(word))
 }

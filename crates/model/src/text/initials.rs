@@ -41,21 +41,11 @@ const PLACES: [(&str, &str); 7] = [
     ("N. J", "LRS"),
 ];
 
-/// Initials that often end a party's name, and that no common name continues with a `V`.
-const PARTIES: [&str; 28] = [
-    "US", "USA", "UK", "NY", "DC", "NLRB", "SEC", "EEOC", "FTC", "FCC", "FDIC", "FDA", "FEC",
-    "FERC", "EPA", "ICC", "INS", "IRS", "CIR", "CFTC", "ACLU", "NAACP", "LLC", "LLP", "PLC", "SA",
-    "BV", "NV",
-];
+/// The names that are joined across a line break, between a title's number and a section sign. Elsewhere
+/// a letter that begins a line may be that of a heading, as in `Schedule A.` before `B. Payment`.
+const CODES: [&str; 2] = ["USC", "CFR"];
 
-/// Names that are joined across a line break even outside a citation. Other letters are not, since the
-/// second may be that of a heading, as in `Schedule A.` before `B. Payment`.
-const WRAPPED_NAMES: [&str; 16] = [
-    "US", "CFR", "UCC", "IRC", "NLRB", "SEC", "EEOC", "FTC", "FCC", "FDIC", "EPA", "IRS", "LLC",
-    "LLP", "SDNY", "EDNY",
-];
-
-/// What may stand between the letters of a citation or of such a name.
+/// What may stand between the letters of such a name.
 pub(super) const WIDE_GAP: &[u8] = b". \t\r\n";
 
 /// The two or more initials that `text` starts with, from the first letter to the last.
@@ -63,21 +53,16 @@ pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a st
     if !is_lone_letter(text) {
         return None;
     }
-    let starts_close = |next: &usize| is_close(&text[next - 1..], 1);
+    let is_close = |end: usize| is_close(&text[end..]);
     let mut end = 1;
-    if let Some(cited) = between_numbers(before, text) {
+    if let Some(cited) = between_numbers(before, text).or_else(|| wrapped_code(before, text)) {
         end = cited;
-    } else if let Some(wrapped) = wrapped_name(text) {
-        end = wrapped;
-        while let Some(next) = next_spaced(before, text, end).filter(|next| !starts_close(next)) {
-            end = next;
-        }
-    } else if is_close(text, end) {
-        while is_close(text, end) {
+    } else if is_close(end) {
+        while is_close(end) {
             end += ".X".len();
         }
     } else if !is_versus(before, text) {
-        while let Some(next) = next_spaced(before, text, end).filter(|next| !starts_close(next)) {
+        while let Some(next) = next_spaced(before, text, end).filter(|next| !is_close(*next)) {
             end = next;
         }
     }
@@ -91,8 +76,8 @@ pub(super) fn certain_initials(text: &str) -> Option<&str> {
         return None;
     }
     let mut rest = &text[1..];
-    if is_close(text, 1) {
-        while is_close(text, text.len() - rest.len()) {
+    if is_close(rest) {
+        while is_close(rest) {
             rest = &rest[".X".len()..];
         }
     } else if !text.starts_with(['v', 'V']) {
@@ -100,7 +85,7 @@ pub(super) fn certain_initials(text: &str) -> Option<&str> {
             && is_lone_letter(letter)
             && !letter.starts_with(['v', 'V'])
             && letter[1..].starts_with('.')
-            && !is_close(letter, 1)
+            && !is_close(&letter[1..])
         {
             rest = &letter[1..];
         }
@@ -108,38 +93,27 @@ pub(super) fn certain_initials(text: &str) -> Option<&str> {
     Some(&text[..text.len() - rest.len()])
 }
 
-/// Whether the initials of `text` up to `end` go on with a period and another, with no space between.
-fn is_close(text: &str, end: usize) -> bool {
-    let Some(letter) = text[end..].strip_prefix('.').filter(|it| is_lone_letter(it)) else {
-        return false;
-    };
-    let is_us = letter.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("u.s"));
-    let follows_versus = match &text[..end] {
-        "v" => is_us || letter.starts_with(char::is_uppercase),
-        "V" => is_us,
-        _ => false,
-    };
-    !follows_versus && !is_versus_after(&text[..end], letter)
+/// Whether `rest`, which follows a letter, goes on with a period and another.
+fn is_close(rest: &str) -> bool {
+    rest.strip_prefix('.').is_some_and(is_lone_letter)
 }
 
 /// The end of the letters that stand between a volume and a section or page, as in `15 U.S. C. § 78j`.
 /// Those are one name however they are spaced.
 fn between_numbers(before: &str, text: &str) -> Option<usize> {
-    if !follows_number(before) || text.starts_with('v') {
+    if !follows_number(before, b" ") || text.starts_with('v') {
         return None;
     }
     let mut end = 1;
     for _ in 0..MAX_CITED_LETTERS {
-        // Letters without periods may be the cells of a table.
-        let gap = if text[end..].starts_with('.') { WIDE_GAP } else { b". " };
-        let rest = skip_gap(&text[end..], gap);
+        let rest = skip_gap(&text[end..], b". ");
         if !is_lone_letter(rest) {
             let letters = &text[..end];
             let is_name = letters.contains('.') || !letters.contains(char::is_lowercase);
             let is_cited = rest.starts_with(|next: char| next.is_ascii_digit() || next == '§');
             return (is_name && is_cited).then_some(end);
         }
-        if is_versus_after(&text[..end], rest) {
+        if !is_close(&text[end..]) && is_versus_after(&text[..end], rest) {
             return None;
         }
         end = text.len() - rest.len() + 1;
@@ -147,8 +121,11 @@ fn between_numbers(before: &str, text: &str) -> Option<usize> {
     None
 }
 
-/// The end of the [known name](WRAPPED_NAMES) that `text` starts with, if a line break or a tab is in it.
-fn wrapped_name(text: &str) -> Option<usize> {
+/// The end of the [code](CODES) that `text` starts with, even if a line break or a tab is in it.
+fn wrapped_code(before: &str, text: &str) -> Option<usize> {
+    if !follows_number(before, b" \t\r\n") {
+        return None;
+    }
     let end_of = |name: &str| {
         let mut end = 0;
         for letter in name.bytes() {
@@ -159,14 +136,13 @@ fn wrapped_name(text: &str) -> Option<usize> {
             }
             end = text.len() - rest.len() + 1;
         }
-        let is_whole = text[end..].starts_with('.') && !is_close(text, end);
-        (is_whole && text[..end].contains(['\t', '\r', '\n'])).then_some(end)
+        skip_gap(&text[end..], WIDE_GAP).starts_with('§').then_some(end)
     };
-    WRAPPED_NAMES.into_iter().find_map(end_of)
+    CODES.into_iter().find_map(end_of)
 }
 
-fn follows_number(before: &str) -> bool {
-    let mut gap = before.bytes().rev().take(MAX_GAP + 1).skip_while(u8::is_ascii_whitespace);
+fn follows_number(before: &str, spaces: &[u8]) -> bool {
+    let mut gap = before.bytes().rev().take(MAX_GAP + 1).skip_while(|byte| spaces.contains(byte));
     gap.next().is_some_and(|byte| byte.is_ascii_digit())
 }
 
@@ -193,7 +169,7 @@ fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
         is_before_word && is_word
     } else {
         // The next word's case is no evidence: a search in another case must get the same tokens.
-        is_before_word && !is_cited_pair(text, letter) && (is_word || !follows_number(before))
+        is_before_word && !is_cited_pair(text, letter) && (is_word || !follows_number(before, b" "))
     };
     (!may_begin_sentence && !goes_on(after)).then_some(text.len() - after.len())
 }
@@ -287,18 +263,10 @@ fn is_versus(before: &str, text: &str) -> bool {
     has_party && (text.starts_with('v') || is_caption)
 }
 
-/// Whether the lone `letter` that follows `initials` stands between the parties, as in `U. S. v. Nixon`.
+/// Whether the lone `letter` that follows `initials` and a space stands between the parties, as in
+/// `U. S. v. Nixon`. Only its case tells: `U. S. V. NIXON` has the shape of `D. M. V. RECORDS`.
 fn is_versus_after(initials: &str, letter: &str) -> bool {
-    let Some(rest) = letter.strip_prefix(['v', 'V']) else { return false };
-    if letter.starts_with('v') && initials.ends_with(char::is_uppercase) {
-        return true;
-    }
-    // Where case does not tell, `N. L. R. B. V. JONES` has the shape of `D. M. V. RECORDS`.
-    let letters = initials.bytes().filter(u8::is_ascii_alphabetic);
-    let is = |name: &str| letters.clone().map(|it| it.to_ascii_uppercase()).eq(name.bytes());
-    let next = skip_gap(rest, b". ");
-    let is_virgin_islands = is("US") && next.starts_with(['I', 'i']) && is_lone_letter(next);
-    PARTIES.into_iter().any(is) && !is_virgin_islands
+    letter.starts_with('v') && initials.ends_with(char::is_uppercase)
 }
 
 fn skip_gap<'a>(text: &'a str, of: &[u8]) -> &'a str {
@@ -321,7 +289,7 @@ pub(super) fn starts_word(before: &str, text: &str) -> bool {
 /// Whether `text`, which follows `stem` and an apostrophe, starts with the `s` of a possessive, as in
 /// `Inc.'s` or `Yahoo!'s`. Otherwise that mark opens a quotation.
 fn is_possessive(stem: &str, text: &str) -> bool {
-    if !text.starts_with(['s', 'S']) || is_close(text, 1) || stem.ends_with("..") {
+    if !text.starts_with(['s', 'S']) || is_close(&text[1..]) || stem.ends_with("..") {
         return false;
     }
     let ends_search =

@@ -138,11 +138,6 @@ fn normalize_characters(text: &str, mut out: Rewritten) -> Rewritten {
                 let is_possessive = text[source.end..].starts_with(['\'', '’', 'ʼ']);
                 out.replace(source, [if is_possessive { '*' } else { ' ' }])
             }
-            // It would also make `591⁄2` of `59½`.
-            '¼'..='¾' | '⅐'..='⅞' => {
-                let fraction = cluster.nfkc().map(|it| if it == '⁄' { '/' } else { it });
-                out.replace(source, [' '].into_iter().chain(fraction).chain([' ']))
-            }
             _ if cluster.nfkc().eq(cluster.chars()) => out.text.push_str(cluster),
             _ => out.replace(source, cluster.nfkc()),
         }

@@ -14,7 +14,6 @@ mod legal;
 mod matching;
 mod options;
 mod pattern;
-mod possessives;
 mod proximity;
 mod sigmas;
 
@@ -26,7 +25,6 @@ pub(crate) use self::legal::grows_by_more_than;
 pub use self::matching::{TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};
 pub use self::pattern::{Fuzzy, Pattern};
-pub(crate) use self::possessives::Possessives;
 pub use self::proximity::{MAX_OPERANDS, Phrase, Proximity};
 
 #[cfg(test)]
