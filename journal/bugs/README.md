@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 293: 21 open, 22 partly fixed, 249 fixed, 1 refuted.
+There are 294: 22 open, 22 partly fixed, 249 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -33,6 +33,7 @@ There are 293: 21 open, 22 partly fixed, 249 fixed, 1 refuted.
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
+| [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [page_with_a_body_is_damage](page_with_a_body_is_damage.md) | open | lost service | A proxy's page that has the form of an object makes a sound namespace answer 500 for a while |
 | [pings_hide_black_hole](pings_hide_black_hole.md) | open | lost service | A node that can exchange only small packets with its peers keeps its namespaces |

@@ -181,3 +181,22 @@ fn a_peer_whose_own_inquiry_went_unanswered_still_catches_a_copy_later() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug misled_pair_stops_sound_node")]
+fn two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third() {
+    tell_of_absences(3, async |client, _, absence| {
+        let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+        let [first, second, sound] = [0, 1, 2].map(|it| absence.begin(client, it));
+        sleep(ms(5_000)).await;
+        let copy = storage.copy();
+        (0..2).for_each(|misled| storage.lead_to(misled, copy.clone()));
+        drop((first, second));
+        sleep(ms(1_000)).await;
+        drop(sound);
+        sleep(ms(15_000)).await;
+        (0..2).for_each(|misled| fleet.kill(misled));
+        sleep(ms(30_000)).await;
+        assert!(fleet.node(2).unwrap().is_ready(), "known bug misled_pair_stops_sound_node");
+    });
+}

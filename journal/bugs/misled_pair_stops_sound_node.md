@@ -1,0 +1,19 @@
+# Two nodes on a copy of the bucket stop the one that is still on the original
+
+- **Status:** open
+- **Harm:** lost service
+- **Test:** `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third` in `testing/simulation/tests/scenarios/absences.rs`
+- **Left:** If the endpoints of several nodes are switched to a copy of the bucket during an outage, they vouch for each other and go on there. A node that is alone on the original then stops until it is restarted, and its log says that it is the one on a copy. Stop every process before changing where an endpoint leads. `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third` is expected to fail.
+
+## How it showed
+
+An independent tester of [the fix for a misled node](misled_node_stops_sound_ones.md) found it. Two of three nodes were switched during an outage of 5 s, and the third stopped in 3 of 3 runs.
+It came with [the inquiry after a pause](endpoint_leads_to_copy.md). On `ae91e24a` all three went on, on two stores.
+
+## Cause
+
+The copy and the original hold the same bytes when the outage ends. So the third node sees just what a single misled node sees beside two sound ones, and that one must stop.
+
+## Why it stays
+
+It would go if only a member that was never absent could say no. But after one outage of the whole cluster none could again, which is how [a node on a copy came to lose writes](peer_stays_in_doubt.md). That bug was worse.
