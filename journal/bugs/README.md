@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 294: 22 open, 22 partly fixed, 249 fixed, 1 refuted.
+There are 295: 22 open, 22 partly fixed, 250 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -211,6 +211,7 @@ There are 294: 22 open, 22 partly fixed, 249 fixed, 1 refuted.
 | [further_vectors_read_many_times](further_vectors_read_many_times.md) | fixed | lost service | A cold search of a further vector read its segments many times over |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
+| [import_window_overestimated](import_window_overestimated.md) | fixed | lost service | An import that took its link for faster than it was gave up |
 | [indexer_witness_blocks_failover](indexer_witness_blocks_failover.md) | fixed | lost service | When only an indexer bridged a partition, nobody was evicted and nothing was relayed |
 | [indexers_evict_all_nodes](indexers_evict_all_nodes.md) | fixed | lost service | Indexers that could not reach the nodes evicted them all, again and again |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |

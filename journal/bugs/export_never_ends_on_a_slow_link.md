@@ -22,5 +22,9 @@ The tester's export now ends in 83 s. An import of 22 MB over the same link take
 
 ## Cost
 
-An import has fewer batches in flight just after one that was slow or very small. If a link narrows sharply while many are in flight, the import may still stop, and say where to go on.
+An import has fewer batches in flight just after one that was slow or very small.
 A node still needs 64 KiB a second.
+
+## Attempts to break it
+
+An independent tester finished exports at 90 and 250 KB a second, and imports at 75 to 500. But [an import could overestimate its link](import_window_overestimated.md).

@@ -22,3 +22,7 @@ An earlier build that is asked directly, or by its like, still sends its own 409
 ## Cost
 
 While the builds differ or an index is being built, such queries take up to two more calls between peers, and the owner answers them all. If the owner is away, they wait for the next one and no longer get a 409 at once.
+
+## Attempts to break it
+
+Another tester sent 128 queries through new nodes, with either build as the owner, and all were answered.

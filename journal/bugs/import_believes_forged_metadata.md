@@ -21,3 +21,7 @@ A gateway whose 404 has exactly the form of a node's still cannot be told from o
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Another tester reran the case, which passed in 3 of 3. An empty namespace still exports and imports.

@@ -19,3 +19,7 @@ It removes only `distance_metric`. The tester's script now finds 0.98.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Another tester found the target kept in every case with `--metric`. An `ann` object in `--schema` still replaces the file's whole `ann`, as the flag's own word on it.

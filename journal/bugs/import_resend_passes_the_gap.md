@@ -19,3 +19,7 @@ Each attempt says how many earlier ones may have been applied, and a final refus
 ## Cost
 
 Nodes now treat an import's resends as they do an SDK's. So [if two die while they have one batch](innocent_resend_refused.md), the import stops and says where to go on, where it used to try a third.
+
+## Attempts to break it
+
+Another tester reran the case, and the namespace stayed deleted in 3 of 3. Twenty imports through 31 kills of nodes all finished with the right rows.

@@ -20,3 +20,7 @@ A batch is split only if every earlier attempt got a 429. Otherwise a 413 ends t
 ## Cost
 
 An import stops if a batch is too large and an earlier attempt at it failed, even one that in fact applied nothing.
+
+## Attempts to break it
+
+Another tester reran the case, which passed in 3 of 3, and finished 36 imports whose batches had to be split.

@@ -19,3 +19,7 @@ That optimisation is undone. The test failed with it.
 ## Cost
 
 Every listing reads the floor of each name that an earlier build deleted, 128 at a time. On a bucket of 100-200 ms that adds over a second for each thousand, by arithmetic, so [the limit on deleted names](listing_takes_too_long.md) is about half as high for those.
+
+## Attempts to break it
+
+Another tester reran the case, and got a 200 within 0.2 s in 3 of 3. Thirty-six paged listings were exact, most of them while floors could not be written.

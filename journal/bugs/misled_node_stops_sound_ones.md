@@ -22,3 +22,7 @@ The test failed without the fix. A first form of it left [a peer in doubt for ev
 
 After an outage that all members shared, the misled node may go on, as it did before there were inquiries: for 5 s if two others vouch for each other, and otherwise until the roster changes. That is part of [the open bug](endpoint_leads_to_copy.md).
 If it then evicts a peer in the copy's roster, that peer distrusts its own until it is restarted, as it did before too. A draft of the test, which cut a sound node off from the bucket a second time, showed that.
+
+## Attempts to break it
+
+Another tester reran the case with two, three and five nodes, and no sound node stopped. That tester found [a peer that stayed in doubt](peer_stays_in_doubt.md), and that [two misled nodes still stop a sound one](misled_pair_stops_sound_node.md).

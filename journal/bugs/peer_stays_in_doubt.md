@@ -20,3 +20,7 @@ While nobody has vouched, it asks again every 5 s. No change waits for those inq
 ## Cost
 
 A PUT and a DELETE every 5 s for a member that has peers of which none can vouch, as while they all run an earlier build.
+
+## Attempts to break it
+
+The tester who found it reran the case with the fix, and no write was lost in 3 of 3.

@@ -23,3 +23,7 @@ The tester's script has the steps built in. With the new ones it gets the writes
 ## Cost
 
 One more step by hand. If the copy has truly lost the last entries before a seal, the step hides that, and the export lacks those writes.
+
+## Attempts to break it
+
+An independent tester followed the new steps in 90 staged recoveries, of which 36 had such a seal, and in 42 random ones. All got the writes back.

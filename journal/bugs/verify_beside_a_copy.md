@@ -21,3 +21,7 @@ No fault of any kind is kept from a round during which the contents were replace
 ## Cost
 
 One more listing and reading of the log, and only where there was such a fault.
+
+## Attempts to break it
+
+An independent tester placed copies, deletions and drops between the requests of `verify`. It raised no false alarm in about 1,200 runs, where `ae91e24a` did in 17 of 867, and it named real damage beside a copy in 24 of 24.

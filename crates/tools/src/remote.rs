@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -11,6 +11,7 @@ use freshet_client::{Client, Reply};
 use freshet_host::Backoff;
 use freshet_model::Name;
 use serde_json::Value;
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 /// The waits when the node names none.
@@ -49,6 +50,8 @@ pub(crate) struct Remote {
     client: Client,
     patience: Duration,
     resends: Arc<AtomicU64>,
+    /// Writes that were too slow side by side take turns.
+    narrow_link: Arc<Mutex<()>>,
 }
 
 impl Connection {
@@ -70,7 +73,7 @@ impl Connection {
             client = client.with_header("authorization", &format!("Bearer {}", key.trim()));
         }
         let patience = Duration::from_secs(self.patience.into());
-        Ok(Remote { client, patience, resends: Arc::default() })
+        Ok(Remote { client, patience, resends: Arc::default(), narrow_link: Arc::default() })
     }
 }
 
@@ -104,8 +107,11 @@ impl Remote {
         let path = format!("/v2/namespaces/{name}");
         // After a deletion that could not keep its receipts, a node applies only what cannot be a resend.
         // So the count is of the earlier attempts that may have been applied.
-        let in_doubt = AtomicU64::new(0);
+        let (in_doubt, was_too_slow) = (AtomicU64::new(0), AtomicBool::new(false));
         let attempt = async || {
+            // One that is in doubt must not wait, or it could outlast its key.
+            let waits = was_too_slow.load(Relaxed) && in_doubt.load(Relaxed) == 0;
+            let _turn = if waits { Some(self.narrow_link.lock().await) } else { None };
             let count = in_doubt.load(Relaxed).to_string();
             let mut client = client.clone().with_header("x-stainless-retry-count", &count);
             // An attempt that follows one in doubt gets no longer, or it could outlast their key.
@@ -113,8 +119,10 @@ impl Remote {
                 client = client.with_timeout(time_to_send(body.len()));
             }
             let reply = client.send("POST", &path, body.clone()).await;
-            in_doubt
-                .fetch_add(u64::from(!reply.as_ref().is_ok_and(|it| it.status == 429)), Relaxed);
+            // A 408 says that the body never arrived in full.
+            let status = reply.as_ref().ok().map(|it| it.status);
+            was_too_slow.fetch_or(status == Some(408), Relaxed);
+            in_doubt.fetch_add(u64::from(!matches!(status, Some(408 | 429))), Relaxed);
             let reply = reply?;
             let is_forged = reply.status == 200 && json_of(&reply)["rows_affected"].is_null();
             ensure!(!is_forged, NOT_A_NODE);

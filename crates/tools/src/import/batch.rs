@@ -29,10 +29,14 @@ pub(super) struct Batch {
     /// Each id as JSON, and the place of its row.
     places: HashMap<String, usize>,
     /// Of the rows, including those that were replaced.
-    pub bytes: u64,
+    bytes: u64,
 }
 
 impl Batch {
+    pub fn bytes_to_send(&self) -> u64 {
+        self.rows.iter().map(|row| row.len() as u64).sum()
+    }
+
     pub fn shares_an_id_with(&self, other: &Self) -> bool {
         self.places.keys().any(|id| other.places.contains_key(id))
     }

@@ -186,7 +186,8 @@ impl Sender<'_> {
     }
 
     fn bytes_with(&self, next: &Batch) -> u64 {
-        self.in_flight.iter().map(|(batch, _)| batch.bytes).sum::<u64>() + next.bytes
+        self.in_flight.iter().map(|(batch, _)| batch.bytes_to_send()).sum::<u64>()
+            + next.bytes_to_send()
     }
 
     fn start(&mut self, batch: Arc<Batch>, start: String) {
