@@ -225,7 +225,8 @@ async fn send_ping(shared: Arc<Shared>, due: Ping) {
     }
 }
 
-/// The first reply counts: a witness that can reach the suspect is the quickest to say so.
+/// One witness that reaches the suspect clears it. A witness that is refused is quicker to answer,
+/// so the others are waited for, but no longer than a silent suspect would take to be confirmed.
 /// But it is no comfort that a witness reaches the suspect if no call can go that way.
 /// And a node is not found to have failed unless we or the witness are one too.
 async fn ping_indirectly(shared: &Shared, suspect: Incarnation, witnesses: &[Incarnation]) {
@@ -236,14 +237,23 @@ async fn ping_indirectly(shared: &Shared, suspect: Incarnation, witnesses: &[Inc
         |witness| view.me.into_iter().chain([witness]).any(|it| view.can_accuse(it, suspect));
     let ask_one = async |witness| (witness, ask(shared, witness, &request, PING_LIMIT).await);
     let mut replies: FuturesUnordered<_> = witnesses.iter().map(|&it| ask_one(it)).collect();
-    while let Some((witness, reply)) = replies.next().await {
+    let mut outcome = None;
+    while outcome != Some(true) {
+        let next = match outcome {
+            None => replies.next().await,
+            Some(_) => shared.host.until(asked + WITNESS_WAIT, replies.next()).await.ok().flatten(),
+        };
+        let Some((witness, reply)) = next else { break };
         if let Some(Reply::IndirectPong { was_reached }) = reply
             && if was_reached { can_bridge(witness) } else { can_confirm(witness) }
         {
-            let (mut state, now) = shared.lock();
-            state.detector.on_indirect_pong(suspect, was_reached, asked, now);
-            return shared.watcher_wanted.notify_one();
+            outcome = Some(was_reached);
         }
+    }
+    if let Some(was_reached) = outcome {
+        let (mut state, now) = shared.lock();
+        state.detector.on_indirect_pong(suspect, was_reached, asked, now);
+        shared.watcher_wanted.notify_one();
     }
 }
 

@@ -49,6 +49,22 @@ fn indexers_that_a_firewall_refuses_evict_no_node() {
     });
 }
 
+/// A witness that is refused says so sooner than one that reaches the suspect.
+#[test]
+fn a_node_that_refuses_two_others_stays_while_a_third_reaches_it() {
+    for indexers in [0, 2] {
+        let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (4, indexers);
+        tell(adjust, async |client| {
+            sleep(ms(5_000)).await;
+            let before = incarnations(client);
+            let links = [(0, 1), (1, 0), (0, 2), (2, 0)];
+            let _broken = links.map(|(from, to)| client.fleet.world.break_link(from, to));
+            sleep(ms(60_000)).await;
+            assert_eq!(incarnations(client), before, "a node was evicted");
+        });
+    }
+}
+
 #[test]
 fn the_last_node_evicts_all_the_dead_ones_among_many_indexers() {
     let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (4, 12);
