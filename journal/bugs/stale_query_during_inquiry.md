@@ -1,9 +1,9 @@
-# With a lease, a node that wakes on a copy of the bucket answers stale queries until a peer has told it
+# A node that wakes on a copy of the bucket answers stale queries until a peer has told it
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_wakes_on_a_copy_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused, it may answer queries from that copy between waking and hearing from a peer. That took about 0.1 s, and was seen only with a lease. Stop every process before changing where an endpoint leads.
+- **Test:** `a_node_that_knows_of_its_absence_answers_no_query_from_a_copy` and, for what is left, `a_node_that_wakes_on_a_copy_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
+- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was frozen together with its clock, it may answer queries from that copy between waking and hearing from a peer. So may a node that was only paused, if its peers take over two seconds to tell it. Stop every process before changing where an endpoint leads.
 
 ## How it showed
 
@@ -12,8 +12,26 @@ The owner woke on the copy, and answered 2 and 3 of 40 queries without that row,
 
 ## Cause
 
-After a pause a node asks its peers about the store, and only changes wait for their answer. The copy's roster still lists the node, so the first read of it renews the lease.
+After a pause a node asks its peers about the store, and only changes waited for their answer. The copy's roster still lists the node, so the first read of it renewed the lease.
 
 ## Fix
 
-None has been built. Queries could wait for the peers too. But the question takes a write, so a bucket that refuses writes, or is slow to take them, would then hold up every query, and so would each pause of a second.
+After a gap in its reads of the roster, a process takes no proof from them while an inquiry is due or under way, for two seconds at most. A query that has a proof does no more work than before.
+A bucket that only refuses writes leaves no such gap, so it holds up no query. Nor do the questions that are repeated while nobody has vouched.
+
+The first test was seen to fail without the fix, for a paused node with a lease.
+
+## What is left
+
+With the fix, the second test still fails for a node without a lease that was frozen with its clock. Such a node sees neither a pause nor a gap, so it has no reason to wait, and the copy is just as it left the store.
+Only a peer can tell it. Every query would have to wait for a peer's word, and go on without it if the peers are dead. That has not been built.
+
+By reading, a node also answers once the two seconds are over, and after an outage that was too short to count as an absence.
+
+## Cost
+
+After a pause of a second, or an outage of three, queries wait for the pulse and the inquiry. That is a few round trips, or two seconds if a peer is silent or the bucket still refuses writes.
+
+## Attempts to break it
+
+Nobody but its author has tried.

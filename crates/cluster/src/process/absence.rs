@@ -7,6 +7,7 @@
 //! asked to vouch for its store, and it stops for good if one that used to share it now runs on another,
 //! and none vouches. If none can tell in a few seconds it goes on, since they may all be dead.
 //! A member that has been absent too may be the one on the copy, so it stops nobody until it is vouched for.
+//! After a pause it also proves no freshness until that inquiry ends, for two seconds at most.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +22,6 @@ use super::messages::{Reply, Request};
 use super::state::{Absence, Shared, Trust};
 use crate::LastPause;
 
-/// A pulse that has not been raised for this long has missed two beats.
-const MAX_STILLNESS: Duration = Duration::from_secs(3);
 /// A caller waits for this many inquiries, each of which was overtaken by another absence.
 const MAX_INQUIRIES: usize = 3;
 /// While nobody has vouched, the peers are asked again this often. No change waits for that.
@@ -79,7 +78,7 @@ fn inquire_if_due(shared: &Arc<Shared>) -> LastPause {
     let (mut state, now) = shared.lock();
     // A process that was frozen together with its clock knows only of a pause.
     let pause = state.stalls.last_pause;
-    if pause != state.absence.pause || now - state.absence.watched_from >= MAX_STILLNESS {
+    if state.is_inquiry_due(now) {
         let ((ended, inquiry), asker) = (oneshot::channel(), shared.clone());
         state.absence = Absence {
             watched_from: now,

@@ -9,7 +9,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag, Unreachable};
 use freshet_host::{Host, Instant, Task, planted};
-use futures::future;
+use futures::{FutureExt, future};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Mutex as AsyncMutex, Notify, oneshot, watch};
 
@@ -32,6 +32,10 @@ const MIN_STALL: Duration = Duration::from_millis(10);
 /// A process that has missed its pulse for this long counts as cut off, so that sound peers evict it.
 /// Peers that were led to the same copy have noticed by then, and leave the copy's roster alone.
 const CUT_OFF_WITHOUT_PULSE: Duration = Duration::from_secs(3);
+/// A pulse that has not been raised for this long has missed two beats.
+const MAX_STILLNESS: Duration = Duration::from_secs(3);
+/// An inquiry takes a write, and a bucket that refuses writes must not hold up queries for longer.
+const MAX_WAIT_FOR_INQUIRY: Duration = Duration::from_secs(2);
 /// How long a call waits for a roster that is new enough to show its callee.
 const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
 /// A callee that was evicted may be alive and about to reply. Hanging up at once would turn its
@@ -92,6 +96,8 @@ pub(super) struct State {
     pub(super) is_busy: bool,
     pub(super) pulse: Checks,
     pub(super) absence: Absence,
+    /// Until when proofs wait for an inquiry. Only a pause that left a gap in the reads of the roster counts.
+    proofs_wait_until: Instant,
 }
 
 /// See [`super::absence`].
@@ -129,6 +135,19 @@ pub(super) enum Trust {
 }
 
 impl State {
+    /// Whether there has been an absence about which the peers have not been asked.
+    pub(super) fn is_inquiry_due(&self, now: Instant) -> bool {
+        self.stalls.last_pause != self.absence.pause
+            || now - self.absence.watched_from >= MAX_STILLNESS
+    }
+
+    /// Whether the roster may come from a copy that was made while we were absent, and peers may yet say so.
+    fn awaits_inquiry(&self, now: Instant) -> bool {
+        let is_under_way =
+            || self.absence.inquiry.clone().is_some_and(|it| it.now_or_never().is_none());
+        now < self.proofs_wait_until && (self.is_inquiry_due(now) || is_under_way())
+    }
+
     pub(super) fn health(&self, now: Instant) -> Health {
         let extra_timeout = self.stalls.extra_timeout.left(now);
         Health {
@@ -184,6 +203,7 @@ impl Shared {
                 in_doubt: None,
                 inquiry: None,
             },
+            proofs_wait_until: Instant::default(),
         };
         state.detector.on_view(&view, now);
         Arc::new(Self {
@@ -237,6 +257,7 @@ impl Shared {
         if state.pulse.missing_since.is_none_or(|since| now < since + CUT_OFF_WITHOUT_PULSE) {
             if state.lease.follows_gap(sent, now) {
                 self.note_blind_spot();
+                state.proofs_wait_until = state.stalls.last_pause.ended + MAX_WAIT_FOR_INQUIRY;
             }
             state.lease.on_reply(sent, now);
         }
@@ -250,7 +271,7 @@ impl Shared {
             if planted("lease-from-reply") {
                 proof = state.lease.proof(me, now);
             }
-            if !covers(&self.proof, me, proof.expires) {
+            if !state.awaits_inquiry(now) && !covers(&self.proof, me, proof.expires) {
                 self.proof.store(Some(Arc::new(proof)));
             }
             // A new incarnation has owned nothing, so it has no successor.

@@ -101,6 +101,32 @@ fn a_node_that_wakes_on_a_copy_answers_no_query_from_it() {
     });
 }
 
+/// A node that was frozen together with its clock does not know that it was absent.
+#[test]
+fn a_node_that_knows_of_its_absence_answers_no_query_from_a_copy() {
+    tell_of_absences(2, async |client, owner, absence| {
+        if matches!(absence, Absence::Frozen) {
+            return;
+        }
+        let storage = &client.fleet.world.storage;
+        let away = absence.begin(client, owner);
+        sleep(ms(200)).await;
+        storage.lead_to(owner, storage.copy());
+        sleep(ms(10_000)).await;
+        succeed(client, 1 - owner, remove(2)).await;
+        let right = client.attempt(1 - owner, NAME, &READ, None, ms(5_000)).await;
+        assert!(matches!(right, Attempt::Answered(_)), "{right:?}");
+        drop(away);
+        let query = async |step: u64| {
+            sleep(ms(step * 20)).await;
+            client.attempt(owner, NAME, &READ, None, ms(5_000)).await
+        };
+        for attempt in join_all((0..250).map(query)).await {
+            assert!(!matches!(attempt, Attempt::Answered(_)) || attempt == right, "it is stale");
+        }
+    });
+}
+
 #[test]
 fn a_cluster_that_comes_back_on_its_own_store_goes_on() {
     for nodes in [1, 3] {
