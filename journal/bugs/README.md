@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 295: 22 open, 22 partly fixed, 250 fixed, 1 refuted.
+There are 296: 21 open, 23 partly fixed, 251 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -24,7 +24,7 @@ There are 295: 22 open, 22 partly fixed, 250 fixed, 1 refuted.
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [possessive_of_initials](possessive_of_initials.md) | open | wrong answer | Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other |
 | [sentence_cut_in_a_name](sentence_cut_in_a_name.md) | partly fixed | wrong answer | Under the legal tokenizer, a sentence ended inside a name or a citation |
-| [stale_query_during_inquiry](stale_query_during_inquiry.md) | open | wrong answer | With a lease, a node that wakes on a copy of the bucket answers stale queries until a peer has told it |
+| [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | open | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
@@ -242,6 +242,7 @@ There are 295: 22 open, 22 partly fixed, 250 fixed, 1 refuted.
 | [receipts_fill_memory](receipts_fill_memory.md) | fixed | lost service | One key's receipts filled a node's memory for five minutes |
 | [redirected_in_a_circle](redirected_in_a_circle.md) | fixed | lost service | Two nodes redirected a request to each other for up to 10 s after a handover |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
+| [refused_witness_evicts_node](refused_witness_evicts_node.md) | fixed | lost service | A node that refused two peers was evicted again and again, though another reached it |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
