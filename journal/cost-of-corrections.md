@@ -204,7 +204,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Requests | While deletions fail, a collector's pass makes up to 32 failed calls where it made one | [one_key_holds_up_collection](bugs/one_key_holds_up_collection.md) |
 | Requests | On S3 and Google, a read of an empty object takes a listing too. So does the PUT of a marker, if the store names no digest | [blank_page_is_damage](bugs/blank_page_is_damage.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |
-| Time | After a pause of a second, or an outage of three, queries wait a few round trips for peers to vouch for the store, or two seconds if one is silent or the bucket refuses writes | [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
+| Time | After a pause of a second, queries wait a few round trips for peers to vouch for the store, or two seconds if one is silent or the bucket refuses writes | [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
 | Time | A process that refuses connections is evicted after its last witness has replied, which is up to 250 ms later if one is silent | [refused_witness_evicts_node](bugs/refused_witness_evicts_node.md) |
 | Availability | Indexers no longer evict the last nodes. If all have died, a node of another name does, about 3 s after it starts. Until then each indexer reads the roster's floor 2.5 times a second | [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md) |
 | Availability | Where no third node reaches both, a link between two nodes that is silent for 2 s costs one of them its place, as it always did without an indexer | [indexer_witness_blocks_failover](bugs/indexer_witness_blocks_failover.md) |

@@ -70,7 +70,7 @@ Someone else staged [a copy that is made while the node is paused](sleeper_loses
 That does not help if the peers have died, as in `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept`. Had the peer died just as the copy was made, the original would hold the same bytes as the copy, and the peer would be as silent.
 The node must then go on, as `so_does_a_node_whose_peers_have_all_died_or_fallen_silent` requires. So no rule passes both tests. The same goes for peers that have restarted or rejoined since the copy was made, which answer no call to their old incarnations.
 A first draft took the word of any member, and failed `a_node_that_started_on_a_copy_while_the_original_was_silent_never_reaches_it`. So peers that joined during the pause do not count either.
-By reading, a node also goes on if none of the three members that it picks can tell though others could, and it may [answer a query from the copy](stale_query_during_inquiry.md) if the inquiry lasts for over two seconds.
+By reading, a node also goes on if none of the three members that it picks can tell though others could, and it may [answer a query from the copy](stale_query_during_inquiry.md) in some cases while the inquiry lasts.
 
 An independent tester kept one node away for 1.5 to 10 s, and brought it back on a copy. No write was lost in 8 runs, where `ae91e24a` lost 52 after a pause of 1.5 s. A pause of 0.8 s still loses writes, since it is not noticed.
 The same tester found that [a misled node stopped sound ones](misled_node_stops_sound_ones.md).
