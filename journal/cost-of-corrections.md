@@ -207,6 +207,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | After a pause of a second, queries wait a few round trips for peers to vouch for the store, or two seconds if one is silent or the bucket refuses writes | [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
 | Time | A process that refuses connections is evicted after its last witness has replied, which is up to 250 ms later if one is silent | [refused_witness_evicts_node](bugs/refused_witness_evicts_node.md) |
 | Availability | Indexers no longer evict the last nodes. If all have died, a node of another name does, about 3 s after it starts. Until then each indexer reads the roster's floor 2.5 times a second | [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md) |
+| Requests | An evicted node that no node answers sends indexers up to three pings and nine indirect pings, about twice a second | [survivor_waits_out_back_off](bugs/survivor_waits_out_back_off.md) |
 | Availability | Where no third node reaches both, a link between two nodes that is silent for 2 s costs one of them its place, as it always did without an indexer | [indexer_witness_blocks_failover](bugs/indexer_witness_blocks_failover.md) |
 | Time | While a link is cut, each call of a copy and each job waits 250 ms, and then goes through a third member in a new message | [cut_link_stops_copies](bugs/cut_link_stops_copies.md), [cut_link_stops_indexing](bugs/cut_link_stops_indexing.md) |
 

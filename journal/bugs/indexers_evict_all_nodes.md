@@ -28,7 +28,7 @@ The case that showed the bug passes on a development build, with three nodes and
 
 If every node dies, some stay in the roster until a node starts, as in a cluster without indexers. That node takes a namesake's place at once, and evicts the others after about 3 s.
 Until then each indexer keeps pinging them, and reads the roster's floor 2.5 times a second. So it does while it is in the roster and cut off from the nodes.
-A node that was evicted in a split, and whose rival then dies, is no longer helped back by the indexers. It may wait out its back-off, of up to 24 s.
+A node that was evicted in a split, and whose rival then dies, must evict that rival itself. At first it also [waited out its back-off](survivor_waits_out_back_off.md).
 
 ## Attempts to break it
 

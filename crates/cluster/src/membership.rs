@@ -188,6 +188,11 @@ impl Membership {
         self.is_heard
     }
 
+    /// Whether `member` kept its place when we lost ours, and so was on the side that won.
+    pub(crate) fn was_outlasted_by(&self, member: Incarnation) -> bool {
+        member.admitted <= self.lost_at
+    }
+
     /// Whether we have been out for long enough, given whether any member answers us.
     pub(crate) fn may_return(&self, is_heard: bool, now: Instant) -> bool {
         let Phase::Out { since } = self.phase else { return false };

@@ -79,7 +79,7 @@ impl View {
         !self.is_indexer(accuser) || self.is_indexer(suspect)
     }
 
-    fn is_indexer(&self, member: Incarnation) -> bool {
+    pub(crate) fn is_indexer(&self, member: Incarnation) -> bool {
         self.member(member).is_some_and(|it| it.role == Role::Indexer)
     }
 

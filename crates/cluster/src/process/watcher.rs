@@ -14,11 +14,11 @@ use super::messages::{Reply, Request};
 use super::roster_floor::{self, LOOK_AHEAD_INTERVAL};
 use super::state::{Shared, State};
 use super::{absence, challenge, locality, pulse};
-use crate::detector::{Ping, WITNESS_WAIT};
+use crate::detector::{Ping, WITNESS_WAIT, WITNESSES};
 use crate::peer_clocks::{MAX_READING_AGE, RENEWAL_AGE};
 use crate::roster::Change;
 use crate::stall::TICK;
-use crate::{Incarnation, JoinError, Member, Role, RosterVersion, Service};
+use crate::{Incarnation, JoinError, Member, Role, RosterVersion, Service, View};
 
 /// More than the largest cluster asks for at once; those refused swap for themselves.
 const MAX_DELEGATED: usize = 4096;
@@ -146,7 +146,11 @@ pub(super) async fn rejoin(shared: Arc<Shared>) {
         let first = shared.host.random() as usize % members.len().max(1);
         let chosen = members.iter().cycle().skip(first).take(REJOIN_PINGS.min(members.len()));
         let ping_one = async |member| (member, ping(&shared, member, WITNESS_WAIT).await);
-        let pings = join_all(chosen.map(|member| ping_one(member.incarnation))).await;
+        let mut pings = join_all(chosen.map(|member| ping_one(member.incarnation))).await;
+        // But if those nodes are dead, nobody would evict us, and nobody else can evict them.
+        if let Some(witness) = witness_of_failure(&shared, &view, &pings).await {
+            pings.push((witness, true));
+        }
         let (mut state, now) = shared.lock();
         let is_heard = state.membership.on_rejoin_pings(&pings, now);
         if state.membership.may_return(is_heard, now) {
@@ -154,6 +158,43 @@ pub(super) async fn rejoin(shared: Arc<Shared>) {
             shared.write_wanted.notify_one();
         }
     }
+}
+
+/// If no node answered the `pings` of an evicted node: an indexer that cannot reach those nodes
+/// either, provided that none of the indexers asked can.
+async fn witness_of_failure(
+    shared: &Shared,
+    view: &View,
+    pings: &[(Incarnation, bool)],
+) -> Option<Incarnation> {
+    let is_silent_node = |&(it, answered): &(_, bool)| !answered && !view.is_indexer(it);
+    let mut indexers = Vec::from_iter(view.roster.members.iter().map(|it| it.incarnation));
+    {
+        let membership = &shared.lock().0.membership;
+        if membership.role() != Role::Node || !pings.iter().all(is_silent_node) {
+            return None;
+        }
+        indexers.retain(|&it| view.is_indexer(it) && membership.was_outlasted_by(it));
+    }
+    let first = (shared.host.random() as usize).checked_rem(indexers.len())?;
+    indexers.rotate_left(first);
+    let reaches_any = async |witness| {
+        // The longer wait for its verdict is not spent on an indexer that cannot hear us.
+        ping(shared, witness, WITNESS_WAIT).await.then_some(())?;
+        let ask_about =
+            async |node| match ask(shared, witness, &Request::IndirectPing(node), PING_LIMIT)
+                .await?
+            {
+                Reply::IndirectPong { was_reached } => Some(was_reached),
+                _ => None,
+            };
+        let replies = join_all(pings.iter().map(|&(node, _)| ask_about(node))).await;
+        Some((witness, replies.into_iter().collect::<Option<Vec<_>>>()?.contains(&true)))
+    };
+    let verdicts = join_all(indexers.into_iter().take(WITNESSES).map(reaches_any)).await;
+    let verdicts = Vec::from_iter(verdicts.into_iter().flatten());
+    let &(witness, _) = verdicts.first()?;
+    verdicts.iter().all(|(_, was_reached)| !was_reached).then_some(witness)
 }
 
 pub(super) async fn answer(shared: &Arc<Shared>, body: &[u8]) -> Bytes {

@@ -92,3 +92,46 @@ fn a_node_of_another_name_takes_over_after_every_node_has_died() {
         },
     );
 }
+
+#[test]
+fn the_loser_of_a_split_soon_serves_once_the_winner_has_died() {
+    for (indexers, heals) in [(1, false), (2, true), (6, false)] {
+        let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (2, indexers);
+        tell(adjust, async |client| {
+            client.perform(NAME, upsert(client, 0..20, 0)).await;
+            sleep(ms(5_000)).await;
+            let cut = client.fleet.world.sever(Place::Process(0), Place::Process(1));
+            // By now the back-off is at its limit. The winner dies just as one begins.
+            sleep(ms(60_000)).await;
+            for members in [2, 1] {
+                let wait = async {
+                    while incarnations(client).into_iter().flatten().count() != members {
+                        sleep(ms(100)).await;
+                    }
+                };
+                tokio::time::timeout(ms(30_000), wait).await.expect("the loser tries to return");
+            }
+            let loser = incarnations(client).iter().position(Option::is_none).unwrap();
+            client.fleet.kill(1 - loser);
+            let _cut = (!heals).then_some(cut);
+            let took = client.fleet.settle().await;
+            assert!(took < ms(8_000), "{took:?}");
+            succeed(client, loser, upsert(client, [1], 1)).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_does_not_follow_an_indexer_back_into_a_split() {
+    let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (3, 1);
+    tell(adjust, async |client| {
+        sleep(ms(5_000)).await;
+        let world = &client.fleet.world;
+        let sever = |(one, other)| world.sever(Place::Process(one), Place::Process(other));
+        let _split = [(0, 2), (0, 3), (1, 2), (1, 3)].map(sever);
+        let version = || world.storage.roster().unwrap().version.0;
+        let before = version();
+        sleep(ms(120_000)).await;
+        assert!(version() - before <= 40, "{} swaps of the roster", version() - before);
+    });
+}
