@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 296: 21 open, 23 partly fixed, 251 fixed, 1 refuted.
+There are 297: 21 open, 24 partly fixed, 251 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -41,6 +41,7 @@ There are 296: 21 open, 23 partly fixed, 251 fixed, 1 refuted.
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | open | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
+| [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
 | [follower_unaware_of_itself](follower_unaware_of_itself.md) | open | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
@@ -256,7 +257,6 @@ There are 296: 21 open, 23 partly fixed, 251 fixed, 1 refuted.
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
-| [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |

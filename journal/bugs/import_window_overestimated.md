@@ -20,3 +20,7 @@ Only the bytes that are sent count, and batches that got a 408 are resent one at
 ## Cost
 
 A 408 is now taken to mean that the batch was not applied, as HTTP says, so it does not raise the retry count.
+
+## Attempts to break it
+
+The tester's file with repeated ids now imports in 92 s, with no resend. The link that allows a burst was not tried again.

@@ -93,32 +93,48 @@ fn a_node_of_another_name_takes_over_after_every_node_has_died() {
     );
 }
 
+/// Splits two nodes and kills the winner. Gives how long the loser then takes to serve.
+async fn time_to_replace_the_winner(client: &Client, heals: bool) -> Duration {
+    client.perform(NAME, upsert(client, 0..20, 0)).await;
+    sleep(ms(5_000)).await;
+    let cut = client.fleet.world.sever(Place::Process(0), Place::Process(1));
+    // By now the back-off is at its limit. The winner dies just as one begins.
+    sleep(ms(60_000)).await;
+    for members in [2, 1] {
+        let wait = async {
+            while incarnations(client).into_iter().flatten().count() != members {
+                sleep(ms(100)).await;
+            }
+        };
+        tokio::time::timeout(ms(30_000), wait).await.expect("the loser tries to return");
+    }
+    let loser = incarnations(client).iter().position(Option::is_none).unwrap();
+    client.fleet.kill(1 - loser);
+    let _cut = (!heals).then_some(cut);
+    let took = client.fleet.settle().await;
+    succeed(client, loser, upsert(client, [1], 1)).await;
+    took
+}
+
 #[test]
 fn the_loser_of_a_split_soon_serves_once_the_winner_has_died() {
     for (indexers, heals) in [(1, false), (2, true), (6, false)] {
         let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (2, indexers);
         tell(adjust, async |client| {
-            client.perform(NAME, upsert(client, 0..20, 0)).await;
-            sleep(ms(5_000)).await;
-            let cut = client.fleet.world.sever(Place::Process(0), Place::Process(1));
-            // By now the back-off is at its limit. The winner dies just as one begins.
-            sleep(ms(60_000)).await;
-            for members in [2, 1] {
-                let wait = async {
-                    while incarnations(client).into_iter().flatten().count() != members {
-                        sleep(ms(100)).await;
-                    }
-                };
-                tokio::time::timeout(ms(30_000), wait).await.expect("the loser tries to return");
-            }
-            let loser = incarnations(client).iter().position(Option::is_none).unwrap();
-            client.fleet.kill(1 - loser);
-            let _cut = (!heals).then_some(cut);
-            let took = client.fleet.settle().await;
+            let took = time_to_replace_the_winner(client, heals).await;
             assert!(took < ms(8_000), "{took:?}");
-            succeed(client, loser, upsert(client, [1], 1)).await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug survivor_waits_out_back_off")]
+fn so_it_does_if_no_indexer_can_tell_it_of_that_death() {
+    let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (2, 0);
+    tell(adjust, async |client| {
+        let took = time_to_replace_the_winner(client, false).await;
+        assert!(took < ms(8_000), "known bug survivor_waits_out_back_off: {took:?}");
+    });
 }
 
 #[test]
