@@ -215,8 +215,8 @@ async fn a_broken_link_is_routed_around_until_it_mends() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_query_that_one_replica_refuses_is_answered_by_another() {
+/// Also gives the follower. The router is the third node.
+async fn with_follower() -> (Fixture, usize) {
     let mut fixture = Fixture::start(Settings::default()).await;
     let nodes = fixture.network.lock().nodes.clone();
     let pin = Bytes::from(json!({"pinning": {"replicas": 2}}).to_string());
@@ -227,6 +227,12 @@ async fn a_query_that_one_replica_refuses_is_answered_by_another() {
         |node: &usize| nodes[node].namespaces().is_ready_follower(&Name::new("a").unwrap());
     let follower = (0..3).find(follows).unwrap();
     fixture.router = 3 - fixture.owner - follower;
+    (fixture, follower)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_one_replica_refuses_is_answered_by_another() {
+    let (fixture, follower) = with_follower().await;
     assert_eq!(fixture.count().await, 1);
 
     for refusing in [fixture.owner, follower].repeat(10) {
@@ -238,16 +244,7 @@ async fn a_query_that_one_replica_refuses_is_answered_by_another() {
 
 #[tokio::test(start_paused = true)]
 async fn only_the_owner_is_believed_to_lack_a_text_index() {
-    let mut fixture = Fixture::start(Settings::default()).await;
-    let nodes = fixture.network.lock().nodes.clone();
-    let pin = Bytes::from(json!({"pinning": {"replicas": 2}}).to_string());
-    let pin = Request::patch("/v1/namespaces/a/metadata").body(pin).unwrap();
-    assert_eq!(nodes[&fixture.owner].handle(pin).await.status(), 200);
-    fixture.host.sleep(Duration::from_secs(5)).await;
-    let follows =
-        |node: &usize| nodes[node].namespaces().is_ready_follower(&Name::new("a").unwrap());
-    let follower = (0..3).find(follows).unwrap();
-    fixture.router = 3 - fixture.owner - follower;
+    let (fixture, follower) = with_follower().await;
 
     fixture.network.lock().lacking_index = Some(follower);
     for _ in 0..40 {

@@ -78,26 +78,31 @@ fn a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_live
     });
 }
 
+/// Whether the owner, back on a copy, gives a stale answer to any query in five seconds.
+async fn is_stale_on_a_copy(client: &Client, owner: usize, absence: Absence) -> bool {
+    let storage = &client.fleet.world.storage;
+    let away = absence.begin(client, owner);
+    sleep(ms(200)).await;
+    storage.lead_to(owner, storage.copy());
+    sleep(ms(10_000)).await;
+    succeed(client, 1 - owner, remove(2)).await;
+    let right = client.attempt(1 - owner, NAME, &READ, None, ms(5_000)).await;
+    assert!(matches!(right, Attempt::Answered(_)), "{right:?}");
+    drop(away);
+    let query = async |step: u64| {
+        sleep(ms(step * 20)).await;
+        client.attempt(owner, NAME, &READ, None, ms(5_000)).await
+    };
+    let attempts = join_all((0..250).map(query)).await;
+    attempts.iter().any(|it| matches!(it, Attempt::Answered(_)) && *it != right)
+}
+
 #[test]
 #[should_panic(expected = "known bug stale_query_during_inquiry")]
 fn a_node_that_wakes_on_a_copy_answers_no_query_from_it() {
     tell_of_absences(2, async |client, owner, absence| {
-        let storage = &client.fleet.world.storage;
-        let away = absence.begin(client, owner);
-        sleep(ms(200)).await;
-        storage.lead_to(owner, storage.copy());
-        sleep(ms(10_000)).await;
-        succeed(client, 1 - owner, remove(2)).await;
-        let right = client.attempt(1 - owner, NAME, &READ, None, ms(5_000)).await;
-        assert!(matches!(right, Attempt::Answered(_)), "{right:?}");
-        drop(away);
-        let query = async |step: u64| {
-            sleep(ms(step * 20)).await;
-            client.attempt(owner, NAME, &READ, None, ms(5_000)).await
-        };
-        let attempts = join_all((0..100).map(query)).await;
-        let is_stale = |it: &Attempt<_>| matches!(it, Attempt::Answered(_)) && *it != right;
-        assert!(!attempts.iter().any(is_stale), "known bug stale_query_during_inquiry");
+        let is_stale = is_stale_on_a_copy(client, owner, absence).await;
+        assert!(!is_stale, "known bug stale_query_during_inquiry");
     });
 }
 
@@ -105,24 +110,8 @@ fn a_node_that_wakes_on_a_copy_answers_no_query_from_it() {
 #[test]
 fn a_node_that_knows_of_its_absence_answers_no_query_from_a_copy() {
     tell_of_absences(2, async |client, owner, absence| {
-        if matches!(absence, Absence::Frozen) {
-            return;
-        }
-        let storage = &client.fleet.world.storage;
-        let away = absence.begin(client, owner);
-        sleep(ms(200)).await;
-        storage.lead_to(owner, storage.copy());
-        sleep(ms(10_000)).await;
-        succeed(client, 1 - owner, remove(2)).await;
-        let right = client.attempt(1 - owner, NAME, &READ, None, ms(5_000)).await;
-        assert!(matches!(right, Attempt::Answered(_)), "{right:?}");
-        drop(away);
-        let query = async |step: u64| {
-            sleep(ms(step * 20)).await;
-            client.attempt(owner, NAME, &READ, None, ms(5_000)).await
-        };
-        for attempt in join_all((0..250).map(query)).await {
-            assert!(!matches!(attempt, Attempt::Answered(_)) || attempt == right, "it is stale");
+        if !matches!(absence, Absence::Frozen) {
+            assert!(!is_stale_on_a_copy(client, owner, absence).await);
         }
     });
 }
