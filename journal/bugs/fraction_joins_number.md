@@ -3,7 +3,7 @@
 - **Status:** open
 - **Harm:** wrong answer
 - **Test:** `a_fraction_is_not_joined_to_the_number_before_it` in `crates/model/src/text/tests.rs` is expected to fail
-- **Left:** Under `legal`, a fraction that is one character joins the number or word before it, so neither `59` nor `59 1/2` finds `age 59½`. Search for both spellings.
+- **Left:** Under `legal`, a fraction that is one character joins the number or word before it, so neither `59` nor `59 1/2` finds `age 59½`. Search for both spellings. `a_fraction_is_not_joined_to_the_number_before_it` is expected to fail.
 
 ## How it showed
 

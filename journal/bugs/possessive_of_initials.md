@@ -3,7 +3,7 @@
 - **Status:** open
 - **Harm:** wrong answer
 - **Test:** `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` in `crates/api/tests/wire/filters.rs` is expected to fail
-- **Left:** Under `legal`, `the SEC's rule` and `the S.E.C.'s rule` do not find each other, since the last period parts the `s` from the initials. Search for both spellings.
+- **Left:** Under `legal`, `the SEC's rule` and `the S.E.C.'s rule` do not find each other, since the last period parts the `s` from the initials. Search for both spellings. `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` is expected to fail.
 
 ## How it showed
 
