@@ -297,9 +297,9 @@ Each cost service until the fault ended. The causes are by reading.
 | Id | What happened | Why |
 |---|---|---|
 | L11, L9 | The indexers were cut off from the nodes, and evicted them all, again and again. Nearly all writes and about half of the queries got a 503. That happened in four of six runs with three nodes and two indexers, and in none of three with four nodes. With the indexers killed instead, nothing failed. | The detector knows no roles, so a side with no node can win a partition. Since fixed: [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md) |
-| L11 | The link between the only two nodes was cut, or four were split in halves, while an indexer reached both sides. No node served every namespace, in four runs of four. | An indexer counts as a witness, but no detour goes through one: [indexer_witness_blocks_failover](bugs/indexer_witness_blocks_failover.md) |
-| L11 | With one link cut between two nodes, no namespace of one could be copied into a namespace of the other, in two runs of two. | Only clients' requests take detours: [cut_link_stops_copies](bugs/cut_link_stops_copies.md) |
-| L11 | With one link cut between a node and the only indexer, its namespace was not indexed, and then refused all writes. With two indexers it refused up to half at times. Each showed in two runs of two. | Jobs take no detour, and go to an indexer at random: [cut_link_stops_indexing](bugs/cut_link_stops_indexing.md) |
+| L11 | The link between the only two nodes was cut, or four were split in halves, while an indexer reached both sides. No node served every namespace, in four runs of four. | An indexer counts as a witness, but no detour goes through one. Since fixed: [indexer_witness_blocks_failover](bugs/indexer_witness_blocks_failover.md) |
+| L11 | With one link cut between two nodes, no namespace of one could be copied into a namespace of the other, in two runs of two. | Only clients' requests take detours. Since fixed: [cut_link_stops_copies](bugs/cut_link_stops_copies.md) |
+| L11 | With one link cut between a node and the only indexer, its namespace was not indexed, and then refused all writes. With two indexers it refused up to half at times. Each showed in two runs of two. | Jobs take no detour, and go to an indexer at random. Since fixed: [cut_link_stops_indexing](bugs/cut_link_stops_indexing.md) |
 | L12 | A node whose large packets to the bucket were dropped, or whose log entries were refused, stayed ready, and every write to its namespace failed, in four runs of four. | Any answered write, such as that of its pulse, shows its path to be sound: [pulse_hides_failing_log](bugs/pulse_hides_failing_log.md) |
 | L12 | A node whose large packets to its peers were dropped stayed ready, and every write and query through the others failed, in two runs of two. | Health goes by small pings, on a link of their own: [pings_hide_black_hole](bugs/pings_hide_black_hole.md) |
 
