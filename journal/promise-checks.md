@@ -169,6 +169,12 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `ae91e24a` | fourth | tight | 581741 | 49 | 69,899 | 18,422 | 9,573 | 13,271 | 59 | W7, D2 | none |
 | `ae91e24a` | fourth | storm --lease 1s | 902052 | 93 | 71,666 | 18,417 | 3,078 | 17,422 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
 | `ae91e24a` | fourth | starved | 165985 | 43 | 61,007 | 15,995 | 8,033 | 21,716 | 59 | W7, D2 | none |
+| `70ebca48` | fourth | tight | 100159 | 53 | 73,391 | 19,393 | 8,228 | 11,791 | 59 | W7, D2 | none |
+| `70ebca48` | fourth | tight --lease 1s | 379454 | 55 | 71,928 | 19,016 | 7,141 | 13,287 | 57 | B14, W7, D2 | B6 (1) |
+| `70ebca48` | fourth | default | 87362 | 48 | 71,173 | 19,762 | 8,439 | 13,422 | 56 | B11, L9, D1, D3, D4 | none |
+| `70ebca48` | fourth | tight-lease0 | 794562 | 54 | 72,539 | 19,138 | 9,043 | 12,976 | 59 | W7, D2 | none |
+| `70ebca48` | fourth | storm | 968141 | 96 | 67,243 | 16,732 | 4,206 | 18,370 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `70ebca48` | fourth | long | 731332 | 9 | 55,085 | 14,186 | 56,120 | 16,223 | 55 | B11, B14, W7, L7, L9, D2 | none |
 
 <!-- end of runs -->
 
@@ -209,12 +215,14 @@ No run lost an acknowledged write. The only wrong answers were those of B6, whic
 | W4, in `storm` 963299 | One late resend of a copy, sent five times, was given up as deadly a minute after its call had ended. Several nodes had been killed during that call. One witness was cut off when it ended, and all the others were killed within five seconds. By reading, that is what is left of [witness_misses_acquittal](bugs/witness_misses_acquittal.md). Nothing was applied twice. |
 | B6, in `long --lease 1s` 535194 and `storm --lease 1s` 970739 | In each, a write with no header was resent, and showed again after a later delete. That is [plain_resend](bugs/plain_resend.md). |
 | B6, in `starved --lease 1s` 647244 | A write with no header went to a node behind a lossy link. Its client hung up after 4 s and resent it through another node, and the first attempt showed after the next write, once the link had healed. That is [plain_resend](bugs/plain_resend.md). |
+| B6, in `tight --lease 1s` 379454 | A delete with no header went to a node behind a lossy link. Its client hung up after 1.2 s and resent it through other nodes. The rows of the next write were gone a second after the link had healed. That is [plain_resend](bugs/plain_resend.md). |
 
 The runs of `d73ec1e` are of a debug build, at half the load. The eight of `c0564387` are of a release build. They ran at once on all 32 cores, beside other work, at a load of 110 to 240.
 L10 held in the six of them that tried it, `starved` included, and L7 held in `storm`.
 The six of `9fc89dfd` ran in the same way, at a load of 100 to 200. They leave out `starved` and `keys`, and no commit between the two builds addresses what broke at `c0564387`.
 The later runs of `9fc89dfd` shared seven cores, three at a time. So did those of `3f29ff84` and `06923ad2`, which are of debug builds at half the load.
 The first three runs of `d792df98` (805968, 271269 and 471688) were started by an author of the fixes, with the check unchanged, and so were not independent. Someone who had written none of the product read their output and started the later ones.
+The runs of `70ebca48` are of a release build, and were started by someone who had written none of the product. The first six shared 16 cores, beside other work, at a load of about 110 to 220.
 
 ## What the first version reports now
 
