@@ -9,6 +9,30 @@
 In each comparison, `2dae3d4` and the newer build ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated in memory, at 100-200 ms a request.
 Each cell gives all three runs, in order, from each run's `report.json`. One namespace took 4,000 batches a second throughout, and the others 100 between them. A miss counts as infinitely slow.
 
+### At `70ebca48`
+
+**No answer was wrong, and no query or write was missed: none failed, timed out, went unsent, or got a 429 or a 503.** Each build ran with its nodes' default lease. The nodes took 2.1 to 2.4 times the old build's CPU.
+Most figures are much the same as [at `2d285d2a`](#at-2d285d2a). The nodes took 12.3-14.0 cores where they took 12.3-12.8, and the old build's took more too.
+A write's p99 was 942 ms in one run of the new build, and 614 and 1,065 ms in two of the old, whose queries had a higher p99 in those too. The cause was not looked into.
+The virtual CPUs waited for the host's for 68, 6 and 65 s in the old build's runs of 70 s, and for 2, 26 and 22 s in the new build's runs of 90 s.
+
+    freshet bench headline --keep FOLDER --query-rate 5000 --seconds 15 --node-flags "--lease LEASE"
+
+| 5,000 queries a second | `2dae3d4`, default (`--lease 1s`) | `70ebca48`, default (`--lease 0`) |
+|---|---|---|
+| Query p50, ms | 1.36; 1.33; 1.33 | 156; 158; 158 |
+| Query p99, ms | 13.1; 15.7; 6.85 | 311; 324; 328 |
+| Write p50 in the busiest namespace, ms | 199; 197; 188 | 430; 442; 430 |
+| Write p99 there, ms | 614; 1,065; 250 | 573; 942; 582 |
+| Recall under the worst kind of filter | 0.947; 0.950; 0.940 | 0.9995; 0.9995; 0.9995 |
+| Cores of the nodes | 5.97; 5.52; 5.82 | 12.3; 13.0; 14.0 |
+| Cores of the indexers | 4.46; 2.50; 2.56 | 2.61; 4.37; 1.97 |
+| GETs a second | 654; 649; 628 | 1,449; 1,411; 1,442 |
+| PUTs a second | 386; 391; 370 | 559; 566; 559 |
+
+**Not measured again:** the new build with a lease; any rate but 5,000, and so 11,000 and the highest; and the CPU of a single query. Those figures are still `2d285d2a`'s and `51ff9eaa`'s, below.
+Longer vectors, larger namespaces, nodes of three cores, rows on disk and cold queries are still unmeasured, as is any fix that came after `70ebca48`.
+
 ### At `2d285d2a`
 
 **No answer was wrong, and no query or write was missed: none failed, went unsent, or got a 413, a 429 or a 503.** Latencies, requests and the nodes' cores are much the same as [at `51ff9eaa`](#at-51ff9eaa).
@@ -40,7 +64,7 @@ Then a cluster was started on the default's folder, warmed at 3,000 queries a se
 | **11,000 a second** | 164; 176; 166 | 328; 369; 328 | 434; 459; 434 | 573; 614; 582 | 23; 22; 21 |
 
 **Not measured again:** any rate over 11,000, and so the highest; any rate but 5,000 with a lease or on the old build; and the CPU of a single query. Those figures are still `51ff9eaa`'s, below.
-**Measured on neither build:** longer vectors, larger namespaces, nodes of three cores, rows on disk, and cold queries. The fixes that came after `2d285d2a` are in no figure. They include the exact reading of every float in a request, and probes that look further ahead.
+**Measured on neither build:** longer vectors, larger namespaces, nodes of three cores, rows on disk, and cold queries. The fixes that came after `2d285d2a` are in no figure of this section. They include the exact reading of every float in a request, and probes that look further ahead.
 
 ### At `51ff9eaa`
 
