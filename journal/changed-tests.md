@@ -102,3 +102,6 @@ These are the changes since `2dae3d4`.
 | load a repaired namespace with a retry count of 0 beside the key; load a repaired namespace with a key alone again | The first changed three tests of the repair so that a fix would pass them. The second undoes it, and [the fix was narrowed](bugs/deletion_forgets_receipts.md#what-failed) instead | As strict as before, by an independent reader: the second is the exact inverse of the first. The narrowing loosened one test that had come with that fix, whose resend now has a count |
 | no longer excuse a head and a floor that are both cut short | An exclusion is removed | Stricter, by an independent reader |
 | give the deleted names of the listing's tests real floors | The floors are real, where they were three bytes | The same assertions, counts and limits, by an independent reader. But the large tests then covered no floor of an earlier build, which is slower to list, so a case with those was added |
+| expect the undone legal fixes to fail, and keep the cases that undid them | Tests that came with fixes which were then undone become expected failures, or lose cases | Not as strict, by an independent reader, but no test that `ae91e24a` had is changed. Each of the five open bugs keeps at least one case. Some cases have no test any more, such as captions in small letters, a wrapped `N. L. R. B.`, and possessives under other filters |
+| Resend one at a time the batches that a link was too narrow for (not marked as a change of a test) | The test of a slow link shares its relay with a new one | It keeps its assertion, by an independent reader |
+| Share the setups of two pairs of tests; File that the loser of a split still waits (not marked as changes of tests) | Three pairs of tests share their setups. One expected failure sends 250 queries for 100, and one test of routing has its setup in a function | Read only by the author. No step or assertion was meant to change |

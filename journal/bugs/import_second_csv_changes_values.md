@@ -24,3 +24,5 @@ To import `12.50` into a `float` attribute that exists, one must now give `--sch
 ## Attempts to break it
 
 An independent tester found that `1.10` with a space beside it, and the text `null`, still entered a guessed `float` column changed. A column that has any text is now refused there too, unless `--schema` gives its type. The test has those cells, and failed without that.
+
+A third tester tried 23 more files, and none changed a value silently. `null`, ` 2`, `-0` and integers beyond 64 bits now need `--schema` in an existing numeric column.

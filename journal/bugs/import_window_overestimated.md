@@ -24,3 +24,5 @@ A 408 is now taken to mean that the batch was not applied, as HTTP says, so it d
 ## Attempts to break it
 
 The tester's file with repeated ids now imports in 92 s, with no resend. The link that allows a burst was not tried again.
+
+Another tester finished 3 of 3 imports over slow links. A gateway that sends a 408 after it has passed a batch on was not tried.

@@ -32,4 +32,5 @@ A node that was evicted in a split, and whose rival then dies, must evict that r
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+An independent tester cut the indexers from all nodes on real processes, and they evicted none in 8 of 8 runs, two of them with `ae91e24a` among the members. After all nodes had died, new ones served within 4 s.
+That tester found that [the loser of a split waited too long](survivor_waits_out_back_off.md).

@@ -27,4 +27,4 @@ One that refuses connections is evicted after the last of up to three witnesses 
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+An independent tester reran the case on a release build, also with two links between nodes refused. There was no eviction and no failed request in 2 of 2 runs. A failover took about 0.2 s longer with a silent witness.

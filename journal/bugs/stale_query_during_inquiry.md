@@ -36,4 +36,5 @@ After a pause of a second, queries wait for the pulse and the inquiry. That is a
 
 ## Attempts to break it
 
-Nobody but its author has tried.
+An independent tester reran the case on a release build, and no query was stale in 3 of 3 runs. That tester found that [repeated pauses starved queries](repeated_pauses_starve_queries.md),
+and confirmed one case that is left: a node that was cut off from both the bucket and its peer, and came back on a copy before it reached the peer, was stale in 4 of 4 runs, as on `ae91e24a`.

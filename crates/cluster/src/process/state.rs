@@ -97,7 +97,8 @@ pub(super) struct State {
     pub(super) pulse: Checks,
     pub(super) absence: Absence,
     /// Until when proofs wait for an inquiry. Only a pause that left a gap in the reads of the roster counts.
-    proofs_wait_until: Instant,
+    /// A further pause does not put it off, or a process that keeps being paused would prove nothing.
+    proofs_wait_until: Option<Instant>,
 }
 
 /// See [`super::absence`].
@@ -145,7 +146,8 @@ impl State {
     fn awaits_inquiry(&self, now: Instant) -> bool {
         let is_under_way =
             || self.absence.inquiry.clone().is_some_and(|it| it.now_or_never().is_none());
-        now < self.proofs_wait_until && (self.is_inquiry_due(now) || is_under_way())
+        self.proofs_wait_until.is_some_and(|until| now < until)
+            && (self.is_inquiry_due(now) || is_under_way())
     }
 
     pub(super) fn health(&self, now: Instant) -> Health {
@@ -203,7 +205,7 @@ impl Shared {
                 in_doubt: None,
                 inquiry: None,
             },
-            proofs_wait_until: Instant::default(),
+            proofs_wait_until: None,
         };
         state.detector.on_view(&view, now);
         Arc::new(Self {
@@ -257,10 +259,13 @@ impl Shared {
         if state.pulse.missing_since.is_none_or(|since| now < since + CUT_OFF_WITHOUT_PULSE) {
             if state.lease.follows_gap(sent, now) {
                 self.note_blind_spot();
-                state.proofs_wait_until = state.stalls.last_pause.ended + MAX_WAIT_FOR_INQUIRY;
+                let until = state.stalls.last_pause.ended + MAX_WAIT_FOR_INQUIRY;
+                state.proofs_wait_until.get_or_insert(until);
             }
             state.lease.on_reply(sent, now);
         }
+        let awaits_inquiry = state.awaits_inquiry(now);
+        state.proofs_wait_until.take_if(|_| !awaits_inquiry);
         let before = self.view.load().me;
         if roster.version > self.view.load().roster.version {
             state.tag = tag;
@@ -271,7 +276,7 @@ impl Shared {
             if planted("lease-from-reply") {
                 proof = state.lease.proof(me, now);
             }
-            if !state.awaits_inquiry(now) && !covers(&self.proof, me, proof.expires) {
+            if !awaits_inquiry && !covers(&self.proof, me, proof.expires) {
                 self.proof.store(Some(Arc::new(proof)));
             }
             // A new incarnation has owned nothing, so it has no successor.

@@ -215,3 +215,26 @@ fn two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third() {
         assert!(fleet.node(2).unwrap().is_ready(), "known bug misled_pair_stops_sound_node");
     });
 }
+
+#[test]
+fn a_node_that_is_paused_again_and_again_still_answers_queries() {
+    let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (1, 1);
+    tell(adjust, async |client| {
+        create(client).await;
+        let pauses = async {
+            for _ in 0..30 {
+                let away = Absence::Paused.begin(client, 0);
+                sleep(ms(1_200)).await;
+                drop(away);
+                sleep(ms(400)).await;
+            }
+        };
+        let query = async |step: u64| {
+            sleep(ms(step * 500)).await;
+            client.attempt(0, NAME, &READ, None, ms(8_000)).await
+        };
+        for attempt in futures::join!(join_all((0..60).map(query)), pauses).0 {
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+        }
+    });
+}
