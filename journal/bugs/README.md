@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 298: 21 open, 24 partly fixed, 252 fixed, 1 refuted.
+There are 299: 21 open, 24 partly fixed, 253 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -229,6 +229,7 @@ There are 298: 21 open, 24 partly fixed, 252 fixed, 1 refuted.
 | [lost_roster](lost_roster.md) | fixed | lost service | With the roster lost or damaged, no command could reach the data again |
 | [misled_node_stops_sound_ones](misled_node_stops_sound_ones.md) | fixed | lost service | After an outage, one node on a copy of the bucket stopped the sound ones for good |
 | [misread_entry_rules_out_head](misread_entry_rules_out_head.md) | fixed | lost service | One reply with another cluster's entry made a sound namespace answer 500 until it was repaired |
+| [misread_listing_rules_out_head](misread_listing_rules_out_head.md) | fixed | lost service | One flipped bit in a listing made a sound namespace answer 500 for good |
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [modest_keys_fill_the_node](modest_keys_fill_the_node.md) | fixed | lost service | Many keys with small backlogs made a node short of memory |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |

@@ -23,7 +23,7 @@ use freshet_model::{Error, Name};
 use futures::future::try_join_all;
 
 use crate::claims::{Claims, Provenance};
-use crate::errors::{damaged, report_damage, unreachable};
+use crate::errors::{damaged, report_damage, unavailable, unreachable};
 use crate::floor::{Floor, SavedFloor};
 use crate::head::{Deletion, Head, SavedHead};
 use crate::log::{
@@ -49,8 +49,16 @@ pub async fn check_none_is_newer(
 ) -> Result<(), Error> {
     let mut parts = parse_listing(name, listed);
     parts.retain(|part, _| !matches!(*part, Part::Log(position) if is_replayed(position)));
-    let newer = find_newer(host, bucket, name, head, &parts, room).await?;
-    newer.map_or(Ok(()), |part| Err(rules_out(name, part)))
+    let Some(part) = find_newer(host, bucket, name, head, &parts, room).await? else {
+        return Ok(());
+    };
+    // The verdict lasts, so a name that was damaged on its way in one reply must not bring it about.
+    let key = part.key(name);
+    let again = bucket.list(&key, None, 1).await.map_err(unreachable)?;
+    if again.iter().any(|it| it.key == key) {
+        return Err(rules_out(name, part));
+    }
+    Err(unavailable("an object that the bucket listed is not there"))
 }
 
 /// Fails if the epoch that `head` is to begin has been begun before, so that the claim rests on an old
@@ -252,4 +260,26 @@ async fn holds_entry(
 /// Whether a log that ends at `end` has an entry that `head` does not confirm.
 fn is_beyond(head: &Head, end: Position) -> bool {
     end.slot.0 > 0 && end > head.confirmed_end()
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_scripted::Scripted;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_name_that_only_one_listing_has_rules_out_no_head() {
+        let ((store, bucket), name) = (Scripted::new(), Name::new("a").unwrap());
+        let head = Head { epoch: Epoch(1), ..Head::unwritten() };
+        store.plant(&paths::head(&name), head.encode()).await;
+        let listed = [Listed { key: Part::Log(Epoch(5).start()).key(&name), bytes: SEAL_BYTES }];
+        let check = async || {
+            let (seen, room) = ((&head, &listed[..]), Room::default());
+            check_none_is_newer(&store.host, &bucket, &name, seen, |_| false, &room).await
+        };
+        assert!(matches!(check().await, Err(Error::Unavailable(_))));
+        store.plant(&listed[0].key, "seal").await;
+        assert_eq!(check().await, Err(rules_out(&name, Part::Log(Epoch(5).start()))));
+    }
 }
