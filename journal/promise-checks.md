@@ -175,6 +175,10 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `70ebca48` | fourth | tight-lease0 | 794562 | 54 | 72,539 | 19,138 | 9,043 | 12,976 | 59 | W7, D2 | none |
 | `70ebca48` | fourth | storm | 968141 | 96 | 67,243 | 16,732 | 4,206 | 18,370 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
 | `70ebca48` | fourth | long | 731332 | 9 | 55,085 | 14,186 | 56,120 | 16,223 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `70ebca48` | fourth | keys | 473690 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `70ebca48` | fourth | keys --lease 1s | 730767 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
+| `70ebca48` | fourth | starved | 823841 | 40 | 64,680 | 17,235 | 8,889 | 19,072 | 59 | W7, D2 | none |
+| `70ebca48` | fourth | storm --lease 1s | 175055 | 98 | 70,413 | 17,583 | 3,772 | 18,486 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
 
 <!-- end of runs -->
 
@@ -222,7 +226,7 @@ L10 held in the six of them that tried it, `starved` included, and L7 held in `s
 The six of `9fc89dfd` ran in the same way, at a load of 100 to 200. They leave out `starved` and `keys`, and no commit between the two builds addresses what broke at `c0564387`.
 The later runs of `9fc89dfd` shared seven cores, three at a time. So did those of `3f29ff84` and `06923ad2`, which are of debug builds at half the load.
 The first three runs of `d792df98` (805968, 271269 and 471688) were started by an author of the fixes, with the check unchanged, and so were not independent. Someone who had written none of the product read their output and started the later ones.
-The runs of `70ebca48` are of a release build, and were started by someone who had written none of the product. The first six shared 16 cores, beside other work, at a load of about 110 to 220.
+The runs of `70ebca48` are of a release build, and were started by someone who had written none of the product. They shared 16 cores, six at once and then four, beside other work, at a load of up to about 220.
 
 ## What the first version reports now
 
