@@ -36,6 +36,13 @@ That covers every bug that has a case, in each of its forms, and the further cas
 On `2ccaaba`, fifteen runs of the searches for new bugs passed too: a lying store, reused caches, large copies, late requests in four more forms, changing leases, cut links, flipped replies, odd JSON, and random vector searches and large namespaces.
 The random queries failed, because their model still has the old rules for conditions, scores and dropped words. They were run again with those rules mended, as below.
 
+### At `70ebca48`
+
+Someone who had written none of the code ran 113 cases on a release build, at a load of 150 to 380. Of those, 102 passed at once, and five more when they were run again with fewer neighbours.
+`plain_resend` failed, as it must. The case of flipped replies failed in one run of two, which led to [a bug that earlier builds had too](bugs/misread_listing_rules_out_head.md).
+Three runs of the case of every damage failed with 503s and 429s, and all their 1,486 damages passed when they were run in thirds. One of those runs also flagged answers as wrong: most had a failed baseline, one could not be confirmed, and none recurred.
+The first version of the check from outside reported only the two decided changes of the protocol. Sixteen scripts were not run or not finished, among them those of paging, rotation, large backlogs, the older build and the fuzzing of queries, and nor were most variants with a lease.
+
 ## Variations
 
 Each ran once, on `2ccaaba` unless it says otherwise.

@@ -28,6 +28,4 @@ Peers have a new message. The first call over a cut link still fails, after abou
 
 ## Attempts to break it
 
-Nobody but its author has tried.
-
 An independent tester made 50 runs under load with links that were dropped, refused or cut one way, some with `ae91e24a` among the members. None lost a write or gave a stale answer. Copies went around the cuts, also when the bridging node was stopped or paused.

@@ -26,6 +26,4 @@ The jobs that are on the link when it is cut, or are the first to try it, are st
 
 ## Attempts to break it
 
-Nobody but its author has tried.
-
 An independent tester made 50 runs under load with links that were dropped, refused or cut one way, some with `ae91e24a` among the members. None lost a write or gave a stale answer. Jobs went around the cuts. A link that drops only large packets gets no detour, which is [another bug](pings_hide_black_hole.md).

@@ -30,6 +30,4 @@ A node whose two successors are indexers pings three peers.
 
 ## Attempts to break it
 
-Nobody but its author has tried.
-
 An independent tester made 50 runs under load with links that were dropped, refused or cut one way, some with `ae91e24a` among the members. None lost a write or gave a stale answer. One side served in every split.
