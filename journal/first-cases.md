@@ -41,6 +41,7 @@ The random queries failed, because their model still has the old rules for condi
 Someone who had written none of the code ran 113 cases on a release build, at a load of 150 to 380. Of those, 102 passed at once, and five more when they were run again with fewer neighbours.
 `plain_resend` failed, as it must. The case of flipped replies failed in one run of two, which led to [a bug that earlier builds had too](bugs/misread_listing_rules_out_head.md).
 Three runs of the case of every damage failed with 503s and 429s, and all their 1,486 damages passed when they were run in thirds. One of those runs also flagged answers as wrong: most had a failed baseline, one could not be confirmed, and none recurred.
+On `a5ac34e6`, the run with killed owners passed whole: 493 damages and 180 controls.
 The first version of the check from outside reported only the two decided changes of the protocol. Sixteen scripts were not run or not finished, among them those of paging, rotation, large backlogs, the older build and the fuzzing of queries, and nor were most variants with a lease.
 
 ## Variations

@@ -19,3 +19,9 @@ The object must be in a second listing, of its own key. Otherwise the check fail
 ## Cost
 
 One listing before a head is ruled out. `freshet verify` still believes one listing, but it changes nothing, and its next run is right.
+
+## Attempts to break it
+
+Another tester reran the case on a release build, and none of 24 namespaces broke, in 2 of 2 runs. Nor did any with flips in the names of entries, in epochs or in sizes.
+A head that really went back was caught in 6 of 6 runs, with no segment deleted, also when the first two confirming listings were wrong. Each wrong one delayed that by a second.
+By reading, a stray object whose name parses but is not spelt as Freshet spells it is never confirmed, so that namespace's collection would be retried for as long as it is there. That was not staged.

@@ -19,3 +19,9 @@ A further pause does not put off the end of a wait that has begun. The test fail
 ## Cost
 
 A node that wakes on a copy from the second of two such pauses waits for less of the inquiry, or for none of it.
+
+## Attempts to break it
+
+An independent tester reran the case on a release build, and all 256 queries were answered in 4 of 4 runs, the slowest in 4.6 s. Six other patterns of pauses failed no query either.
+That tester also showed the cost: with a lease, a node that woke on a copy from a second pause, which began just after a first, answered 2 of 40 queries stale, in 3 of 3 runs.
+`ae91e24a` did so in 2 of 3, and `70ebca48` in none of 5. It is part of [the open bug](stale_query_during_inquiry.md), and has no test of its own. This fix stays, since its bug needs no copy of the bucket.

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `a_node_that_knows_of_its_absence_answers_no_query_from_a_copy` and, for what is left, `a_node_that_wakes_on_a_copy_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was frozen together with its clock, it may answer queries from that copy between waking and hearing from a peer. So may a node that was cut off from both the bucket and its peers, or was paused and is not told within two seconds. Stop every process before changing where an endpoint leads. `a_node_that_wakes_on_a_copy_answers_no_query_from_it` is expected to fail.
+- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was frozen together with its clock, it may answer queries from that copy between waking and hearing from a peer. So may a node that was cut off from both the bucket and its peers, or was paused and is not told within two seconds, or was paused again before it had been told. Stop every process before changing where an endpoint leads. `a_node_that_wakes_on_a_copy_answers_no_query_from_it` is expected to fail.
 
 ## How it showed
 
