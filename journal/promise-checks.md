@@ -179,6 +179,12 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `70ebca48` | fourth | keys --lease 1s | 730767 | 6 | 0 | 4 | 0 | 0 | 12 | 49 others | none |
 | `70ebca48` | fourth | starved | 823841 | 40 | 64,680 | 17,235 | 8,889 | 19,072 | 59 | W7, D2 | none |
 | `70ebca48` | fourth | storm --lease 1s | 175055 | 98 | 70,413 | 17,583 | 3,772 | 18,486 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `a5ac34e6` | fourth | tight | 651262 | 48 | 70,037 | 19,086 | 13,013 | 13,190 | 59 | W7, D2 | none |
+| `a5ac34e6` | fourth | tight --lease 1s | 688162 | 57 | 74,921 | 19,932 | 8,384 | 13,207 | 58 | B14, W7, D2 | none |
+| `a5ac34e6` | fourth | default | 858991 | 52 | 72,450 | 19,798 | 10,231 | 13,672 | 58 | D1, D3, D4 | none |
+| `a5ac34e6` | fourth | tight-lease0 | 339715 | 49 | 70,440 | 18,594 | 10,301 | 13,903 | 59 | W7, D2 | none |
+| `a5ac34e6` | fourth | storm | 806515 | 88 | 67,991 | 16,882 | 3,838 | 18,597 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `a5ac34e6` | fourth | long | 950832 | 9 | 59,070 | 14,893 | 53,659 | 14,750 | 55 | B11, B14, W7, L7, L9, D2 | none |
 
 <!-- end of runs -->
 
@@ -227,6 +233,7 @@ The six of `9fc89dfd` ran in the same way, at a load of 100 to 200. They leave o
 The later runs of `9fc89dfd` shared seven cores, three at a time. So did those of `3f29ff84` and `06923ad2`, which are of debug builds at half the load.
 The first three runs of `d792df98` (805968, 271269 and 471688) were started by an author of the fixes, with the check unchanged, and so were not independent. Someone who had written none of the product read their output and started the later ones.
 The runs of `70ebca48` are of a release build, and were started by someone who had written none of the product. They shared 16 cores, six at once and then four, beside other work, at a load of up to about 220.
+The six of `a5ac34e6` were started in the same way, at once on 18 cores, at a load of over 100. Nothing broke in them. That B6 held is chance: [plain_resend](bugs/plain_resend.md) is still open.
 
 ## What the first version reports now
 
