@@ -400,3 +400,6 @@ One such seed took 69 s of CPU, and met the limit for a hang on a busy machine.
 | `9fc89dfd` | 6,000, from 930000000, and 16,000, from 940000000 | None |
 | `59237c1a`, with probes that look ahead, and segments that are spared for queries | 8,000, from 950000000 | None |
 | `d792df98` | 14,000, from 960000000 | None |
+| `70ebca48`, with inquiries after a pause, detours, and the new rules for witnesses | 4,000, from 980000000 | None |
+| `806dc3bd` | 6,000, from 990000000 | None |
+| `a5ac34e6` | 2,000, from 1000000000 | None |
