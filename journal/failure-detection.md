@@ -11,7 +11,7 @@ and more to report a death among 256 nodes, and the roster spreads membership al
 
 ## What was built
 
-`crates/cluster/src/detector.rs`. Members form a ring by their random tokens, and each pings the
+`crates/cluster/src/peers/detector.rs`. Members form a ring by their random tokens, and each pings the
 next two every 150 ms. After 500 ms of silence, or at once on a refused connection, it asks three
 witnesses, who wait 250 ms. A failed call of any kind puts its callee under watch too.
 

@@ -2,7 +2,7 @@
 
 ## The design
 A release followed by a cold open would stall a busy namespace for half a second and then serve it from an empty cache. So in a
-[handover](../crates/ownership/src/handover.rs) the successor first warms its cache. The owner then pauses writes and seals its own
+[handover](../crates/ownership/src/controller/handover.rs) the successor first warms its cache. The owner then pauses writes and seals its own
 log while the successor loads the final state. Only then does the owner stop answering, and one swap of the head is both its release and the
 successor's claim. Queries are held for that one round trip, and writes for three or four.
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `what_an_abandoned_job_has_read_does_not_wait_for_a_busy_thread` in `crates/storage/src/indexer.rs`
+- **Test:** `what_an_abandoned_job_has_read_does_not_wait_for_a_busy_thread` in `crates/storage/src/indexer/mod.rs`
 
 ## How it showed
 

@@ -11,7 +11,7 @@ The simulation's random long faults have not reached it: one process that lives 
 
 ## Cause
 
-A process that dies cannot say why. [Five minutes of unfinished openings](../../crates/storage/src/failed_opens.rs) by ever new processes counted as proof, and the first pause was about as long.
+A process that dies cannot say why. [Five minutes of unfinished openings](../../crates/storage/src/head/failed_opens.rs) by ever new processes counted as proof, and the first pause was about as long.
 
 ## Fix
 

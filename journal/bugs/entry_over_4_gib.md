@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `no_backlog_limit_lets_a_batch_outgrow_a_log_entry` in `crates/namespace/src/backlog.rs`
+- **Test:** `no_backlog_limit_lets_a_batch_outgrow_a_log_entry` in `crates/namespace/src/owner/backlog.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_successor_knows_its_head_whatever_the_floor_says` in `crates/ownership/src/prepared.rs`
+- **Test:** `a_successor_knows_its_head_whatever_the_floor_says` in `crates/ownership/src/transfer/prepared.rs`
 
 ## How it showed
 

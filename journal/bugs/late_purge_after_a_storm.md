@@ -17,7 +17,7 @@ None of the eight missed the deadline, and the first run's record was not kept. 
 
 ## Fix
 
-A node remembers what each namespace that it released has left to do. A sweep [visits](../../crates/ownership/src/sweep_order.rs) those with work due first, then those that it knows nothing of, and then the rest in turn.
+A node remembers what each namespace that it released has left to do. A sweep [visits](../../crates/ownership/src/registry/sweep_order.rs) those with work due first, then those that it knows nothing of, and then the rest in turn.
 A sweep that lasts for longer than the interval between two is cut short and begun again. Small nodes also have [more places](purge_behind_merges.md) for sweeps.
 
 ## Cost

@@ -14,7 +14,7 @@ Sweeps visit only namespaces that have a marker, and a marker is watched for a b
 
 ## Fix
 
-A [census](../../crates/ownership/src/census.rs) lists all namespaces once in each watch period, and leaves a reminder where the head does not need some object. It deletes nothing itself, and passes over a namespace whose head is missing,
+A [census](../../crates/ownership/src/cleanup/census.rs) lists all namespaces once in each watch period, and leaves a reminder where the head does not need some object. It deletes nothing itself, and passes over a namespace whose head is missing,
 unreadable or possibly old. The simulation's checker no longer excuses what a late PUT leaves.
 
 ## Cost

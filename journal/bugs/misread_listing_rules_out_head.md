@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_name_that_only_one_listing_has_rules_out_no_head` in `crates/storage/src/newer_objects.rs`
+- **Test:** `a_name_that_only_one_listing_has_rules_out_no_head` in `crates/storage/src/lineage/newer_objects.rs`
 
 ## How it showed
 

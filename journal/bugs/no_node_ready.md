@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_node_on_probation_is_ready_once_it_is_the_last` in `testing/simulation/tests/scenarios/health.rs`; `of_two_members_that_withdraw_at_once_one_keeps_its_weight` in `crates/cluster/src/roster.rs`
+- **Test:** `a_node_on_probation_is_ready_once_it_is_the_last` in `testing/simulation/tests/scenarios/health.rs`; `of_two_members_that_withdraw_at_once_one_keeps_its_weight` in `crates/cluster/src/roster/mod.rs`
 
 ## How it showed
 

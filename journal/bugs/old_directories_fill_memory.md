@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `a_namespace_whose_directories_do_not_fit_is_set_aside_and_can_be_deleted` in `testing/simulation/tests/scenarios/containment.rs`; `large_directories_come_out_of_what_a_job_has_for_its_rows` in `crates/namespace/src/index/merge.rs`
+- **Test:** `a_namespace_whose_directories_do_not_fit_is_set_aside_and_can_be_deleted` in `testing/simulation/tests/scenarios/containment.rs`; `large_directories_come_out_of_what_a_job_has_for_its_rows` in `crates/namespace/src/owner/index/merge.rs`
 
 ## How it showed
 

@@ -18,7 +18,7 @@ Such an entry holds its epoch and slot, and such receipts hold no id at all. The
 
 **Receipts.** Those builds' heads do record the age at which the last receipt of each object was issued, to the nanosecond. An object without an id must now agree with that, or it is damage.
 
-**Entries.** The first owner that reads such entries [records their checksums](../../crates/storage/src/old_entries.rs) in the head, before it answers anything. Later owners, followers, folds, copies and
+**Entries.** The first owner that reads such entries [records their checksums](../../crates/storage/src/head/old_entries.rs) in the head, before it answers anything. Later owners, followers, folds, copies and
 `freshet verify` hold each entry against them. The record goes once the entries are indexed. An entry in an epoch that this build claimed [must carry that claim's stamp](head_of_another_cluster.md) instead.
 
 ## Why the rest stays

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_slow_job_gives_way_to_an_urgent_one_but_not_for_ever` in `crates/storage/src/indexer.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/index/schedule.rs`
+- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_slow_job_gives_way_to_an_urgent_one_but_not_for_ever` in `crates/storage/src/indexer/mod.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/owner/index/schedule.rs`
 
 ## How it showed
 
@@ -14,7 +14,7 @@ An indexer took merges in order of arrival. And a node with under 15 places gave
 
 ## Fix
 
-A merge that a purge waits for, or soon will, is marked as urgent and [goes first](../../crates/storage/src/job_queue.rs). A namespace may run one such merge beyond its five. An ordinary merge that holds a purge up for longer than its usual time limit is sent anew, as urgent.
+A merge that a purge waits for, or soon will, is marked as urgent and [goes first](../../crates/storage/src/indexer/job_queue.rs). A namespace may run one such merge beyond its five. An ordinary merge that holds a purge up for longer than its usual time limit is sent anew, as urgent.
 A running merge gives way to a waiting purge once it has taken an eighth of the time to purge within (5 s to 7.5 minutes), and a second for every 6 MiB. Each time, that allowance doubles, so it is done in the end.
 Sweeps have at least eight places of their own. Azure's uploads have [their own page](azure_parts_stay.md).
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_purge_is_not_done_while_a_receipt_holds_a_deleted_id`, `a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes` in `testing/simulation/tests/scenarios/keys.rs`; `nothing_in_an_encrypted_receipt_reads_its_answer_but_the_key_does` in `crates/storage/src/encrypted_answers.rs`
+- **Test:** `a_purge_is_not_done_while_a_receipt_holds_a_deleted_id`, `a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes` in `testing/simulation/tests/scenarios/keys.rs`; `nothing_in_an_encrypted_receipt_reads_its_answer_but_the_key_does` in `crates/storage/src/receipts/encrypted_answers.rs`
 
 ## How it showed
 

@@ -14,7 +14,7 @@ Every job that got no reply was taken to have killed its indexer, and each such 
 
 ## Fix
 
-A job whose indexer was evicted before its link broke is not counted. A pause grows beyond 20 s only on [evidence](../../crates/namespace/src/index/losses/mod.rs): an indexer that could have had the job is gone, and none that came after it
+A job whose indexer was evicted before its link broke is not counted. A pause grows beyond 20 s only on [evidence](../../crates/namespace/src/owner/index/losses/mod.rs): an indexer that could have had the job is gone, and none that came after it
 has left while the job was held back. If one leaves, the pause ends. [That rule has since been refined](two_deadly_jobs.md), because two deadly jobs acquitted each other.
 
 ## Cost

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `nobody_is_evicted_when_the_bucket_turns_slow_for_them_all` in `testing/simulation/tests/scenarios/health.rs`; `a_process_does_not_withdraw_on_the_old_word_of_a_peer_that_it_no_longer_pings` in `crates/cluster/src/self_check.rs`
+- **Test:** `nobody_is_evicted_when_the_bucket_turns_slow_for_them_all` in `testing/simulation/tests/scenarios/health.rs`; `a_process_does_not_withdraw_on_the_old_word_of_a_peer_that_it_no_longer_pings` in `crates/cluster/src/peers/self_check.rs`
 
 ## How it showed
 

@@ -28,7 +28,7 @@ The same held for a query that was still running when its stopping node had wait
 
 ## Fix
 
-A node's collector [spares a segment](../../crates/namespace/src/collect/collector.rs) while a query on that node has it in its snapshot. That lasts for at most 20 s past the grace period, or a sixteenth of `--purge-within`
+A node's collector [spares a segment](../../crates/namespace/src/owner/collect/collector.rs) while a query on that node has it in its snapshot. That lasts for at most 20 s past the grace period, or a sixteenth of `--purge-within`
 (counted up to an hour) if that is more: 225 s by default. No deadline for purging was lengthened, and a purge on request is still done only when a listing shows the objects gone.
 
 That cannot help on a follower, after a handover, or for longer queries. So a query that has lost its snapshot, or whose node has left in good order, [gets its 10 s anew](../../crates/server/src/routing/progress.rs),

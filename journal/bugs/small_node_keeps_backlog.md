@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_namespace_that_keeps_coming_back_is_passed_on_ever_more_seldom` in `crates/ownership/src/passed_on.rs`
+- **Test:** `a_backlog_that_is_too_large_for_its_owner_goes_to_a_larger_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_namespace_that_keeps_coming_back_is_passed_on_ever_more_seldom` in `crates/ownership/src/registry/passed_on.rs`
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Placement chooses an owner without regard to the size of the backlog. A node tha
 
 ## Fix
 
-The owner [asks its peers](../../crates/ownership/src/larger_node.rs) every few seconds how much memory they have. If the largest has more, the owner releases the namespace, asks that node to claim it, and sends requests there for 10 s.
+The owner [asks its peers](../../crates/ownership/src/controller/larger_node.rs) every few seconds how much memory they have. If the largest has more, the owner releases the namespace, asks that node to claim it, and sends requests there for 10 s.
 No rule of ownership changed: the model lets an owner leave at any time, and any node claim. A node also declines to be the heir of a tail that exceeds its memory for backlogs, so the namespace comes back only once it is indexed.
 
 The test, which is the case that first showed the bug, failed without the fix and passes with it. It now also writes, indexes and counts the rows.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `two_jobs_that_each_kill_indexers_are_tried_ever_more_seldom` and `any_number_of_jobs_that_each_kill_indexers_are_tried_ever_more_seldom` in `crates/namespace/src/index/losses/tests.rs`; `several_jobs_that_kill_each_indexer_are_tried_ever_more_seldom_and_others_are_done` in `testing/simulation/tests/scenarios/containment.rs`
+- **Test:** `two_jobs_that_each_kill_indexers_are_tried_ever_more_seldom` and `any_number_of_jobs_that_each_kill_indexers_are_tried_ever_more_seldom` in `crates/namespace/src/owner/index/losses/tests.rs`; `several_jobs_that_kill_each_indexer_are_tried_ever_more_seldom_and_others_are_done` in `testing/simulation/tests/scenarios/containment.rs`
 
 ## How it showed
 
@@ -15,7 +15,7 @@ To each namespace, the other's job was something else.
 
 ## Fix
 
-A job that is set aside is [tried](../../crates/namespace/src/index/losses/mod.rs) only once some indexer has lived as long as its pause, or five minutes. A death without the job no longer ends the pause, but cuts it to 1.25 times
+A job that is set aside is [tried](../../crates/namespace/src/owner/index/losses/mod.rs) only once some indexer has lived as long as its pause, or five minutes. A death without the job no longer ends the pause, but cuts it to 1.25 times
 what the indexers then live. So an outage keeps pauses short, while deadly jobs leave each indexer alive for longer than the last. A pause doubles only if the death came at once twice running, or after the job's usual time.
 Long pauses are stretched at random, which parts a sound job from a deadly one that it was lost beside.
 

@@ -9,7 +9,7 @@ use freshet_governor::{Governor, Pool};
 use freshet_host::{Host, Instant};
 use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
-use freshet_storage::scrub::Scrubber;
+use freshet_storage::verify::scrub::Scrubber;
 
 use crate::Settings;
 use crate::holds::Holds;

@@ -1,10 +1,10 @@
-//! When each segment of a snapshot is due to be [purged](freshet_storage::purging).
+//! When each segment of a snapshot is due to be [purged](freshet_storage::retention::purging).
 
 use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_search::Snapshot;
-use freshet_storage::purging::{AT_ONCE, Purging};
+use freshet_storage::retention::purging::{AT_ONCE, Purging};
 
 /// The segments that hold deleted rows, or ids that they may not need, each with its time of day.
 pub(crate) fn purge_times(

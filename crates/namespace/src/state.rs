@@ -11,15 +11,15 @@ use freshet_governor::StepCost;
 use freshet_host::{Instant, Lane};
 use freshet_model::{Document, Error, Id, Name, Properties, Schema};
 use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
-use freshet_storage::checkpoint::read_checkpoint;
 use freshet_storage::errors::{damaged, not_found};
+use freshet_storage::head::checkpoint::read_checkpoint;
+use freshet_storage::head::old_entries::OldEntries;
 use freshet_storage::head::{Contents, Generation, Head};
 use freshet_storage::log::{Entry, Logged, Room};
-use freshet_storage::old_entries::OldEntries;
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
-use freshet_storage::purging::{AT_ONCE, Purging};
 use freshet_storage::receipts::Receipt;
+use freshet_storage::retention::purging::{AT_ONCE, Purging};
 use futures::future::try_join_all;
 
 use crate::context::Context;

@@ -12,7 +12,7 @@
 //! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
 //! segments that are new in it. If it finds the source deleted, the earlier snapshot may be the last
 //! of that data, so a request that is like the earlier one in every way finishes that.
-//! If the destination has lost that snapshot, the request gets the [spare](freshet_storage::copies) that
+//! If the destination has lost that snapshot, the request gets the [spare](freshet_storage::retention::copies) that
 //! the deletion left.
 
 use std::collections::BTreeSet;
@@ -27,20 +27,20 @@ use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
     Asker, Call, Description, Failure, Freshness, HOLD_TIME, Identity, no_longer_owner,
 };
-use freshet_storage::copies::CopyId;
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::paths::Part;
 use freshet_storage::receipts::{Refusal, RequestHash};
+use freshet_storage::retention::copies::CopyId;
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
-use crate::incoming_copy::{HeldSnapshot, Progress, Turn};
-use crate::intent::{Creation, Intent};
-use crate::owned::Owned;
 use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
+use crate::registry::incoming_copy::{HeldSnapshot, Progress, Turn};
+use crate::registry::intent::{Creation, Intent};
+use crate::registry::owned::Owned;
 
 /// How long the source's owner may take to open it.
 const DESCRIBE_LIMIT: Duration = Duration::from_secs(10);

@@ -14,9 +14,9 @@ use freshet_namespace::{
 };
 use futures::future::BoxFuture;
 
-use crate::intent::Intent;
 use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
+use crate::registry::intent::Intent;
 
 /// The follower gives up sooner, and hangs up.
 const CONFIRM_LIMIT: Duration = Duration::from_secs(5);

@@ -13,28 +13,15 @@
 //! The model leaves out how `registry` shares openings among requests, creation and deletion,
 //! rejoining, and progress, for which we rely on the simulation. `model/README.md` has the full list.
 
-mod census;
-mod claim;
+mod cleanup;
 mod controller;
 mod copy;
-mod dead_pulses;
 mod follower_rpc;
-mod handover;
-mod incoming_copy;
-mod intent;
-mod larger_node;
 mod namespaces;
-mod owned;
-mod passed_on;
 mod peer;
 mod placement;
-mod planted;
-mod prepared;
 mod registry;
-mod release;
-mod successors;
-mod sweep;
-mod sweep_order;
+mod transfer;
 
 pub use follower_rpc::Following;
 pub use namespaces::{Namespaces, Status};

@@ -23,14 +23,18 @@ use freshet_storage::indexer::Indexer;
 use freshet_storage::list;
 use serde::{Deserialize, Serialize};
 
+use crate::cleanup::census;
+use crate::cleanup::dead_pulses;
+use crate::cleanup::sweep::Sweeper;
+use crate::controller::handover;
+use crate::controller::larger_node;
 use crate::follower_rpc::{self, Following, start_follower};
-use crate::intent::{Creation, Intent};
-use crate::owned::Owned;
 use crate::peer::{Message, Reply};
 use crate::placement::ReplicaSet;
 use crate::registry::Registry;
-use crate::sweep::Sweeper;
-use crate::{census, controller, copy, dead_pulses, handover, larger_node};
+use crate::registry::intent::{Creation, Intent};
+use crate::registry::owned::Owned;
+use crate::{controller, copy};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;

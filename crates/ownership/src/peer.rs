@@ -7,11 +7,11 @@ use freshet_cluster::{Incarnation, Service, Standing};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
 use freshet_namespace::{Asker, Confirmation, Context, Description, News, Pull, no_longer_owner};
-use freshet_storage::copies::CopyId;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
 use freshet_storage::position::Position;
+use freshet_storage::retention::copies::CopyId;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{Assignment, Orders, Reports};

@@ -16,6 +16,7 @@ mod console;
 mod endpoint;
 mod forward;
 mod gzip;
+mod handler;
 mod identity;
 mod indexer;
 mod keys;
@@ -24,10 +25,8 @@ mod listing;
 mod meters;
 pub mod net;
 mod node;
-mod owner;
 mod reply;
 mod routing;
-mod running;
 mod status;
 
 pub use arriving::limit_arriving_messages;

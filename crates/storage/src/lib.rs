@@ -5,29 +5,18 @@
 //! keeps state between calls or knows who owns a namespace, so any process may use it.
 
 pub mod age;
-pub mod checkpoint;
-pub mod claims;
-pub mod copies;
-pub mod current_head;
-pub mod encrypted_answers;
 pub mod errors;
-pub mod failed_opens;
 pub mod features;
-pub mod floor;
 pub mod head;
 pub mod indexer;
-pub mod job;
-mod job_queue;
+pub mod lineage;
 pub mod list;
 pub mod log;
-pub mod marker;
-pub mod newer_objects;
-pub mod old_entries;
 pub mod paths;
 pub mod position;
-pub mod purging;
 pub mod receipts;
-pub mod scrub;
+pub mod retention;
 #[cfg(test)]
 mod stored_tests;
+pub mod unloaded_log;
 pub mod verify;

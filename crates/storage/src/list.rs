@@ -15,10 +15,10 @@ use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
-use crate::current_head::{look_for_head, read_current_head};
 use crate::errors::{unavailable, unreachable};
-use crate::floor::{DELETED_FLOOR_BYTES, Floor, SavedFloor};
 use crate::head::{Aspect, Head, SavedHead};
+use crate::lineage::current_head::{look_for_head, read_current_head};
+use crate::lineage::floor::{DELETED_FLOOR_BYTES, Floor, SavedFloor};
 use crate::paths;
 
 /// The most that a bucket lists in one request.

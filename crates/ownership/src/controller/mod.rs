@@ -3,6 +3,8 @@
 //! Looking costs no request. A tick sends one message to each node that follows anything for this
 //! one, so a cluster with nothing busy, pinned or moving sends none.
 
+pub(crate) mod handover;
+pub(crate) mod larger_node;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -15,17 +17,17 @@ use freshet_host::Instant;
 use freshet_model::Error;
 
 use self::survey::{Surveyed, survey};
+use crate::controller::handover::hand_over;
+use crate::controller::larger_node::pass_on;
 use crate::follower_rpc::start_follower;
-use crate::handover::hand_over;
-use crate::larger_node::pass_on;
-use crate::owned::Owned;
 use crate::peer::{self, Message, Reply};
 use crate::placement::{
     Action, Assignment, Condition, Facts, Node, NodeLoad, Orders, Peer, Plan, Rank, Recency,
     Reports, Room, decide, density,
 };
 use crate::registry::Registry;
-use crate::release::release;
+use crate::registry::owned::Owned;
+use crate::transfer::release::release;
 
 /// A change of the roster brings the next tick forward.
 const TICK: Duration = Duration::from_secs(1);

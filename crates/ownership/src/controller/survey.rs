@@ -8,9 +8,9 @@ use std::time::Duration;
 use freshet_cache::Residency;
 use freshet_host::Instant;
 
-use crate::owned::{Owned, Record};
 use crate::placement::Recency;
 use crate::registry::Registry;
+use crate::registry::owned::{Owned, Record};
 
 /// A namespace unused for this long is not worth warming an heir for.
 const UNUSED_AFTER: Duration = Duration::from_secs(120);

@@ -43,7 +43,7 @@ use self::suspects::{Suspects, Verdict};
 use crate::admission::{Refusals, too_many_queries};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
-use crate::owner::Owner;
+use crate::handler::Owner;
 use crate::reply::Reply;
 
 /// How long past its deadline long work, such as a copy, may still be answered.

@@ -15,10 +15,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::Room;
-use crate::claims::{Claims, Stamp};
 use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
 use crate::features;
-use crate::old_entries::OldEntries;
+use crate::head::claims::{Claims, Stamp};
+use crate::head::old_entries::OldEntries;
 use crate::paths::Part;
 use crate::position::{Position, Slot};
 use crate::receipts::Receipt;

@@ -8,7 +8,6 @@ mod entry;
 mod onward;
 mod replay;
 mod room;
-mod unloaded;
 
 pub(crate) use entry::ends_with_claim;
 pub use entry::{
@@ -18,4 +17,3 @@ pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry, seal};
 pub use room::{Room, short_of_memory};
-pub use unloaded::{UnloadedReceipts, read_unloaded_receipts};

@@ -18,10 +18,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::entry::{encode_seal, read_record_once, read_seal};
 use super::{Entry, Record, Room, short_of_memory};
-use crate::claims::Claims;
 use crate::errors::{damaged, missing, unreachable};
 use crate::head::Head;
-use crate::old_entries::OldEntries;
+use crate::head::claims::Claims;
+use crate::head::old_entries::OldEntries;
 use crate::paths::Part;
 use crate::position::{Epoch, Position};
 

@@ -6,6 +6,7 @@
 //! Objects are immutable, and none that was found sound is read twice.
 
 mod log;
+pub mod scrub;
 mod segment;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,15 +16,15 @@ use freshet_cluster::Incarnation;
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 
-use crate::checkpoint::read_checkpoint;
-use crate::current_head::{check_used, look_for_head, read_current_head};
 use crate::errors::{missing, not_found, read_twice_if_damaged, unavailable, unreachable};
-use crate::floor::Floor;
+use crate::head::checkpoint::read_checkpoint;
 use crate::head::{Head, ReceiptsInfo};
+use crate::lineage::current_head::{check_used, look_for_head, read_current_head};
+use crate::lineage::floor::Floor;
+use crate::lineage::newer_objects::{find_newer, parse_listing, rules_out};
 use crate::list::list_all;
 use crate::log::Room;
 use crate::log::SEAL_BYTES;
-use crate::newer_objects::{find_newer, parse_listing, rules_out};
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
 use crate::receipts::read_receipts;
 

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::Round;
 use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::paths::{self, Part};
-use crate::scrub::pieces;
+use crate::verify::scrub::pieces;
 
 /// A segment is read in pieces of about this size, so that it is never held twice.
 const PIECE_BYTES: u64 = 16 << 20;

@@ -11,7 +11,7 @@ use freshet_cluster::{CallError, Callee, Member, Secret, Service, Transport};
 use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_ownership::{Subject, subject};
-use freshet_storage::job::Job;
+use freshet_storage::indexer::job::Job;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};

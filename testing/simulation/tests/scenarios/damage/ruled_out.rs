@@ -1,8 +1,8 @@
 //! Heads that the namespace's own objects show to be old, the guide's repair, and sound namespaces that
 //! must not be taken for such.
 
-use freshet_storage::claims::MAX_CLAIMS;
 use freshet_storage::head::HeadSummary;
+use freshet_storage::head::claims::MAX_CLAIMS;
 use freshet_storage::log::SEAL_BYTES;
 
 use super::*;

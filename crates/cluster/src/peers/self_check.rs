@@ -1,0 +1,290 @@
+//! A process's check of its own health. It is told the time, and may always be wrong.
+//!
+//! A process with a bad network, or a bad path to the bucket, still answers pings and reads the
+//! roster, so nobody evicts it. It has to notice by itself, and *withdraw*: give up its weight, so
+//! that its work moves elsewhere, and turn unready.
+//!
+//! It compares itself with the peers that it pings, since trouble that they share is not its own. It
+//! does not withdraw while one of them has, which leaves about two thirds of the ring at work.
+//! If the bucket refuses it, it resigns all the same, since it can then serve nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_host::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::Incarnation;
+
+/// A delay is a symptom if it is over these, and this many times a peer's.
+const MAX_BUCKET_DELAY: Duration = Duration::from_millis(500);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(50);
+const TIMES_A_PEERS: u32 = 3;
+/// One ping counts for at most this, and for one part in so many of the average.
+const MAX_SAMPLE: Duration = Duration::from_millis(600);
+const AVERAGED_PINGS: u32 = 5;
+/// What a peer has said is believed for this long.
+const BELIEVED_FOR: Duration = Duration::from_secs(5);
+/// The same for its delay to the bucket. This is less than symptoms must last, so that a figure from
+/// before they began is never enough.
+const DELAY_BELIEVED_FOR: Duration = Duration::from_secs(2);
+/// Symptoms must last for this long, which outlasts the average of one stall.
+const MIN_AILING: Duration = Duration::from_secs(3);
+/// A process returns after this long without symptoms. Some show only under load, so the time is
+/// multiplied for each relapse.
+const FIRST_PROBATION: Duration = Duration::from_secs(30);
+const MAX_PROBATION: Duration = Duration::from_secs(1800);
+const PROBATION_GROWTH: u32 = 10;
+const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
+
+/// What a process says of itself in reply to a ping.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Signs {
+    pub(crate) bucket_delay: Duration,
+    pub(crate) is_bucket_failing: bool,
+    /// To the nearest of its peers. One slow link is not the fault of either end.
+    pub(crate) round_trip: Duration,
+    /// It is overloaded or has stalled, which makes every delay look long. Withdrawing for that
+    /// would only pass the overload on.
+    pub(crate) lacks_cpu: bool,
+    pub(crate) is_withdrawn: bool,
+}
+
+/// What the process should do about its health.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Verdict {
+    #[default]
+    Work,
+    Withdraw,
+    /// Handing a namespace over needs the bucket. So it leaves the roster, which lets the others take
+    /// over, and comes back withdrawn.
+    Resign,
+}
+
+impl Verdict {
+    pub(crate) fn label(self) -> &'static str {
+        match self {
+            Self::Work => "healthy",
+            Self::Withdraw => "slow",
+            Self::Resign => "failing",
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SelfCheck {
+    peers: BTreeMap<Incarnation, Peer>,
+    pub(crate) lacks_cpu: bool,
+    ailing_since: Option<Instant>,
+    /// While it is withdrawn, when it may return.
+    returns_at: Option<Instant>,
+    /// The length of the last probation, and when that ended.
+    probation: Duration,
+    returned_at: Instant,
+}
+
+struct Peer {
+    round_trip: Duration,
+    signs: Signs,
+    heard_at: Instant,
+}
+
+impl SelfCheck {
+    /// A ping `took` this long to be answered with `signs`, or to time out.
+    pub(crate) fn on_ping(
+        &mut self,
+        peer: Incarnation,
+        took: Duration,
+        signs: Option<Signs>,
+        now: Instant,
+    ) {
+        if let Some(signs) = signs {
+            let round_trip = self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.round_trip);
+            self.peers.insert(peer, Peer { round_trip, signs, heard_at: now });
+        }
+        if let Some(Peer { round_trip, .. }) = self.peers.get_mut(&peer) {
+            *round_trip =
+                (*round_trip * (AVERAGED_PINGS - 1) + took.min(MAX_SAMPLE)) / AVERAGED_PINGS;
+        }
+    }
+
+    pub(crate) fn signs(&self, bucket: freshet_bucket::Health) -> Signs {
+        Signs {
+            bucket_delay: bucket.delay,
+            is_bucket_failing: bucket.is_failing,
+            round_trip: self.peers.values().map(|peer| peer.round_trip).min().unwrap_or_default(),
+            lacks_cpu: self.lacks_cpu,
+            is_withdrawn: self.is_withdrawn(),
+        }
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.returns_at.is_some()
+    }
+
+    /// The peers that have withdrawn, but that the bucket serves.
+    pub(crate) fn reserves(&self) -> Vec<Incarnation> {
+        let is_reserve = |it: &Peer| it.signs.is_withdrawn && !it.signs.is_bucket_failing;
+        self.peers.iter().filter(|(_, peer)| is_reserve(peer)).map(|(peer, _)| *peer).collect()
+    }
+
+    /// Whether a peer that seems silent may be so only to us.
+    pub(crate) fn is_ailing(&self) -> bool {
+        self.ailing_since.is_some()
+    }
+
+    /// A withdrawal counts only once the roster shows that we have no weight. While nobody can change
+    /// the roster, the trouble is not ours alone.
+    pub(crate) fn update(
+        &mut self,
+        bucket: freshet_bucket::Health,
+        has_weight: bool,
+        now: Instant,
+    ) -> Verdict {
+        self.peers.retain(|_, peer| now - peer.heard_at < BELIEVED_FOR);
+        let own = self.signs(bucket);
+        let peers = self.peers.values().map(|peer| {
+            let is_recent = now - peer.heard_at < DELAY_BELIEVED_FOR;
+            let bucket_delay = if is_recent { peer.signs.bucket_delay } else { own.bucket_delay };
+            Signs { bucket_delay, ..peer.signs }
+        });
+        let may_withdraw = own.is_withdrawn || peers.clone().all(|peer| !peer.is_withdrawn);
+        let worst = peers.map(|peer| compare(own, peer)).max();
+        let mut verdict =
+            worst.filter(|it| may_withdraw || *it == Verdict::Resign).unwrap_or_default();
+
+        self.ailing_since = (verdict > Verdict::Work).then(|| self.ailing_since.unwrap_or(now));
+        if self.ailing_since.is_none_or(|since| now - since < MIN_AILING) {
+            verdict = Verdict::Work;
+        } else if !has_weight {
+            if !own.is_withdrawn {
+                self.lengthen_probation(now);
+            }
+            self.returns_at = Some(now + self.probation);
+        }
+        if self.returns_at.take_if(|at| now >= *at).is_some() {
+            self.returned_at = now;
+        }
+        if self.is_withdrawn() { verdict.max(Verdict::Withdraw) } else { verdict }
+    }
+
+    fn lengthen_probation(&mut self, now: Instant) {
+        let is_relapse = now - self.returned_at < RELAPSE_WITHIN;
+        let grown = if is_relapse { self.probation * PROBATION_GROWTH } else { Duration::ZERO };
+        self.probation = grown.clamp(FIRST_PROBATION, MAX_PROBATION);
+    }
+}
+
+fn compare(own: Signs, peer: Signs) -> Verdict {
+    let is_slower =
+        |ours: Duration, theirs: Duration, limit| ours > limit && ours > theirs * TIMES_A_PEERS;
+    if peer.is_bucket_failing {
+        Verdict::Work
+    } else if own.is_bucket_failing {
+        Verdict::Resign
+    } else if own.lacks_cpu || peer.lacks_cpu {
+        Verdict::Work
+    } else if is_slower(own.bucket_delay, peer.bucket_delay, MAX_BUCKET_DELAY)
+        || is_slower(own.round_trip, peer.round_trip, MAX_ROUND_TRIP)
+    {
+        Verdict::Withdraw
+    } else {
+        Verdict::Work
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_bucket::Health;
+
+    use super::Verdict::{Resign, Withdraw, Work};
+    use super::*;
+    use crate::roster::tests::founder;
+    use crate::roster::view::tests::at;
+
+    const fn ms(milliseconds: u64) -> Duration {
+        Duration::from_millis(milliseconds)
+    }
+
+    const SOUND: Health = Health { delay: ms(150), is_failing: false };
+    const SLOW: Health = Health { delay: ms(1_150), is_failing: false };
+    const FAILING: Health = Health { delay: ms(150), is_failing: true };
+    const WELL: Signs = Signs {
+        bucket_delay: ms(150),
+        is_bucket_failing: false,
+        round_trip: ms(1),
+        lacks_cpu: false,
+        is_withdrawn: false,
+    };
+
+    /// A process that pings two peers ten times a second, and whose roster does as it asks.
+    #[derive(Default)]
+    struct Story {
+        check: SelfCheck,
+        milliseconds: u64,
+        verdict: Verdict,
+    }
+
+    impl Story {
+        fn live(
+            &mut self,
+            seconds: u64,
+            bucket: Health,
+            round_trips_ms: [u64; 2],
+            peers: Signs,
+        ) -> Verdict {
+            for _ in 0..seconds * 10 {
+                self.milliseconds += 100;
+                let now = at(self.milliseconds);
+                for (peer, took) in (0..).zip(round_trips_ms) {
+                    self.check.on_ping(founder(peer), ms(took), Some(peers), now);
+                }
+                self.verdict = self.check.update(bucket, self.verdict == Work, now);
+            }
+            self.verdict
+        }
+    }
+
+    #[test]
+    fn a_process_withdraws_only_for_trouble_that_its_peers_do_not_share() {
+        let table = [
+            (SOUND, [1, 1], WELL, Work),
+            (SLOW, [1, 1], WELL, Withdraw),
+            (SLOW, [1, 1], Signs { bucket_delay: ms(900), ..WELL }, Work),
+            (SLOW, [1, 1], Signs { is_withdrawn: true, ..WELL }, Work),
+            (FAILING, [1, 1], WELL, Resign),
+            (FAILING, [1, 1], Signs { is_withdrawn: true, ..WELL }, Resign),
+            (FAILING, [1, 1], Signs { is_bucket_failing: true, ..WELL }, Work),
+            (SOUND, [300, 300], WELL, Withdraw),
+            (SOUND, [300, 1], WELL, Work),
+            (SOUND, [300, 300], Signs { lacks_cpu: true, ..WELL }, Work),
+            (SOUND, [300, 300], Signs { round_trip: ms(300), ..WELL }, Work),
+        ];
+        for (bucket, round_trips_ms, peers, expected) in table {
+            let verdict = Story::default().live(5, bucket, round_trips_ms, peers);
+            assert_eq!(verdict, expected, "{bucket:?}, {round_trips_ms:?}, {peers:?}");
+        }
+    }
+
+    /// The ring has just changed, so one peer's last word is from before the trouble.
+    #[test]
+    fn a_process_does_not_withdraw_on_the_old_word_of_a_peer_that_it_no_longer_pings() {
+        let as_slow = Signs { bucket_delay: SLOW.delay, ..WELL };
+        assert_eq!(Story::default().live(4, SLOW, [1, 1], as_slow), Work);
+        let story = &mut Story::default();
+        story.check.on_ping(founder(2), ms(1), Some(WELL), at(0));
+        assert_eq!(story.live(4, SLOW, [1, 1], as_slow), Work);
+    }
+
+    #[test]
+    fn a_moment_of_trouble_changes_nothing_and_a_relapse_keeps_a_process_away_for_longer() {
+        let story = &mut Story::default();
+        story.live(1, SOUND, [2_000, 2_000], WELL);
+        assert_eq!(story.live(5, SOUND, [1, 1], WELL), Work);
+        for probation in [30, 300, 1_800] {
+            assert_eq!(story.live(5, SLOW, [1, 1], WELL), Withdraw);
+            assert_eq!(story.live(probation - 1, SOUND, [1, 1], WELL), Withdraw);
+            assert_eq!(story.live(2, SOUND, [1, 1], WELL), Work);
+        }
+    }
+}

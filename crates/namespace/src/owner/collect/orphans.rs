@@ -1,0 +1,152 @@
+//! Finding orphans: objects that no head needs, and that no owner's list of garbage knows of.
+//!
+//! They are left by owners and indexers that died, and by PUTs that landed late. Only a listing can
+//! find them, so this runs only when a sweep or an administrator asks for it.
+//!
+//! The listing is first [held against the head](super::history), which may be an old one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_bucket::{Listed, parse_upload_note};
+use freshet_host::planted;
+use freshet_model::Error;
+use freshet_storage::errors::{report_damage, unavailable};
+use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::list::list_all;
+use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
+use freshet_storage::paths::{self, Part};
+use freshet_storage::position::{Epoch, Position};
+
+use super::collector::Collector;
+use crate::failure::no_longer_owner;
+use crate::owner::tenure::Tenure;
+
+/// Ample for one request that deletes garbage.
+const DELETION_TIME: Duration = Duration::from_secs(2);
+
+impl Collector {
+    /// Lists the namespace, and makes its orphans the owner's garbage, under the owner's own marker.
+    /// Gives them, with the rest of the garbage that it listed.
+    pub async fn adopt_orphans(&self) -> Result<BTreeSet<Part>, Error> {
+        let Tenure { context, name, epoch, replica, head, .. } = &*self.tenure;
+        let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
+        let saved = head.lock().await;
+        // This fails after a release, when nobody would delete what we find.
+        let tail: BTreeSet<Position> =
+            replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
+        self.ensure_marker().await?;
+        self.history.check_head(self.tenure.revise(&saved), &listed, &tail).await?;
+        let orphan = |key: &str| {
+            Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
+        };
+        let orphans = listed.iter().filter_map(|Listed { key, bytes }| match orphan(key)? {
+            part if planted("collect-seals") => Some(part),
+            Part::Segment(_) if planted("leak-merged-segments") => None,
+            Part::Log(_) if *bytes == SEAL_BYTES => None,
+            part => Some(part),
+        });
+        let orphans = BTreeSet::from_iter(orphans);
+        let beyond_seals = Vec::from_iter(orphans.iter().filter_map(|part| match *part {
+            Part::Log(position) if !saved.head.is_done_with(*part) => Some(position),
+            _ => None,
+        }));
+        if !beyond_seals.is_empty() {
+            self.check_seals().await?;
+            self.check_uncommitted(&beyond_seals, &saved.head, &tail).await?;
+        }
+        self.discard(context.host.now() + context.settings.grace, orphans.iter().copied());
+
+        // Whether its segment was published or given up, an upload that is not awaited is of no use.
+        let is_stale_upload = |key: &String| {
+            let target = parse_upload_note(key).and_then(|(object, _)| Part::parse(name, object));
+            matches!(target, Some(Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id))
+            if Epoch::of(id) <= *epoch && !self.is_open(id))
+        };
+        let uploads: Vec<String> =
+            listed.into_iter().map(|it| it.key).filter(is_stale_upload).collect();
+        drop(saved);
+        if !context.bucket.delete_where_possible(&uploads).await.is_empty() {
+            return Err(unavailable("an unfinished upload could not be deleted"));
+        }
+        Ok(orphans)
+    }
+
+    /// Fails unless this owner's seals are the real ends of their epochs.
+    ///
+    /// A seal that was slow may have landed in a slot that a later owner had already folded and
+    /// collected, and the entries beyond it are then acknowledged writes. A head that still has our
+    /// epoch, read after the sealing, shows that there was no later owner. No clock is involved.
+    async fn check_seals(&self) -> Result<(), Error> {
+        let Tenure { context, name, epoch, .. } = &*self.tenure;
+        match SavedHead::read(&context.bucket, name).await? {
+            Some(current) if current.head.epoch == *epoch => Ok(()),
+            _ => Err(no_longer_owner()),
+        }
+    }
+
+    /// Fails if the last of an epoch's entries `beyond_seals` says that a slot was committed which we
+    /// did not replay. The seal then fills a gap that the bucket made, and these are all that is left.
+    async fn check_uncommitted(
+        &self,
+        beyond_seals: &[Position],
+        head: &Head,
+        tail: &BTreeSet<Position>,
+    ) -> Result<(), Error> {
+        let Tenure { context, name, .. } = &*self.tenure;
+        let epochs = beyond_seals.chunk_by(|earlier, later| earlier.epoch == later.epoch);
+        for &last in epochs.filter_map(<[_]>::last) {
+            let start = head.position.max(last.epoch.start());
+            let end = tail.range(start..last).next_back().map_or(start, |entry| entry.next());
+            match read_record(&context.host, &context.bucket, name, last).await {
+                Ok(Some(entry @ Record::Entry(_))) if entry.confirms() > end => {
+                    let error = lost_entry(name, end, true);
+                    report_damage(name, &error);
+                    return Err(error);
+                }
+                Ok(_) | Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.
+    pub(crate) async fn collect_all(&self) -> Result<(), Error> {
+        let Tenure { context, name, .. } = &*self.tenure;
+        if self.tenure.head.lock().await.head.copies.has_spares() {
+            return Err(unavailable("a copy still needs some deleted rows"));
+        }
+        let garbage = self.adopt_orphans().await?;
+        if garbage.is_empty() {
+            return Ok(());
+        }
+        context.host.sleep(context.settings.grace * 5 / 4 + DELETION_TIME).await;
+        let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
+        let mut parts = listed.iter().filter_map(|it| Part::parse(name, &it.key));
+        if parts.any(|part| garbage.contains(&part)) {
+            return Err(unavailable("some garbage has yet to be deleted"));
+        }
+        Ok(())
+    }
+
+    /// Whether no head can come to need `part`, which is not a seal. The caller holds the head's lock,
+    /// under which an output goes from being open to being named, and an entry from `tail` to a segment.
+    fn is_orphan(&self, head: &Head, tail: &BTreeSet<Position>, part: Part) -> bool {
+        head.is_done_with(part)
+            || match part {
+                _ if head.copies.keeps(part) => false,
+                Part::Log(position) if planted("collect-inherited-tail") => {
+                    position.epoch < self.tenure.epoch
+                }
+                // Earlier epochs are sealed, so what we did not replay lies beyond a seal.
+                Part::Log(position) => {
+                    let was_replayed = tail.contains(&position);
+                    position.epoch < self.tenure.epoch && !was_replayed
+                }
+                Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {
+                    Epoch::of(id) == self.tenure.epoch && !self.is_open(id) && !head.needs(part)
+                }
+            }
+    }
+}

@@ -1,0 +1,175 @@
+//! The destination's side of a copy of a namespace: storing a described snapshot under another name.
+//!
+//! Segments are immutable, so the store copies them as they are, and each copy is then read once
+//! to check it. Only the tail is built, into a few more segments. Every copy gets a name in the destination's
+//! epoch, so the two namespaces share no object, and the destination collects what it abandons like
+//! the output of any job. Hidden rows come along, and are purged when they would have been in the
+//! source. Nothing is visible until all of it is swapped in at once.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::sync::Arc;
+
+use freshet_bucket::Bucket;
+use freshet_format::ObjectId;
+use freshet_model::{Affected, CopyRequest, Error, Name, Size, WriteOutcome};
+use freshet_search::{Purpose, SegmentInfo};
+use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
+use freshet_storage::head::Contents;
+use freshet_storage::indexer::Indexer;
+use freshet_storage::paths::{self, Part};
+use freshet_storage::retention::purging::{AT_ONCE, wait_ms};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::owner::collect::{Collector, Output};
+use crate::owner::description::Description;
+use crate::owner::index::{RunOn, run_job};
+use crate::owner::tenure::Tenure;
+use crate::owner::write::Replacement;
+use crate::state::{Documents, Live};
+
+/// Segments that the store copies at once, for one namespace. Most have fewer than this.
+const CONCURRENT_COPIES: usize = 32;
+
+/// What a destination has of a copy so far. Dropping it abandons its objects.
+#[derive(Default)]
+pub struct StagedCopy {
+    /// The copy of each segment, by its name in the source.
+    segments: BTreeMap<ObjectId, Output>,
+    /// All that is needed besides them, once a whole snapshot is here.
+    rest: Option<Replacement>,
+}
+
+impl StagedCopy {
+    /// Whether nothing would be lost by dropping it.
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty() && self.rest.is_none()
+    }
+
+    /// Whether it holds a whole snapshot.
+    pub fn is_complete(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    /// Completes it with the described snapshot, reusing the segments that an earlier one also had.
+    pub(crate) async fn fill(
+        &mut self,
+        tenure: &Tenure,
+        collector: &Arc<Collector>,
+        request: &CopyRequest,
+        Description { mut schema, properties, size, segments, hidden, purge_times, folds, .. }: Description,
+        fallback: &Indexer,
+    ) -> Result<(), Error> {
+        let Tenure { context, name, .. } = tenure;
+        let source = &request.source;
+        self.rest = None;
+        self.segments.retain(|object, _| segments.iter().any(|info| info.object == *object));
+        // One at a time, since with no indexer they take this node's memory.
+        let folds = async {
+            let mut done = (Vec::new(), Vec::new());
+            for work in folds {
+                done.extend([
+                    run_job(tenure, collector, source, work, RunOn::AnyOr(fallback)).await?
+                ]);
+            }
+            Ok::<_, Error>(done)
+        };
+        // A fold that fails does not cancel the copying, whose results serve the next attempt too.
+        let (copied, folded) =
+            futures::join!(self.copy_segments(tenure, collector, source, &segments), folds,);
+        copied?;
+        let (folded, outputs) = folded?;
+
+        let rename = |object| self.segments.get(&object).map(Output::id);
+        let renamed = |info: SegmentInfo| SegmentInfo {
+            object: rename(info.object).expect("every segment is copied"),
+            ..info
+        };
+        let mut segments = Vec::from_iter(segments.into_iter().map(renamed));
+        segments.extend(folded.into_iter().flatten());
+        if request.shards.is_some() {
+            Arc::make_mut(&mut schema).shards = request.shards;
+        }
+        let now = context.host.wall_time();
+        let contents = Contents { schema, segments, created_at: now, updated_at: now };
+        let hidden = ready(hidden.renamed(rename));
+        let live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
+        if live.snapshot.size().rows != size.rows {
+            return Err(damaged(&paths::prefix(source), "its copy has another number of rows"));
+        }
+        // The destination has the usual wait, so its dates are set back by as much as the source's was shorter.
+        let wait = wait_ms(context.settings.purge_within);
+        let date = |(segment, due): (_, i64)| {
+            Some((rename(segment)?, due.saturating_sub(wait).max(AT_ONCE)))
+        };
+        let hidden_since = purge_times.into_iter().filter_map(date).collect();
+        self.rest = Some(Replacement {
+            hidden_since,
+            documents: Documents::Live(live),
+            outputs,
+            unloaded_receipts: Vec::new(),
+            properties: properties.of_copy(request),
+            outcome: outcome(request, size),
+        });
+        Ok(())
+    }
+
+    /// Copies those of `segments` that it lacks, and keeps each one as soon as it is done.
+    async fn copy_segments(
+        &mut self,
+        tenure: &Tenure,
+        collector: &Arc<Collector>,
+        source: &Name,
+        segments: &[SegmentInfo],
+    ) -> Result<(), Error> {
+        let lacking = segments.iter().filter(|info| !self.segments.contains_key(&info.object));
+        let copies = lacking.map(|info| copy_segment(tenure, collector, source, info));
+        let mut copies = stream::iter(Vec::from_iter(copies)).buffer_unordered(CONCURRENT_COPIES);
+        while let Some((original, output)) = copies.try_next().await? {
+            self.segments.insert(original, output);
+        }
+        Ok(())
+    }
+
+    /// Empties a complete copy. Its objects can so be offered to only one head.
+    pub(crate) fn take(&mut self) -> Replacement {
+        let Self { segments, rest } = std::mem::take(self);
+        let mut replacement = rest.expect("only a complete copy is swapped in");
+        replacement.outputs.extend(segments.into_values());
+        replacement
+    }
+}
+
+/// As in turbopuffer's API, a copy counts as writing every row, and a branch as writing none.
+fn outcome(request: &CopyRequest, Size { rows, logical_bytes, .. }: Size) -> WriteOutcome {
+    if request.is_branch {
+        return WriteOutcome::default();
+    }
+    let upserted = Some(Affected { rows, ids: Vec::new() });
+    WriteOutcome { upserted, logical_bytes, ..WriteOutcome::default() }
+}
+
+/// Gives the original's name, and the copy.
+async fn copy_segment(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    source: &Name,
+    original: &SegmentInfo,
+) -> Result<(ObjectId, Output), Error> {
+    let output = collector.new_output(Part::Segment);
+    let from = &Part::Segment(original.object).key(source);
+    let to = &Part::Segment(output.id()).key(&tenure.name);
+    let copy = |bucket: Bucket| async move {
+        let was_there = bucket.copy(from, to, original.bytes).await.map_err(unreachable)?;
+        if was_there { Ok(()) } else { Err(missing(from)) }
+    };
+    let attempt = || async {
+        collector.ensure_marker().await?;
+        collector.put_watched(copy).await
+    };
+    tenure.context.persist(attempt).await?;
+    // The store copies damage too, which the source's caches may hide until the original is gone.
+    let scrub = || tenure.context.persist(|| tenure.context.scrubber.scrub(to, original, from));
+    read_twice_if_damaged(scrub).await?;
+    Ok((original.object, output))
+}

@@ -1,0 +1,162 @@
+//! Keeps a namespace's [floor](freshet_storage::lineage::floor) just behind its head and its log.
+//!
+//! It is told only of what is already in the bucket, so its writes stay right after ownership has ended.
+//! One is in flight at a time, and serves all who waited when it was sent. While nobody waits, they are
+//! a second apart.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_model::{Error, Name};
+use freshet_storage::errors::unavailable;
+use freshet_storage::head::{Aspect, Head};
+use freshet_storage::lineage::floor::{Floor, SavedFloor};
+use freshet_storage::position::{Epoch, Position};
+use tokio::sync::watch;
+
+use crate::context::Context;
+
+/// Between writes that nobody waits for.
+const SPACING: Duration = Duration::from_secs(1);
+/// After a write has failed, in spite of its own retries.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// One tenure's handle. The task makes a last write once this is dropped.
+pub(crate) struct FloorKeeper {
+    wanted: watch::Sender<Wanted>,
+    progress: watch::Receiver<Progress>,
+    /// The first slot of the tenure's epoch that is not known to be stored.
+    first_gap: watch::Sender<Position>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Wanted {
+    floor: Option<Floor>,
+    /// The latest that somebody has waited for.
+    awaited: Option<Floor>,
+    /// The revision that the floor must reach before the contents are shown.
+    for_contents: u64,
+    /// Likewise for the settings. It is never the lower.
+    for_settings: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    saved: Option<Floor>,
+    failures: u64,
+    has_gone_back: bool,
+}
+
+impl Progress {
+    fn covers(&self, floor: Option<Floor>) -> bool {
+        floor.is_none_or(|floor| self.saved.is_some_and(|saved| saved.covers(floor)))
+    }
+}
+
+impl FloorKeeper {
+    /// Writes nothing until it is told of a head.
+    pub fn start(context: Arc<Context>, name: Name, epoch: Epoch) -> Self {
+        let ((wanted, wishes), (report, progress)) =
+            (watch::channel(Wanted::default()), watch::channel(Progress::default()));
+        context.host.clone().detach(run(context, name, epoch, wishes, report));
+        Self { wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
+    }
+
+    /// Whether it has been told of a head.
+    pub fn is_active(&self) -> bool {
+        self.wanted.borrow().floor.is_some()
+    }
+
+    /// That of the last floor which it has saved.
+    pub fn saved_revision(&self) -> Option<u64> {
+        self.progress.borrow().saved.map(|floor| floor.revision)
+    }
+
+    /// `head` has been saved. Its `change` is not to be shown until the floor has reached it.
+    pub fn note_head(&self, head: &Head, change: Option<Aspect>) {
+        let floor = Floor::of(head);
+        self.wanted.send_modify(|wanted| {
+            wanted.floor = Some(wanted.floor.map_or(floor, |it| it.merged(floor)));
+            if change.is_some() {
+                wanted.for_settings = head.revision;
+            }
+            if change == Some(Aspect::Contents) {
+                wanted.for_contents = head.revision;
+            }
+        });
+    }
+
+    /// Whether the bucket's floor has reached every change of `aspect` that was noted.
+    pub fn has_reached(&self, aspect: Aspect) -> bool {
+        let needed = match aspect {
+            Aspect::Contents => self.wanted.borrow().for_contents,
+            Aspect::Settings => self.wanted.borrow().for_settings,
+        };
+        needed <= self.saved_revision().unwrap_or(0)
+    }
+
+    /// The entry at `position` is in the bucket. Waits until all before it are, since it would not
+    /// count beyond a gap.
+    pub async fn note_stored(&self, position: Position) {
+        // We hold the sender, so the channel cannot close.
+        let _ = self.first_gap.subscribe().wait_for(|gap| *gap == position).await;
+        self.note_log_end(position.next());
+        self.first_gap.send_replace(position.next());
+    }
+
+    /// The log is in the bucket up to `applied`, without a gap.
+    pub fn note_log_end(&self, applied: Position) {
+        self.wanted.send_modify(|wanted| {
+            wanted.floor = wanted.floor.map(|floor| floor.merged(Floor { applied, ..floor }));
+        });
+    }
+
+    /// Waits until the bucket's floor has all that was noted before the call, or a write of it has failed.
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        let (floor, mut progress) = (self.wanted.borrow().floor, self.progress.clone());
+        let before = *progress.borrow();
+        if before.covers(floor) {
+            return Ok(());
+        }
+        self.wanted.send_modify(|wanted| wanted.awaited = wanted.floor);
+        match progress.wait_for(|it| it.covers(floor) || it.failures > before.failures).await {
+            Ok(after) if after.covers(floor) => Ok(()),
+            _ => Err(unavailable("the namespace's floor could not be saved")),
+        }
+    }
+
+    /// See [`SavedFloor::has_gone_back`].
+    pub fn has_gone_back(&self) -> bool {
+        self.progress.borrow().has_gone_back
+    }
+}
+
+async fn run(
+    context: Arc<Context>,
+    name: Name,
+    epoch: Epoch,
+    mut wishes: watch::Receiver<Wanted>,
+    report: watch::Sender<Progress>,
+) {
+    let (Context { host, bucket, .. }, mut known) = (&*context, SavedFloor::for_owner(epoch));
+    loop {
+        let progress = *report.borrow();
+        let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);
+        let Ok(Some(floor)) = wanted else { return };
+        let is_last = wishes.has_changed().is_err();
+        let is_saved = Box::pin(known.raise(bucket, &name, floor)).await.is_ok();
+        report.send_modify(|it| {
+            it.has_gone_back = known.has_gone_back();
+            it.saved = if is_saved { Some(floor) } else { it.saved };
+            it.failures += u64::from(!is_saved);
+        });
+        if !is_saved {
+            if is_last {
+                return;
+            }
+            host.sleep(host.jitter(RETRY_PAUSE)).await;
+        }
+        let progress = *report.borrow();
+        let _ = host.timeout(SPACING, wishes.wait_for(|it| !progress.covers(it.awaited))).await;
+    }
+}

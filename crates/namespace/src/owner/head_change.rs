@@ -1,0 +1,73 @@
+//! Changing what a head holds: swap the head, then update the replica, then discard what is replaced.
+//!
+//! Creation, publishing, deletion, the end of a copy and updates of metadata all go through here,
+//! and the order matters.
+//!
+//! 1. New objects are marked as kept *before* the swap is sent. Its outcome may never be known, and
+//!    deleting an object that a saved head names would lose data.
+//! 2. The replica follows only a *saved* head. Otherwise a query could see a deletion that a
+//!    successor then undoes.
+//! 3. Old objects are discarded last, so that their grace period starts once no new query can find
+//!    them.
+//!
+//! If the generation rises, the owner is [silent](crate::owner::tenure) from the swap until the update.
+//! If the head is saved and the replica cannot follow, the two would disagree, so the tenure ends.
+
+use freshet_host::planted;
+use freshet_model::Error;
+use freshet_storage::head::{Head, SavedHead};
+
+use crate::owner::collect::{Collector, Output};
+use crate::owner::tenure::{Ending, Tenure};
+use crate::replica::{Superseded, Update};
+use crate::state::Documents;
+
+/// The next head, and what goes with it.
+pub(crate) struct HeadChange {
+    /// A [revision](Tenure::revise) of the saved head.
+    pub head: Head,
+    /// The objects that it is the first to name.
+    pub outputs: Vec<Output>,
+    /// Brings the replica in line with it.
+    pub update: Update,
+}
+
+/// The caller holds the head's lock. After an error, `saved` shows whether the swap is known to stand.
+pub(crate) async fn change_head(
+    tenure: &Tenure,
+    collector: &Collector,
+    saved: &mut SavedHead,
+    HeadChange { head, mut outputs, update }: HeadChange,
+) -> Result<(), Error> {
+    let keeps_too_late = match update {
+        Update::Replace(_) => planted("copy-cleans-unknown-swap"),
+        Update::Append(_) | Update::Publish(_) => planted("clean-up-unknown-swap"),
+    };
+    if !keeps_too_late {
+        outputs.drain(..).for_each(Output::keep);
+    }
+    let old = saved.head.clone();
+    tenure.swap_head(saved, head).await?;
+    outputs.into_iter().for_each(Output::keep); // Empty, unless one of those bugs is planted.
+
+    // Commits may have gone on during the swap. From here they wait, but queries do not.
+    let applied = tenure.replica.apply(update, Some(&saved.head)).await;
+    let Superseded { documents, entries } = applied.inspect_err(|_| tenure.end(Ending::Untidy))?;
+    if let Ok(current @ (Documents::Absent | Documents::Live(_))) = tenure.replica.documents() {
+        let segments = current.segments();
+        let infos = segments.iter().map(|segment| segment.info());
+        assert!(infos.eq(saved.head.segments()), "the replica follows the head");
+    }
+
+    tenure.feed.publish(&saved.head);
+    collector.discard_replaced(&old, &saved.head, &entries);
+    if matches!(documents, Documents::Damaged(_)) {
+        // We never learnt which log entries there are. The next sweep lists them.
+        collector.leave_to_sweep();
+    }
+    if !entries.is_empty() {
+        tenure.backlog.lock().drain(&entries, tenure.context.host.now());
+        tenure.charge_excess();
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! One attempt at a job: sending it to an indexer, and loading what comes back.
+
+use std::sync::Arc;
+
+use freshet_cluster::{CallError, Role, Service};
+use freshet_format::envelope;
+use freshet_model::{Error, Name};
+use freshet_search::{Segment, SegmentInfo};
+use freshet_storage::errors::unavailable;
+use freshet_storage::indexer::job::{Done, Job, JobReply, Work};
+use freshet_storage::indexer::{Indexer, merge_limit_bytes};
+use freshet_storage::paths::Part;
+use freshet_storage::retention::marker::watch_period;
+
+use crate::owner::collect::{Collector, Output};
+use crate::owner::tenure::Tenure;
+use crate::warming::load_built;
+
+/// A job's segment, loaded and ready to publish. Dropping it abandons the segment.
+pub(crate) struct Product {
+    /// `None` if no row was left to store.
+    pub segment: Option<Arc<Segment>>,
+    /// Its name in the bucket.
+    pub output: Output,
+}
+
+/// Which indexer gets a job. `planned_bytes` is the limit on one job that its planner went by.
+#[derive(Clone, Copy)]
+pub(crate) enum RunOn<'a> {
+    /// One at random, so that a busy namespace uses them all and a retry is likely to meet another.
+    Any { planned_bytes: u64 },
+    /// The same, or this local one if the cluster has none.
+    AnyOr(&'a Indexer),
+    /// Jobs with consecutive turns go to different ones.
+    Turn { turn: u64, planned_bytes: u64 },
+}
+
+impl RunOn<'_> {
+    /// Whether `work` was planned for larger indexers than one with `memory_bytes`, or for none, and is
+    /// too large for it. An indexer runs whatever it is sent, since some jobs cannot be made to fit.
+    fn must_be_planned_again(self, work: &Work, memory_bytes: u64) -> bool {
+        let (Self::Any { planned_bytes } | Self::Turn { planned_bytes, .. }) = self else {
+            return false;
+        };
+        merge_limit_bytes(memory_bytes) < planned_bytes.min(work.memory_bytes)
+    }
+}
+
+/// Has `work` done on the namespace's own objects, and loads the result.
+pub(crate) async fn build(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    work: Work,
+    run_on: RunOn<'_>,
+) -> Result<Product, Error> {
+    let (built, output) = run_job(tenure, collector, &tenure.name, work, run_on).await?;
+    let Some(info) = built else { return Ok(Product { segment: None, output }) };
+    tenure.feed.announce(&info);
+    let segment = load_built(&tenure.context, &tenure.name, info).await?;
+    Ok(Product { segment: Some(segment), output })
+}
+
+/// Has `work` done on the objects of `source`. There is no segment if no row was left to store.
+pub(crate) async fn run_job(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    source: &Name,
+    work: Work,
+    run_on: RunOn<'_>,
+) -> Result<(Option<SegmentInfo>, Output), Error> {
+    let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
+    let mut output = collector.new_output(Part::Segment);
+    collector.ensure_marker().await?;
+    let job = Job {
+        source: source.clone(),
+        target: tenure.name.clone(),
+        output: output.id(),
+        work,
+        watch_period: watch_period(context.settings.collect_within()),
+    };
+    let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;
+    let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));
+    let outcome = if result.is_ok() { "done" } else { "failed" };
+    metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
+    let Done { segment, markers } = result?;
+    output.take_over(markers);
+    if segment.as_ref().is_some_and(|info| info.object != output.id()) {
+        return Err(unavailable("the indexer built another segment"));
+    }
+    Ok((segment, output))
+}
+
+/// The indexer took the job, and then died or panicked, or its link broke.
+pub(super) fn lost_job() -> Error {
+    unavailable("the indexer stopped while it had the job")
+}
+
+async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Error> {
+    let context = &tenure.context;
+    let view = context.cluster.view();
+    let indexers = view.ranked(&tenure.name, Role::Indexer);
+    let turn = if let RunOn::Turn { turn, .. } = run_on { turn } else { context.host.random() };
+    let indexer = match ((turn as usize).checked_rem(indexers.len()), run_on) {
+        (Some(index), _) => &indexers[index],
+        (None, RunOn::AnyOr(local)) => return local.run(job).await,
+        (None, _) => return Err(unavailable("the cluster has no indexer")),
+    };
+    if indexer.memory_bytes.is_some_and(|it| run_on.must_be_planned_again(&job.work, it)) {
+        return Err(unavailable("a smaller indexer has joined since the job was planned"));
+    }
+    let indexer = indexer.incarnation;
+    let reply =
+        context.cluster.call_by_any_way(indexer, Service::Job, envelope::encode(&job)).await;
+    let reply = reply.map_err(|error| match error {
+        // A process that dies breaks its links at once. One that is evicted first is only out of reach.
+        CallError::NoReply(_) if context.cluster.view().member(indexer).is_some() => lost_job(),
+        // A copy's client may be told this, and the transport's reasons name addresses inside the cluster.
+        _ => {
+            tracing::debug!(%error, "a call to an indexer failed");
+            unavailable("an indexer cannot be reached")
+        }
+    })?;
+    let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;
+    Ok(result?)
+}

@@ -1,0 +1,436 @@
+//! The publisher: one task for each owner, which starts jobs and publishes their results.
+//!
+//! It is the async shell around the [`Schedule`]. It sleeps without a timer once nothing is left to
+//! do, and until then always has one, so an idle namespace becomes up to date and then costs nothing.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use freshet_bucket::Bucket;
+use freshet_cluster::{Incarnation, Role};
+use freshet_format::ObjectId;
+use freshet_host::{Instant, Lane, Task};
+use freshet_model::Error;
+use freshet_search::Snapshot;
+use freshet_storage::errors::unreachable;
+use freshet_storage::head::Head;
+use freshet_storage::head::checkpoint::{CheckpointInfo, encode_checkpoint};
+use freshet_storage::indexer::job::{Work, gave_way, time_limit};
+use freshet_storage::paths::Part;
+use freshet_storage::position::Position;
+use freshet_storage::receipts::Receipt;
+use freshet_storage::retention::purging::{PurgeRequest, Purging};
+use futures::future::{MaybeDone, OptionFuture, maybe_done};
+use tokio::sync::watch;
+
+use super::dispatch::{Product, RunOn, build, lost_job};
+use super::merge::{Merge, merge_limit_bytes};
+use super::policy::Shape;
+use super::publish::{Finished, Replaces, publish};
+use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
+use super::tombstones::KeptFor;
+use crate::owner::collect::Collector;
+use crate::owner::tenure::Tenure;
+use crate::purge_times::purge_times;
+use crate::state::{State, TailEntry};
+
+/// What an owner can ask of its publisher.
+pub(crate) struct PublisherHandle {
+    is_retiring: watch::Sender<bool>,
+}
+
+impl PublisherHandle {
+    /// Starts the task. The tenure begins with `head`.
+    pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, head: &Head) -> Self {
+        let (context, is_retiring) = (&tenure.context, watch::Sender::new(false));
+        let now = context.host.now();
+        let latest_expiry = now + context.settings.idempotency_window;
+        let inherited_expiry = head.receipts.last().map_or(latest_expiry, |newest| {
+            context.inherited_receipts.expiry(newest.object, latest_expiry)
+        });
+        let (settings, random) = (context.settings.clone(), context.host.random());
+        let publisher = Publisher {
+            schedule: Schedule::new(
+                settings,
+                tenure.epoch,
+                tenure.clock,
+                inherited_expiry,
+                now,
+                random,
+            ),
+            folds: Vec::new(),
+            merges: Vec::new(),
+            updates: tenure.replica.watch(),
+            is_retiring: is_retiring.subscribe(),
+            tenure: tenure.clone(),
+            collector,
+        };
+        tenure.run_until_ended(publisher.run());
+        Self { is_retiring }
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        *self.is_retiring.borrow()
+    }
+
+    pub fn set_retiring(&self, is_retiring: bool) {
+        self.is_retiring.send_replace(is_retiring);
+    }
+}
+
+struct Publisher {
+    tenure: Arc<Tenure>,
+    collector: Arc<Collector>,
+    schedule: Schedule,
+    /// In log order.
+    folds: Vec<Running>,
+    /// And the other jobs that need not be published in order: a checkpoint, and the end of a purge.
+    merges: Vec<Running>,
+    updates: watch::Receiver<()>,
+    is_retiring: watch::Receiver<bool>,
+}
+
+/// A job. Dropping it cancels the job, and abandons its segment.
+struct Running {
+    replaces: Replaces,
+    times_out_at: Instant,
+    /// For a merge that is not urgent: from when a purge no longer waits for it, but has it sent anew.
+    gives_way_at: Option<Instant>,
+    result: MaybeDone<Task<Result<Finished, Error>>>,
+}
+
+/// What the publisher does after a step.
+enum Next {
+    /// Something has changed, so more may be due.
+    Step,
+    /// Sleep until something happens, or at the latest until this time.
+    Wait(Option<Instant>),
+}
+
+impl Publisher {
+    /// Runs until the head cannot be swapped.
+    async fn run(mut self) -> Error {
+        loop {
+            match Box::pin(self.step()).await {
+                Ok(Next::Step) => {}
+                Ok(Next::Wait(alarm)) => self.wait(alarm).await,
+                Err(error) => return error,
+            }
+        }
+    }
+
+    async fn step(&mut self) -> Result<Next, Error> {
+        // Under the head's lock, the replica is in line with the head.
+        let saved = self.tenure.head.lock().await;
+        let (position, receipts) = (saved.head.position, saved.head.receipts.clone());
+        let checkpointed = saved.head.checkpoint.clone().map_or(Vec::new(), |info| info.segments);
+        let purging = saved.head.purging.clone();
+        self.updates.mark_unchanged();
+        let state = self.tenure.replica.read(State::clone)?;
+        drop(saved);
+        if state.documents.existing().is_err() {
+            return Ok(Next::Wait(None));
+        }
+        let (now, wall_time) =
+            (self.tenure.context.host.now(), self.tenure.context.host.wall_time());
+        self.cancel_overtaken(&state, &purging);
+        self.cancel_merges_that_delay_purging(&state, &purging);
+        let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
+        let indexed_to = state.position_after(0);
+        let running = || self.merges.iter().map(|job| &job.replaces);
+        let merges = running().filter_map(|replaces| match replaces {
+            Replaces::Segments { indexed_to, .. } => Some(*indexed_to),
+            _ => None,
+        });
+        let merge_limit_bytes = merge_limit_bytes(&self.tenure);
+        let is_retiring = *self.is_retiring.borrow_and_update();
+        let Plan { jobs, expired_receipts, indexed_request, alarm } = self.schedule.plan(&Facts {
+            now,
+            wall_time,
+            purging: &purging,
+            merges_know_of: merges.clone().fold(indexed_to, Ord::min),
+            tail: &state.tail,
+            segments: &self.shapes(&state, &checkpointed),
+            receipts: &receipts,
+            running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
+            running_merges: merges.count(),
+            is_checkpointing: running().any(|it| matches!(it, Replaces::Checkpoint { .. })),
+            is_finishing_purge: running().any(|it| matches!(it, Replaces::PurgeRequest)),
+            indexers: &self.indexers(),
+            backlog_limit_bytes,
+            merge_limit_bytes,
+            is_retiring,
+        });
+        jobs.into_iter().for_each(|job| self.start(job, &state, &purging, merge_limit_bytes));
+        // While there is a tail, its fold will bring the head up to date.
+        let dates = purging.dates_of(&state.documents.with_hidden_rows(), wall_time);
+        let is_head_behind =
+            state.tail.is_empty() && (position != state.end || dates != purging.hidden_since);
+        drop(state);
+        let (finished, any_failed) = self.take_finished(now, indexed_to);
+        let has_news = !finished.is_empty() || !expired_receipts.is_empty();
+        if !has_news && indexed_request.is_none() && !is_head_behind {
+            return Ok(if any_failed { Next::Step } else { Next::Wait(alarm) });
+        }
+        publish(&self.tenure, &self.collector, finished, &expired_receipts, indexed_request)
+            .await?;
+        Ok(Next::Step)
+    }
+
+    async fn wait(&mut self, alarm: Option<Instant>) {
+        let Self { tenure, folds, merges, updates, is_retiring, .. } = self;
+        let giving_way = merges.iter().filter_map(|job| job.gives_way_at);
+        let alarm = giving_way.filter(|time| *time > tenure.context.host.now()).chain(alarm).min();
+        let job_finished = poll_fn(|context| {
+            let running = folds.iter_mut().chain(merges.iter_mut());
+            let mut unfinished = running.filter(|job| !job.is_done());
+            let any = unfinished.any(|job| Pin::new(&mut job.result).poll(context).is_ready());
+            if any { Poll::Ready(()) } else { Poll::Pending }
+        });
+        let host = &tenure.context.host;
+        tokio::select! {
+            biased;
+            () = job_finished => {}
+            Ok(()) = updates.changed() => {}
+            Ok(()) = is_retiring.changed() => {}
+            Some(()) = OptionFuture::from(alarm.map(|time| host.sleep_until(time))) => {}
+        }
+    }
+
+    /// Stops jobs whose inputs a deletion or a copy has replaced, or that a new request to purge has.
+    fn cancel_overtaken(&mut self, state: &State, purging: &Purging) {
+        let segments = state.documents.segments();
+        let is_current = |job: &Running| match &job.replaces {
+            Replaces::Entries { first, .. } => *first >= state.position_after(0),
+            Replaces::Segments { inputs, .. } => {
+                segments.iter().any(|segment| segment.info().object == inputs[0])
+            }
+            Replaces::Checkpoint { .. } => true,
+            Replaces::PurgeRequest => matches!(purging.request, Some(PurgeRequest::Rewrite(_))),
+        };
+        self.folds.retain(is_current);
+        self.merges.retain(is_current);
+    }
+
+    /// A merge that was not urgent when it was sent may be far back in an indexer's line.
+    fn cancel_merges_that_delay_purging(&mut self, state: &State, purging: &Purging) {
+        let (host, Some(snapshot)) = (&self.tenure.context.host, state.documents.snapshot()) else {
+            return;
+        };
+        let mut merges = std::mem::take(&mut self.merges);
+        merges.retain(|job| {
+            job.is_done()
+                || job.gives_way_at.is_none_or(|time| host.now() < time)
+                || !self.is_awaited(&job.replaces, snapshot, purging, host.wall_time())
+        });
+        self.merges = merges;
+    }
+
+    /// Whether a purge that is due by this time of day has to wait for a job.
+    fn is_awaited(&self, job: &Replaces, snapshot: &Snapshot, purging: &Purging, by: i64) -> bool {
+        let (context, Replaces::Segments { inputs, .. }) = (&self.tenure.context, job) else {
+            return false;
+        };
+        let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
+        let times = purge_times(snapshot, purging, ceiling, now);
+        let mut merged = snapshot.segments().filter(|(it, _)| inputs.contains(&it.info().object));
+        purging.request.is_some()
+            || times.iter().any(|(segment, due)| *due <= by && inputs.contains(segment))
+            || merged.any(|(segment, _)| segment.holds_dropped_values(snapshot.schema()))
+    }
+
+    fn indexers(&self) -> Vec<Incarnation> {
+        let view = self.tenure.context.cluster.view();
+        let indexers = view.roster.members.iter().filter(|member| member.role == Role::Indexer);
+        indexers.map(|member| member.incarnation).collect()
+    }
+
+    fn shapes(&self, state: &State, checkpointed: &[ObjectId]) -> Vec<(ObjectId, Shape)> {
+        let Some(snapshot) = state.documents.snapshot() else { return Vec::new() };
+        let schema = snapshot.schema();
+        let shapes = snapshot.segments().map(|(segment, hidden)| {
+            let info = segment.info();
+            let merging = self.merges.iter().any(|job| job.merges(info.object));
+            let checkpointed = checkpointed.contains(&info.object);
+            (info.object, Shape { merging, checkpointed, ..Shape::of(segment, hidden, schema) })
+        });
+        shapes.collect()
+    }
+
+    fn start(&mut self, job: NewJob, state: &State, purging: &Purging, merge_limit_bytes: u64) {
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let timeout_factor = self.schedule.timeout_factor();
+        match (job, state.documents.snapshot()) {
+            (NewJob::Fold { entries, keep_tombstones }, Some(snapshot)) => {
+                let (first, count) = (state.position_after(entries.start), entries.len());
+                let entries = state.tail.range(entries);
+                let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
+                let text_bytes = entries.clone().map(|entry| entry.text_bytes).sum();
+                let old_entries = TailEntry::old_among(entries.clone());
+                let inputs = entries.map(TailEntry::position_and_bytes);
+                let work = Work::fold(snapshot.schema().clone(), inputs, keep_tombstones);
+                let work = Work {
+                    timeout_factor,
+                    claims: tenure.claims.clone(),
+                    old_entries,
+                    ..work.with_text(text_bytes)
+                };
+                let (replaces, time_limit) =
+                    (Replaces::Entries { first, count }, work.time_limit());
+                let run_on = RunOn::Any { planned_bytes: merge_limit_bytes };
+                let fold = async move { Ok(vec![build(&tenure, &collector, work, run_on).await?]) };
+                self.folds.push(self.spawn(replaces, time_limit, fold, receipts));
+            }
+            (NewJob::Merge { run, keep_tombstones }, Some(snapshot)) => {
+                let known = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().object));
+                let (inputs, indexed_to) = (known[run.clone()].to_vec(), state.position_after(0));
+                let now = tenure.context.host.wall_time();
+                let kept_for = KeptFor::new(purging, &state.documents, &known[..run.start], now);
+                let replaces = Replaces::Segments { inputs, known, indexed_to, kept_for };
+                let mut merge =
+                    Merge::new(snapshot, run, keep_tombstones, merge_limit_bytes, timeout_factor);
+                let (time_limit, patience) = (merge.time_limit(), merge.usual_time_limit());
+                let soon = now.saturating_add(patience.as_millis() as i64);
+                merge.is_urgent = self.is_awaited(&replaces, snapshot, purging, soon);
+                let gives_way_at = (!merge.is_urgent).then(|| tenure.context.host.now() + patience);
+                let merge = async move { merge.run(&tenure, &collector).await };
+                let running = self.spawn(replaces, time_limit, merge, Vec::new());
+                self.merges.push(Running { gives_way_at, ..running });
+            }
+            (NewJob::Checkpoint, Some(snapshot)) => self.start_checkpoint(snapshot, state.end),
+            (NewJob::FinishPurge, _) => {
+                let limit = tenure.context.settings.collect_within();
+                let collect = async move { collector.collect_all().await.map(|()| Vec::new()) };
+                self.merges.push(self.spawn(Replaces::PurgeRequest, limit, collect, Vec::new()));
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn start_checkpoint(&mut self, snapshot: &Snapshot, taken_at: Position) {
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let (output, checkpoint) = (collector.new_output(Part::Checkpoint), snapshot.checkpoint());
+        let segments = snapshot.segments().map(|(segment, _)| segment.info().object).collect();
+        let info = CheckpointInfo { object: output.id(), segments };
+        let replaces = Replaces::Checkpoint { info, taken_at };
+        let store = async move {
+            let key = Part::Checkpoint(output.id()).key(&tenure.name);
+            let id = output.id();
+            let encode = move || encode_checkpoint(id, checkpoint);
+            let body = tenure.context.host.compute(Lane::Background, encode).await;
+            collector.ensure_marker().await?;
+            let put =
+                |bucket: Bucket| async move { bucket.put(&key, body).await.map_err(unreachable) };
+            collector.put_watched(put).await?;
+            metrics::counter!("freshet_checkpoints_total").increment(1);
+            Ok(vec![Product { segment: None, output }])
+        };
+        self.merges.push(self.spawn(replaces, time_limit(0, 1), store, Vec::new()));
+    }
+
+    fn spawn(
+        &self,
+        replaces: Replaces,
+        time_limit: Duration,
+        build: impl Future<Output = Result<Vec<Product>, Error>> + Send + 'static,
+        receipts: Vec<Receipt>,
+    ) -> Running {
+        let (host, collector) = (&self.tenure.context.host, self.collector.clone());
+        let (replaced, times_out_at) = (replaces.clone(), host.now() + time_limit);
+        let task = host.spawn(async move {
+            let store = async {
+                if receipts.is_empty() {
+                    return Ok(None);
+                }
+                collector.store_receipts(receipts).await.map(Some)
+            };
+            let (products, receipts) = futures::try_join!(build, store)?;
+            Ok(Finished { replaces: replaced, products, receipts })
+        });
+        Running { replaces, times_out_at, gives_way_at: None, result: maybe_done(task) }
+    }
+
+    /// The results that can be published now, and whether any job has failed.
+    fn take_finished(&mut self, now: Instant, indexed_to: Position) -> (Vec<Finished>, bool) {
+        let ready_folds = self.folds.iter().take_while(|job| job.is_done()).count();
+        let mut done: Vec<Running> = self.folds.drain(..ready_folds).collect();
+        done.extend(
+            self.merges.extract_if(.., |job| {
+                job.is_done() && job.replaces.may_be_published_at(indexed_to)
+            }),
+        );
+        let (mut finished, mut any_failed) = (Vec::new(), false);
+        let mut lost = [None; 2];
+        for mut job in done {
+            let kind = job.kind();
+            match Pin::new(&mut job.result).take_output().expect("the job is done") {
+                Ok(result) => {
+                    kind.inspect(|kind| self.schedule.note_built(*kind));
+                    finished.push(result);
+                }
+                Err(error) => {
+                    if self.schedule.should_warn() {
+                        tracing::warn!(namespace = %self.tenure.name, ?kind, %error, "a job failed");
+                    }
+                    if let Some(kind) = kind.filter(|_| error == lost_job()) {
+                        // One death loses all the jobs that the indexer had, and counts once.
+                        lost[kind as usize] = Some(kind);
+                    }
+                    any_failed = true;
+                    if now >= job.times_out_at || error == gave_way() {
+                        tracing::warn!(namespace = %self.tenure.name, "a job ran out of time");
+                        self.schedule.note_timeout();
+                    }
+                    if matches!(job.replaces, Replaces::Entries { .. }) {
+                        // Later folds would leave a gap in the log.
+                        self.folds.clear();
+                    }
+                }
+            }
+        }
+        lost.into_iter().flatten().for_each(|kind| self.note_lost(kind, now));
+        if any_failed {
+            self.schedule.note_failure(now, |pause| self.tenure.context.host.jitter(pause));
+        } else if !finished.is_empty() {
+            self.schedule.note_success();
+        }
+        (finished, any_failed)
+    }
+
+    fn note_lost(&mut self, kind: JobKind, now: Instant) {
+        if let Some(time) = self.schedule.note_lost(kind, now) {
+            tracing::error!(namespace = %self.tenure.name, ?kind, ?time, "a job is set aside");
+            metrics::counter!("freshet_set_aside_total", "what" => "job").increment(1);
+        }
+    }
+}
+
+impl Running {
+    /// `None` if no indexer is involved.
+    fn kind(&self) -> Option<JobKind> {
+        match self.replaces {
+            Replaces::Entries { .. } => Some(JobKind::Fold),
+            Replaces::Segments { .. } => Some(JobKind::Merge),
+            Replaces::Checkpoint { .. } | Replaces::PurgeRequest => None,
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        matches!(self.result, MaybeDone::Done(_))
+    }
+
+    /// How many of the tail's entries it folds.
+    fn entries(&self) -> usize {
+        match self.replaces {
+            Replaces::Entries { count, .. } => count,
+            Replaces::Segments { .. } | Replaces::Checkpoint { .. } | Replaces::PurgeRequest => 0,
+        }
+    }
+
+    fn merges(&self, segment: ObjectId) -> bool {
+        matches!(&self.replaces, Replaces::Segments { inputs, .. } if inputs.contains(&segment))
+    }
+}

@@ -1,0 +1,397 @@
+//! The owner of a namespace: a replica, with a writer, a publisher and a collector.
+//!
+//! This type only starts those parts and passes requests to them. Each runs in a task of its own,
+//! which no client's hang-up can cancel. If the writer or the publisher stops, the [`Tenure`] ends.
+
+pub(crate) mod backlog;
+pub(crate) mod collect;
+pub(crate) mod copy;
+pub(crate) mod description;
+pub(crate) mod fence;
+pub(crate) mod head_change;
+pub(crate) mod index;
+pub(crate) mod leaving;
+pub(crate) mod planted;
+pub(crate) mod purge;
+pub(crate) mod receipts;
+pub(crate) mod tenure;
+pub(crate) mod write;
+
+use std::sync::Arc;
+
+use freshet_cluster::Incarnation;
+use freshet_host::{Instant, planted};
+use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
+use freshet_model::{
+    CopyRequest, Error, Metadata, MetadataUpdate, Pinning, PinningStatus, PurgeChange, PurgeStatus,
+    QueryOutcome, Recall, Schema, WriteOutcome,
+};
+use freshet_storage::head::{Aspect, SavedHead};
+use freshet_storage::indexer::Indexer;
+use freshet_storage::position::Position;
+use freshet_storage::receipts::encrypted_answers::alias;
+use freshet_storage::retention::copies::CopyId;
+use freshet_storage::retention::purging::AT_ONCE;
+use serde::de::DeserializeOwned;
+
+use crate::call::Call;
+use crate::failure::Failure;
+use crate::feed::{Applied, Confirmation, News, Pull};
+use crate::owner::collect::Collector;
+use crate::owner::copy::incoming::StagedCopy;
+use crate::owner::copy::outgoing::{Asker, OutgoingCopies};
+use crate::owner::description::Description;
+use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::index::PublisherHandle;
+use crate::owner::leaving::Leaving;
+use crate::owner::tenure::Tenure;
+use crate::owner::write::{FirstBinding, Identity, Writer, described};
+use crate::replica::{Replica, Update, measure_recall};
+use crate::state::{Documents, State};
+
+/// A namespace that this node may answer for and change.
+pub struct Owner {
+    replica: Arc<Replica>,
+    tenure: Arc<Tenure>,
+    writer: Writer,
+    publisher: PublisherHandle,
+    collector: Arc<Collector>,
+    outgoing_copies: Arc<OutgoingCopies>,
+}
+
+impl Owner {
+    /// Starts serving. `saved` names this node, no earlier owner can still answer or commit, and
+    /// `replica` holds all that they did commit. It is consumed, so it serves for one tenure only.
+    /// After a handover, `handed_over_at` is where the last owner's log ended.
+    pub fn start(replica: Replica, saved: SavedHead, handed_over_at: Option<Position>) -> Self {
+        let state = replica.read(State::clone).expect("a replica is loaded before it is promoted");
+        let (replica, head) = (Arc::new(replica), saved.head.clone());
+        let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved, handed_over_at));
+        let collector = Collector::start(tenure.clone());
+        let writer = Writer::start(tenure.clone(), collector.clone(), &state);
+        let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
+        let outgoing_copies = OutgoingCopies::start(tenure.clone(), collector.clone(), &head);
+        Self { replica, tenure, writer, publisher, collector, outgoing_copies }
+    }
+
+    /// Its copy of the namespace.
+    pub fn replica(&self) -> &Arc<Replica> {
+        &self.replica
+    }
+
+    /// Its right to the namespace, which is also what vouches for the replica's freshness.
+    pub fn tenure(&self) -> &Tenure {
+        &self.tenure
+    }
+
+    /// What deletes its garbage.
+    pub fn collector(&self) -> &Collector {
+        &self.collector
+    }
+
+    /// See [`Replica::query`].
+    pub fn query(
+        &self,
+        call: &Call,
+        request: &QueryRequest,
+        was_cold: bool,
+    ) -> impl Future<Output = Result<QueryOutcome, Failure>> {
+        self.replica.query(&*self.tenure, call.deadline, request, was_cold)
+    }
+
+    /// Answers a follower's question exactly as it would a query: under the lease.
+    pub async fn confirm(&self, deadline: Instant) -> Result<Confirmation, Failure> {
+        let tenure = &self.tenure;
+        let applied = tenure.look(deadline, Applied::of).await?;
+        if !planted("confirm-unproved") {
+            tenure.prove_aspect(Aspect::Contents, deadline).await?;
+        }
+        Ok(Confirmation { applied, handed_over_at: tenure.feed.handed_over_at })
+    }
+
+    /// What has happened since a follower last asked. If nothing has, it waits a little.
+    pub async fn pull(&self, pull: Pull) -> Result<News, Error> {
+        self.tenure.feed.pull(pull).await
+    }
+
+    /// Keeps the feed's first items for the last owner's follower, which is about to ask for them.
+    pub fn expect_follower(&self, follower: Incarnation) {
+        self.tenure.feed.expect(follower);
+    }
+
+    /// Describes the namespace, schema included.
+    pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
+        let metadata = self.replica.metadata(&*self.tenure, call.deadline).await?;
+        self.tenure.await_floor(Aspect::Settings, call.deadline).await?;
+        Ok(metadata)
+    }
+
+    /// Changes the namespace's settings. Once it is read-only, no write commits. The reply gives
+    /// `status` as that of any pinning.
+    pub async fn update_metadata(
+        &self,
+        call: &Call,
+        identity: Identity,
+        update: MetadataUpdate,
+        status: PinningStatus,
+    ) -> Result<Metadata, Failure> {
+        let describe_after = |MetadataUpdate { pinned_replicas, read_only }| {
+            let mut metadata = self.replica.summary_after_update()?.metadata;
+            let replicas = pinned_replicas.map_or(self.tenure.pinned_replicas(), usize::from);
+            metadata.pinning = (replicas > 0).then_some(Pinning { replicas, status });
+            metadata.properties.read_only = read_only.unwrap_or(metadata.properties.read_only);
+            Ok::<_, Error>(metadata)
+        };
+        let describe = || describe_after(update).ok();
+        let outcome = self.writer.update_metadata(call, identity, update, describe).await?;
+        Ok(self
+            .reply_to_update(call, &outcome, || describe_after(MetadataUpdate::default()))
+            .await?)
+    }
+
+    /// The reply to an update of the schema, which this owner has just answered with `outcome`.
+    pub async fn schema_after_update(
+        &self,
+        call: &Call,
+        outcome: &WriteOutcome,
+    ) -> Result<Arc<Schema>, Error> {
+        let present = || Ok(self.replica.summary_after_update()?.metadata.schema);
+        self.reply_to_update(call, outcome, present).await
+    }
+
+    /// The description that came with `outcome`. Failing that, the `present` one, which may show a later change.
+    async fn reply_to_update<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        outcome: &WriteOutcome,
+        present: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if let Some(description) = described(outcome) {
+            return Ok(description);
+        }
+        let description = present()?;
+        self.tenure.await_floor_after_change(call.deadline).await?;
+        Ok(description)
+    }
+
+    /// Says how the purging of deleted rows stands.
+    pub async fn purge_status(&self, call: &Call) -> Result<PurgeStatus, Failure> {
+        purge::status(&self.tenure, call.deadline).await
+    }
+
+    /// Saves `change` in the head. The publisher then acts on it, under this owner or a later one.
+    pub async fn change_purging(
+        &self,
+        call: &Call,
+        identity: Identity,
+        change: PurgeChange,
+    ) -> Result<PurgeStatus, Failure> {
+        purge::check_change(change, &self.tenure.context.settings)?;
+        match described(&self.writer.change_purging(call, identity, change).await?) {
+            Some(status) => Ok(status),
+            None => Ok(purge::status_after_change(&self.tenure, call.deadline).await?),
+        }
+    }
+
+    /// Compares approximate with exact search, on one snapshot.
+    pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
+        measure_recall(&self.replica, &*self.tenure, call.deadline, request).await
+    }
+
+    /// Starts bringing the namespace into the caches, if it exists.
+    pub async fn warm(&self, call: &Call) -> Result<(), Failure> {
+        self.replica.fresh(&*self.tenure, call.deadline).await?;
+        self.replica.start_warming();
+        Ok(())
+    }
+
+    /// Takes the namespace out of the caches, if it exists.
+    pub async fn purge_cache(&self, call: &Call) -> Result<(), Failure> {
+        self.replica.fresh(&*self.tenure, call.deadline).await?;
+        self.replica.purge_cache();
+        Ok(())
+    }
+
+    /// Applies a write. Dropping the future before the write is sequenced withdraws it.
+    pub fn write(
+        &self,
+        call: &Call,
+        request: Arc<WriteRequest>,
+        identity: Identity,
+        first: Option<FirstBinding>,
+    ) -> impl Future<Output = Result<WriteOutcome, Failure>> {
+        self.writer.write(call, request, identity, first)
+    }
+
+    /// Refuses a change for a reason that may not last, and stops its other attempts. If one of those
+    /// has been answered already, the receipts decide instead.
+    pub async fn refuse(
+        &self,
+        call: &Call,
+        identity: Identity,
+        refusal: Error,
+    ) -> Result<WriteOutcome, Failure> {
+        self.writer.answer_unchanged(call, identity, Err(refusal)).await
+    }
+
+    /// Deletes the namespace.
+    pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        self.writer.delete(call, identity).await
+    }
+
+    /// Records a copy, describes a snapshot for it, and holds its objects for a start.
+    pub async fn describe(&self, asker: Asker, deadline: Instant) -> Result<Description, Failure> {
+        self.outgoing_copies.describe(asker, deadline).await
+    }
+
+    /// Notes that a copy of this namespace is still running.
+    pub fn renew_copy(&self, copy: &CopyId) {
+        self.outgoing_copies.renew(copy);
+    }
+
+    /// Identifies a copy into this namespace. `None` if that has documents or is read-only, so that it
+    /// will be refused.
+    pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
+        // The id is stored, which the key's own hash must not be.
+        let key = match identity {
+            Identity::Keyed { key, .. } => Some(alias(key).0),
+            Identity::Anonymous | Identity::Numbered { .. } => None,
+        };
+        let if_empty = |state: &State| {
+            state.properties.check_writable().ok()?;
+            let live = state.documents.existing().ok()?;
+            live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(state.generation)
+        };
+        let generation = self.replica().read(if_empty).ok()??;
+        Some(CopyId { destination: self.tenure.name.clone(), generation, key })
+    }
+
+    /// Makes `staged` hold the described snapshot of the source. Its tail is folded by an indexer, or by
+    /// `fallback` if the cluster has none. After a failure, `staged` keeps the segments that it got.
+    pub async fn stage_copy(
+        &self,
+        staged: &mut StagedCopy,
+        request: &CopyRequest,
+        description: Description,
+        fallback: &Indexer,
+    ) -> Result<(), Error> {
+        staged.fill(&self.tenure, &self.collector, request, description, fallback).await
+    }
+
+    /// Swaps in a complete `staged` copy, if `allowed` accepts the documents that are there.
+    pub async fn finish_copy(
+        &self,
+        call: &Call,
+        identity: Identity,
+        allowed: impl Fn(&Documents) -> Result<(), Error>,
+        staged: &mut StagedCopy,
+    ) -> Result<WriteOutcome, Failure> {
+        self.writer.replace(call, identity, allowed, || staged.take()).await
+    }
+
+    /// The outcome of an earlier change with this idempotency key, once that change is committed.
+    /// An attempt that may not be applied is refused.
+    pub async fn earlier_outcome(
+        &self,
+        call: &Call,
+        identity: Identity,
+    ) -> Result<Option<WriteOutcome>, Failure> {
+        self.writer.earlier_outcome(call, identity).await
+    }
+
+    /// Makes the head say that the namespace exists, if its creator died between the first entry
+    /// and that swap. Listing goes by the head, so this must come before any answer.
+    pub async fn finish_creation(&self) -> Result<(), Error> {
+        let mut saved = self.tenure.head.lock().await;
+        if saved.head.contents.is_none()
+            && let Documents::Live(live) = self.replica.documents()?
+        {
+            let mut head = self.tenure.revise(&saved);
+            head.replace_contents(Some(live.contents()));
+            let creation = HeadChange { head, outputs: vec![], update: Update::Publish(vec![]) };
+            change_head(&self.tenure, &self.collector, &mut saved, creation).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the head say what opening the namespace has shown: that it can be opened, if earlier failures
+    /// have put that in doubt, and what the entries of an earlier build were.
+    pub async fn record_opening(&self) -> Result<(), Error> {
+        let mut saved = self.tenure.head.lock().await;
+        let has_unrecorded_entries = saved.head.old_entries.is_empty()
+            && self.tenure.old_entries().is_some_and(|it| !it.is_empty());
+        if (saved.head.failed_opens.is_worth_clearing() || has_unrecorded_entries)
+            && self.replica.documents()?.existing().is_ok()
+        {
+            let head = self.tenure.revise(&saved);
+            let change = HeadChange { head, outputs: vec![], update: Update::Publish(vec![]) };
+            change_head(&self.tenure, &self.collector, &mut saved, change).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the namespace was set aside, and its pause is over.
+    pub fn is_due_for_another_try(&self) -> bool {
+        let context = &self.tenure.context;
+        let (now, uptime) = (context.host.wall_time(), context.host.now() - context.started);
+        let is_over = |saved: &SavedHead| saved.head.failed_opens.is_pause_over(now, uptime);
+        matches!(self.replica.documents(), Ok(Documents::Damaged(Error::SetAside { .. })))
+            && self.tenure.head.try_lock().is_ok_and(|saved| is_over(&saved))
+    }
+
+    /// Whether the namespace was set aside as too large for this node.
+    pub fn lacks_memory(&self) -> bool {
+        let is_too_large = |state: &State| match state.documents {
+            Documents::Damaged(Error::SetAside { lacks_memory, .. }) => lacks_memory,
+            _ => false,
+        };
+        self.replica.read(is_too_large) == Ok(true)
+    }
+
+    /// Whether the publisher has been asked to index the tail without its usual delays.
+    pub fn is_retiring(&self) -> bool {
+        self.publisher.is_retiring()
+    }
+
+    /// Asks for that, because the namespace is about to be released; or takes the request back.
+    pub fn set_retiring(&self, is_retiring: bool) {
+        self.publisher.set_retiring(is_retiring);
+    }
+
+    /// Whether the log still holds rows that an earlier owner did not get to index.
+    pub fn has_inherited_backlog(&self) -> bool {
+        let oldest = self.replica.read(|state| state.tail.front().map(|it| it.position.epoch));
+        oldest.is_ok_and(|epoch| epoch.is_some_and(|epoch| epoch < self.tenure.epoch))
+    }
+
+    /// When there is next something to index or purge, as a time of day. In doubt, that is at once.
+    pub fn next_work(&self) -> Option<i64> {
+        match self.tenure.head.try_lock() {
+            Ok(saved) if self.replica.read(|state| state.tail.is_empty()) == Ok(true) => {
+                self.tenure.purge_due(&saved.head).unwrap_or(Some(AT_ONCE))
+            }
+            _ => Some(AT_ONCE),
+        }
+    }
+
+    /// Whether all is indexed, no purge is due yet, no spare waits to expire, and no merge is worth doing.
+    pub fn is_compacted(&self) -> bool {
+        let Ok(saved) = self.tenure.head.try_lock() else { return false };
+        let now = self.tenure.context.host.wall_time();
+        let can_wait = |due: Option<i64>| due.is_none_or(|due| due > now);
+        let look = |state: &State| {
+            let is_merged =
+                |snapshot| index::is_merged(snapshot, index::merge_limit_bytes(&self.tenure));
+            state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
+        };
+        self.tenure.purge_due(&saved.head).is_ok_and(can_wait)
+            && !saved.head.copies.has_spares()
+            && self.replica.read(look) == Ok(true)
+    }
+
+    /// Settles the writes in flight and holds back all changes, as the first step of giving the
+    /// namespace up. It fails if they do not settle by `deadline`.
+    pub async fn begin_leaving(&self, deadline: Instant) -> Result<Leaving<'_>, Error> {
+        Leaving::begin(&self.tenure, &self.writer, deadline).await
+    }
+}

@@ -1,0 +1,77 @@
+//! What an administrator may ask about [purging](freshet_storage::retention::purging), and is told of it.
+
+use freshet_format::ObjectId;
+use freshet_host::Instant;
+use freshet_model::{Error, PurgeChange, PurgeStatus, refuse};
+use freshet_storage::errors::unavailable;
+use freshet_storage::retention::purging::{Purging, wait_ms};
+
+use crate::failure::Failure;
+use crate::owner::tenure::Tenure;
+use crate::settings::Settings;
+use crate::state::Documents;
+
+/// Refuses a time that is over the operator's, or that sweeps could not keep to for a namespace that
+/// nobody owns.
+pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(), Error> {
+    let (least, most) = (settings.collect_within(), settings.purge_within);
+    if matches!(change, PurgeChange::Within(Some(time)) if !(least..=most).contains(&time)) {
+        refuse!("`within_seconds` must be from {} to {}", least.as_secs(), most.as_secs());
+    }
+    Ok(())
+}
+
+/// What the head says of purging, and the documents that go with it. No proof vouches for them yet.
+async fn read(tenure: &Tenure, deadline: Instant) -> Result<(Purging, Documents), Error> {
+    let saved = tenure.context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
+    let saved = saved.ok_or_else(|| unavailable("the namespace's head is being changed"))?;
+    Ok((saved.head.purging.clone(), tenure.replica.documents()?))
+}
+
+/// How purging will stand after `change`. Call it while writes are paused, so that no other change comes between.
+pub(crate) async fn foresee(
+    tenure: &Tenure,
+    change: PurgeChange,
+    deadline: Instant,
+) -> Result<PurgeStatus, Error> {
+    let (mut purging, documents) = read(tenure, deadline).await?;
+    if let PurgeChange::Within(time) = change {
+        purging.within = time;
+    }
+    let status = describe(tenure, &purging, &documents.with_hidden_rows());
+    Ok(PurgeStatus { is_purging: status.is_purging || change == PurgeChange::Now, ..status })
+}
+
+/// How purging stands, with every change that has been acknowledged.
+pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
+    let (purging, documents) = read(tenure, deadline).await?;
+    tenure.prove(deadline).await?;
+    let with_hidden_rows = documents.with_hidden_rows();
+    documents.into_live(&tenure.name)?;
+    Ok(describe(tenure, &purging, &with_hidden_rows))
+}
+
+/// How purging stands after a change of it has been answered.
+pub(crate) async fn status_after_change(
+    tenure: &Tenure,
+    deadline: Instant,
+) -> Result<PurgeStatus, Error> {
+    let saved = tenure.context.host.until(deadline, tenure.head.lock()).await;
+    let saved =
+        saved.map_err(|_| Error::Unsettled("the new status could not be read back".into()))?;
+    let summary = tenure.replica.summary_after_update()?;
+    let status = describe(tenure, &saved.head.purging, &summary.with_hidden_rows);
+    drop(saved);
+    tenure.await_floor_after_change(deadline).await?;
+    Ok(status)
+}
+
+fn describe(tenure: &Tenure, purging: &Purging, with_hidden_rows: &[ObjectId]) -> PurgeStatus {
+    let (host, settings) = (&tenure.context.host, &tenure.context.settings);
+    let dates = purging.dates_of(with_hidden_rows, host.wall_time());
+    let within = purging.within(settings.purge_within);
+    let oldest = dates.into_iter().map(|(_, since)| since).min();
+    let deadline = oldest
+        .map(|since| since.saturating_add(wait_ms(within).saturating_mul(2)).max(host.wall_time()));
+    PurgeStatus { within, deadline, is_purging: purging.request.is_some() }
+}

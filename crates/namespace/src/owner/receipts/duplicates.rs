@@ -1,0 +1,279 @@
+//! The rules by which receipts decide whether an attempt at a change may be applied.
+//!
+//! For one window after an attempt was answered:
+//! - a repeat of its idempotency key gets the same answer, and another request under that key is
+//!   refused;
+//! - the same request with a lower retry count is refused. That may be a new write of the very same
+//!   bytes, so it is never answered as if it had been applied. Its client sends it again at once;
+//! - if it was applied, the same request with a higher count is *ambiguous*: it is either a resend
+//!   of that attempt, or belongs to a new call whose earlier attempts failed. It changes nothing, and
+//!   gets a definite answer only if that is right in both cases.
+//!
+//! The same count is a new write, and is applied, unless the client's transport may have copied the
+//! attempt. Then it is ambiguous if that count was applied, and otherwise must be sent again.
+//!
+//! While the receipts have a [gap](Receipt::gap), any resend may be that of a forgotten attempt, and so
+//! is ambiguous too. A first attempt is applied, since a deleted namespace must be loaded again.
+
+use freshet_host::planted;
+use freshet_model::{Error, WriteOutcome};
+use freshet_storage::age::Age;
+use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
+use freshet_storage::receipts::{Applied, Effect, Receipt, Refusal, RequestHash};
+
+use super::descriptions;
+use super::identity::Identity;
+use super::receipt_table::ReceiptTable;
+
+/// What a client is finally told.
+pub(crate) type Answer = Result<WriteOutcome, Error>;
+
+/// What to do with an attempt that is not refused.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Verdict {
+    /// An earlier attempt with its key got this answer.
+    Repeat(Answer),
+    Apply,
+    /// It may be the resend of an attempt that had this effect.
+    Ambiguous(Effect),
+    /// It may be a late copy of an attempt that changed nothing, so it must change nothing either.
+    /// If its client is still there, it can send the next count.
+    MayBeLate,
+}
+
+/// The table must hold every receipt that could concern the attempt.
+pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
+    let verdict = match identity {
+        Identity::Anonymous => return Ok(Verdict::Apply),
+        Identity::Keyed { key, request, .. } => match find_key(table, key, now) {
+            Some(Applied::Answered { request: first, answer }) if *first == request => {
+                return Ok(Verdict::Repeat(match answer.clone() {
+                    Ok(outcome) => Ok(descriptions::restore(table, key, outcome, now)?),
+                    Err(refusal) => Err(refusal.into()),
+                }));
+            }
+            Some(Applied::Encrypted { request: first, answer, .. }) if *first == request => {
+                return Ok(Verdict::Repeat(decrypt(key, answer)?.map_err(Error::from)));
+            }
+            Some(Applied::Answered { .. } | Applied::Encrypted { .. }) => {
+                return Err(Error::KeyReused);
+            }
+            // An earlier build did not record which request the key was used for.
+            Some(Applied::Keyed(outcome)) => Verdict::Ambiguous(Effect::of(outcome)),
+            Some(Applied::Resend(_) | Applied::Numbered { .. }) | None => Verdict::Apply,
+        },
+        Identity::Numbered { request, retry_count, may_be_copied } => {
+            judge_count(table.numbered(request, now), retry_count, may_be_copied)?
+        }
+    };
+    let is_unknown =
+        verdict == Verdict::Apply && table.gap(now).is_some_and(|gap| identity.may_fall_in(gap));
+    let verdict = if is_unknown { Verdict::Ambiguous(Effect::UNKNOWN) } else { verdict };
+    table.check_room(identity).map(|()| verdict)
+}
+
+fn find_key(table: &ReceiptTable, key: RequestHash, now: Age) -> Option<&Applied> {
+    table.keyed(key, now).or_else(|| table.keyed(alias(key), now))
+}
+
+/// `answered` has the counts of the same request, with the effects of those that were applied.
+fn judge_count(
+    answered: impl Iterator<Item = (u8, Option<Effect>)>,
+    retry_count: u8,
+    may_be_copied: bool,
+) -> Result<Verdict, Error> {
+    let mut earlier = None;
+    let mut otherwise = Verdict::Apply;
+    for (count, effect) in answered {
+        if count > retry_count && !planted("apply-overtaken-attempt") {
+            metrics::counter!("freshet_overtaken_attempts_total").increment(1);
+            return Err(Error::Overtaken);
+        }
+        // The greatest count also stands for all above it.
+        if count < retry_count || retry_count == u8::MAX || may_be_copied {
+            earlier = earlier.into_iter().chain(effect).reduce(Effect::or);
+        }
+        if count == retry_count && may_be_copied {
+            otherwise = Verdict::MayBeLate;
+        }
+    }
+    if planted("apply-ambiguous-resend") {
+        return Ok(Verdict::Apply);
+    }
+    Ok(earlier.map_or(otherwise, Verdict::Ambiguous))
+}
+
+impl Verdict {
+    /// What to tell an attempt that has changed nothing, and by itself would get `answer`.
+    pub fn qualify(&self, answer: Answer) -> Answer {
+        match (self, answer) {
+            (Self::Repeat(first), _) => first.clone(),
+            // A condition that fails now may have held for the earlier attempt.
+            (Self::Ambiguous(effect), Ok(outcome)) if *effect != Effect::of(&outcome) => {
+                Err(ambiguous())
+            }
+            // A refusal would say that the call has applied nothing.
+            (Self::Ambiguous(_), Err(error)) if Refusal::of(&error).is_some() => Err(ambiguous()),
+            (_, answer) => answer,
+        }
+    }
+}
+
+pub(crate) fn ambiguous() -> Error {
+    metrics::counter!("freshet_ambiguous_resends_total").increment(1);
+    Error::Ambiguous
+}
+
+/// The receipt, if any, to save before an attempt gets `answer`. An error that invites a resend
+/// leaves none, and nor does an unknown outcome, since it rules nothing out.
+pub(crate) fn issue(
+    identity: Identity,
+    answer: Result<&WriteOutcome, &Error>,
+    is_change: bool,
+    now: Age,
+) -> Option<Receipt> {
+    if !is_change && (!identity.may_be_resend() || planted("refusal-leaves-no-receipt")) {
+        return None;
+    }
+    let answer = match answer {
+        Ok(outcome) => Ok(outcome),
+        Err(error) => Err(Refusal::of(error)?),
+    };
+    let (hash, applied) = match identity {
+        Identity::Anonymous => return None,
+        Identity::Keyed { key, request, .. } => {
+            // The description has a receipt of its own.
+            let answer = answer.map(|it| WriteOutcome { description: None, ..it.clone() });
+            (key, Applied::Answered { request, answer })
+        }
+        Identity::Numbered { request, retry_count, .. } => {
+            let effect = answer.ok().filter(|_| is_change).map(Effect::of);
+            (request, Applied::Numbered { retry_count, effect })
+        }
+    };
+    Some(Receipt { hash, issued: now, applied })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use freshet_model::Affected;
+
+    use super::*;
+
+    const WINDOW: Duration = Duration::from_secs(300);
+
+    fn age(second: u64) -> Age {
+        Age(Duration::from_secs(second))
+    }
+
+    fn numbered(retry_count: u8) -> Identity {
+        Identity::Numbered { request: RequestHash(1), retry_count, may_be_copied: false }
+    }
+
+    fn keyed(request: u128) -> Identity {
+        Identity::Keyed {
+            key: RequestHash(2),
+            is_key_random: false,
+            request: RequestHash(request),
+            retry_count: None,
+        }
+    }
+
+    fn deleting(rows: u64) -> WriteOutcome {
+        WriteOutcome { deleted: Some(Affected { rows, ids: vec![] }), ..WriteOutcome::default() }
+    }
+
+    /// Offers a write that would delete a row.
+    fn is_applied(table: &mut ReceiptTable, retry_count: u8, second: u64) -> bool {
+        let identity = numbered(retry_count);
+        let is_applied = judge(table, identity, age(second)) == Ok(Verdict::Apply);
+        if is_applied {
+            table.remember(issue(identity, Ok(&deleting(1)), true, age(second)).unwrap());
+        }
+        is_applied
+    }
+
+    #[test]
+    fn counts_below_the_greatest_are_refused_for_one_window() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, 3, 100));
+        assert!(!is_applied(table, 0, 399) && !is_applied(table, 2, 399));
+        assert!(is_applied(table, 0, 400));
+    }
+
+    #[test]
+    fn the_same_count_is_a_new_write_and_a_higher_one_is_ambiguous_for_one_window() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, 0, 0) && is_applied(table, 0, 100));
+        assert_eq!(
+            judge(table, numbered(2), age(399)),
+            Ok(Verdict::Ambiguous(Effect::of(&deleting(1))))
+        );
+        assert!(is_applied(table, 2, 400));
+    }
+
+    #[test]
+    fn counts_too_great_to_tell_apart_are_ambiguous() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, u8::MAX, 0) && !is_applied(table, u8::MAX, 1));
+    }
+
+    /// The refused attempt may have been a late one, and the resend's own may still be on its way.
+    #[test]
+    fn a_resend_renews_the_receipt_even_if_its_lower_counts_were_just_refused() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, 1, 0) && !is_applied(table, 0, 299) && is_applied(table, 1, 299));
+        assert!(!is_applied(table, 0, 598));
+    }
+
+    #[test]
+    fn a_resend_that_changed_nothing_stops_only_its_earlier_attempts() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        let refusal = Error::NotFound("name".into());
+        assert_eq!(issue(numbered(0), Err(&refusal), false, age(0)), None);
+        table.remember(issue(numbered(1), Err(&refusal), false, age(0)).unwrap());
+        assert!(!is_applied(table, 0, 1) && is_applied(table, 2, 1));
+    }
+
+    #[test]
+    fn an_ambiguous_resend_gets_only_an_answer_that_its_earlier_attempt_got_too() {
+        let verdict = Verdict::Ambiguous(Effect::of(&deleting(1)));
+        assert_eq!(verdict.qualify(Ok(deleting(1))), Ok(deleting(1)));
+        assert_eq!(verdict.qualify(Ok(deleting(0))), Err(Error::Ambiguous));
+        assert_eq!(verdict.qualify(Err(Error::Invalid("no".into()))), Err(Error::Ambiguous));
+    }
+
+    #[test]
+    fn a_key_repeats_its_answer_only_to_its_own_request() {
+        for answer in [Ok(deleting(1)), Err(Error::Invalid("no".into()))] {
+            let table = &mut ReceiptTable::new(WINDOW);
+            table.remember(issue(keyed(1), answer.as_ref(), answer.is_ok(), age(0)).unwrap());
+            assert_eq!(judge(table, keyed(1), age(299)), Ok(Verdict::Repeat(answer)));
+            assert_eq!(judge(table, keyed(2), age(299)), Err(Error::KeyReused));
+            assert_eq!(judge(table, keyed(2), age(300)), Ok(Verdict::Apply));
+        }
+    }
+
+    #[test]
+    fn an_error_that_invites_a_resend_is_not_remembered() {
+        let full = Error::Overloaded { reason: String::new(), retry_after: WINDOW };
+        for error in [full, Error::Unavailable(String::new()), Error::Ambiguous] {
+            assert_eq!(issue(keyed(1), Err(&error), false, age(0)), None);
+        }
+    }
+
+    #[test]
+    fn receipts_of_earlier_builds_still_stop_duplicates() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        for (hash, applied) in [(2, Applied::Keyed(deleting(1))), (1, Applied::Resend(1))] {
+            table.remember(Receipt { hash: RequestHash(hash), issued: age(0), applied });
+        }
+        assert_eq!(
+            judge(table, keyed(1), age(1)),
+            Ok(Verdict::Ambiguous(Effect::of(&deleting(1))))
+        );
+        assert!(!is_applied(table, 0, 1) && !is_applied(table, 2, 1) && is_applied(table, 1, 1));
+    }
+}

@@ -1,0 +1,117 @@
+//! Reading the receipts that earlier owners saved, and saving those that have no log entry to go in.
+
+use std::sync::Arc;
+
+use freshet_format::ObjectId;
+use freshet_governor::Pool;
+use freshet_host::{Lane, Share, planted};
+use freshet_model::Error;
+use freshet_storage::head::ReceiptsInfo;
+use freshet_storage::receipts::{Receipt, read_receipts};
+use freshet_storage::unloaded_log::{UnloadedReceipts, read_unloaded_receipts};
+use futures::future::try_join_all;
+
+use super::receipt_table::{self, ReceiptTable};
+use crate::context::Context;
+use crate::owner::collect::Collector;
+use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::tenure::Tenure;
+use crate::replica::Update;
+
+/// The receipts in the tail, and in all the head's objects but the `lost`. The caller holds the
+/// sequencer's lock, and no receipt is on its way to the bucket.
+///
+/// A node may inherit more receipts than it has memory. It then loads none of this namespace's, and so
+/// refuses every change that they could be about, until some have expired.
+pub(crate) async fn load_receipts(
+    tenure: &Tenure,
+    lost: &[ObjectId],
+) -> Result<ReceiptTable, Error> {
+    let context = &tenure.context;
+    let mut table = ReceiptTable::new(context.settings.idempotency_window);
+    // Held while reading, so that none expires and is collected, or leaves the tail, meanwhile.
+    let saved = tenure.head.lock().await;
+    let (objects, now) = (saved.head.receipts.iter(), tenure.age());
+    let memory = context.memory.reserve(Pool::Receipts, Share::current().tenant);
+    let check_memory = || memory.may_inherit().then_some(()).ok_or_else(receipt_table::full);
+    let read = async |info: &ReceiptsInfo| {
+        check_memory()?;
+        let receipts = read_receipts(&context.bucket, &tenure.name, info).await?;
+        memory.inherit(receipts.iter().map(|it| it.memory_bytes() as u64).sum());
+        check_memory().map(|()| receipts)
+    };
+    let reads = objects
+        .filter(|info| !table.is_expired(info.last_issued, now) && !lost.contains(&info.object))
+        .map(read);
+    let mut lists = try_join_all(reads).await?;
+    lists.push(tenure.replica.read(|state| state.tail_receipts().cloned().collect())?);
+    drop(saved);
+    if planted("successor-forgets-resends") {
+        lists.iter_mut().for_each(|list| list.retain(|receipt| !receipt.is_numbered()));
+    }
+    if lists.iter().all(Vec::is_empty) {
+        return Ok(table);
+    }
+    let fill = move || {
+        lists.into_iter().flatten().for_each(|receipt| table.remember(receipt));
+        table
+    };
+    Ok(context.host.compute(Lane::Write, fill).await)
+}
+
+/// The receipts that are still owed in the log of a namespace that is damaged or set aside, with
+/// a gap for those that cannot be had.
+pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receipt>, Error> {
+    let Context { host, memory, bucket, settings, .. } = &*tenure.context;
+    let window = settings.idempotency_window;
+    if tenure.replica.documents()?.existing().is_ok()
+        || tenure.unloaded_since + window <= tenure.age()
+    {
+        return Ok(Vec::new());
+    }
+    let head = tenure.head.lock().await.head.clone();
+    // Reading that log may be what kills nodes.
+    if head.failed_opens.have_outlasted_receipts() {
+        return Ok(Vec::new());
+    }
+    let UnloadedReceipts { mut receipts, unread_entry } =
+        read_unloaded_receipts((host, memory), bucket, &tenure.name, &head).await?;
+    // Our age went on from the head's, which the log may have left far behind.
+    let now = tenure.age();
+    let latest = receipts.iter().map(|it| it.issued).fold(now, Ord::max);
+    receipts.retain(|it| it.issued + window > latest);
+    receipts.iter_mut().for_each(|it| it.issued = now);
+    receipts.extend(unread_entry.map(|gap| Receipt::gap(gap, tenure.unloaded_since)));
+    Ok(receipts)
+}
+
+/// The head's objects of receipts that are missing or damaged.
+pub(crate) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ReceiptsInfo>, Error> {
+    let objects = tenure.head.lock().await.head.receipts.clone();
+    let check =
+        async |info: ReceiptsInfo| match read_receipts(&tenure.context.bucket, &tenure.name, &info)
+            .await
+        {
+            Ok(_) => Ok(None),
+            Err(Error::Damaged(_)) => Ok(Some(info)),
+            Err(error) => Err(error),
+        };
+    let checked = try_join_all(objects.into_iter().map(check)).await?;
+    Ok(checked.into_iter().flatten().collect())
+}
+
+/// Makes the head name `receipts`, which is how a namespace that does not exist keeps them.
+pub(crate) async fn save_receipts(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    receipts: Vec<Receipt>,
+) -> Result<(), Error> {
+    let mut saved = tenure.head.lock().await;
+    tenure.context.persist(|| collector.ensure_marker()).await?;
+    let (info, output) =
+        tenure.context.persist(|| collector.store_receipts(receipts.clone())).await?;
+    let mut head = tenure.revise(&saved);
+    head.receipts.push(info);
+    let change = HeadChange { head, outputs: vec![output], update: Update::Publish(Vec::new()) };
+    change_head(tenure, collector, &mut saved, change).await
+}

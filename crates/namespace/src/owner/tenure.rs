@@ -1,0 +1,524 @@
+//! One node's ownership of one namespace, for one epoch.
+//!
+//! A node that was paused or cut off may have been replaced without knowing it. So it reads its state
+//! *first*, and then shows that it is still a member under the lease, which a successor must outwait.
+//! In the other order, it could be replaced between the two and answer without a successor's writes.
+//!
+//! A tenure begins only once the claim has succeeded, earlier epochs are sealed and the quarantine is
+//! over. Its end is final: to serve again, the node must claim a new epoch.
+//!
+//! A follower may read a head before the owner hears that it was saved. So from sending a swap that
+//! raises the generation until it has applied it, the owner is *silent*: it gives no reply that is
+//! drawn from its state. Otherwise a client could see a namespace deleted, and then find it again.
+//!
+//! Nor does a reply show what only the head records until the floor has reached it, since an older
+//! head could otherwise be put back unnoticed. A query waits only for changes of the contents.
+//!
+//! In a handover the owner goes on answering while its last swap is in flight. See [`Overlap`].
+//!
+//! Locks are taken in this order: the sequencer's, then the head's, then any other.
+
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use freshet_bucket::Swapped;
+use freshet_cluster::{Incarnation, NoProof, RosterVersion};
+use freshet_host::{Instant, Share, planted};
+use freshet_model::{Error, Name};
+use freshet_storage::age::{Age, AgeClock};
+use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::head::claims::{Claims, LogEnds};
+use freshet_storage::head::failed_opens::FailedOpens;
+use freshet_storage::head::old_entries::OldEntries;
+use freshet_storage::head::{Aspect, Head, SavedHead, Unloaded};
+use freshet_storage::paths;
+use freshet_storage::position::{Epoch, Position};
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, watch};
+
+use crate::context::Context;
+use crate::failure::{Failure, no_longer_owner, unsettled};
+use crate::feed::Feed;
+use crate::owner::backlog::Backlog;
+use crate::owner::fence::floor_keeper::FloorKeeper;
+use crate::owner::fence::head_check::{HeadCheck, Owner};
+use crate::replica::{Freshness, Replica};
+use crate::state::{Documents, State, TailEntry};
+
+/// How long one attempt at a proof may take.
+pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
+
+/// How a tenure ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Given up in good order, with nothing left to index or expire.
+    Tidy {
+        /// When someone must come back to purge deleted rows, in milliseconds since 1970.
+        purge_due: Option<i64>,
+    },
+    /// Given up with work left, lost or abandoned.
+    Untidy,
+    /// Handed over to this successor.
+    HandedTo(Incarnation),
+}
+
+/// The time in which the head may already name the successor, and the old owner still answers.
+///
+/// Both have the same state, so that is sound until somebody else acknowledges a write. Whoever
+/// deposes either node waits for that one's lease, so each answer needs a proof that shows *both*.
+/// A successor that finds its own name in the head waits a quarantine, which ends after `until`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Overlap {
+    pub successor: Incarnation,
+    /// One lease after a moment before the swap was first sent. No retry extends it.
+    pub until: Instant,
+}
+
+/// The right to change a namespace, and the little that an owner's parts share.
+pub struct Tenure {
+    pub(crate) context: Arc<Context>,
+    /// The namespace.
+    pub name: Name,
+    /// The incarnation that claimed it, which every answer's proof must show.
+    pub incarnation: Incarnation,
+    /// The epoch that the claim started.
+    pub epoch: Epoch,
+    /// The earlier epochs that the claim had to replay and seal.
+    pub replayed_epochs: u32,
+    /// Those of the head that began the tenure.
+    pub(crate) claims: Claims,
+    /// The end of the log that the claim found. `None` if the namespace is damaged.
+    inherited_end: Option<Position>,
+    /// Those of the earlier epochs.
+    log_ends: LogEnds,
+    /// If the claim could not load the namespace: the age since which no owner has added to its log.
+    pub(crate) unloaded_since: Age,
+    pub(crate) clock: AgeClock,
+    pub(crate) replica: Arc<Replica>,
+    /// Held across a swap and the update of the replica that follows it.
+    pub(crate) head: AsyncMutex<SavedHead>,
+    pub(crate) backlog: Mutex<Backlog>,
+    pub(crate) feed: Feed,
+    pub(crate) floor: FloorKeeper,
+    /// It shows the eviction of every earlier owner that did not step down.
+    first_roster: RosterVersion,
+    head_check: HeadCheck,
+    /// The generation of the last head that was sent to the bucket.
+    sent_generation: AtomicU64,
+    pub(crate) overlap: OnceLock<Overlap>,
+    ending: watch::Sender<Option<Ending>>,
+    /// As in the saved head, whose lock may be held for a long time.
+    pinned_replicas: AtomicU16,
+    purge_within: Mutex<Option<Duration>>,
+}
+
+impl Tenure {
+    /// `saved` names this node, and `state` is the replica's.
+    pub(crate) fn new(
+        replica: Arc<Replica>,
+        state: &State,
+        saved: SavedHead,
+        handed_over_at: Option<Position>,
+    ) -> Self {
+        assert_eq!(state.end, saved.head.epoch.start(), "a tenure starts with an empty log");
+        assert_eq!(state.generation, saved.head.generation, "the replica follows the head");
+        let context = replica.context().clone();
+        let now = context.host.now();
+        let issued = state.tail_receipts().map(|receipt| receipt.issued);
+        let floor = FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch);
+        let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
+        // The head may be what is damaged, and a floor would then refuse the one that repairs it.
+        if state.documents.existing().is_ok() {
+            floor.note_head(&saved.head, saved.head.ahead_of_floor);
+            // An earlier owner may have stored entries that no floor mentions, and we answer their resends.
+            floor.note_log_end(end);
+        }
+        let mut backlog = Backlog::new(&context.settings, &context.memory, &state.tail, now);
+        backlog.set_excess(state.excess_tail_bytes());
+        let mut log_ends = saved.head.log_ends.clone();
+        state.tail.iter().for_each(|entry| log_ends.note(entry.position.next()));
+        let unloaded = saved.head.unloaded.filter(|it| it.epoch.next() == saved.head.epoch);
+        Self {
+            floor,
+            log_ends,
+            unloaded_since: unloaded.map_or(saved.head.age, |it| it.since),
+            claims: saved.head.claims.clone(),
+            inherited_end: state.documents.existing().is_ok().then_some(end),
+            first_roster: context.cluster.view().roster.version,
+            head_check: HeadCheck::new(replica.first_blind_spots),
+            name: replica.name().clone(),
+            incarnation: saved.head.owner.expect("a claimed head has an owner"),
+            epoch: saved.head.epoch,
+            replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
+            clock: AgeClock::resume(issued.fold(saved.head.age, Ord::max), now),
+            feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
+            overlap: OnceLock::new(),
+            sent_generation: AtomicU64::new(saved.head.generation.0),
+            replica,
+            pinned_replicas: saved.head.pinned_replicas.into(),
+            purge_within: Mutex::new(saved.head.purging.within),
+            head: AsyncMutex::new(saved),
+            backlog: Mutex::new(backlog),
+            ending: watch::Sender::new(None),
+            context,
+        }
+    }
+
+    /// Runs a task that the owner cannot do without: however it stops, the tenure ends.
+    pub(crate) fn run_until_ended(
+        self: &Arc<Self>,
+        task: impl Future<Output = Error> + Send + 'static,
+    ) {
+        let guard = EndOnDrop(self.clone());
+        let task = Box::pin(self.share().scope(task));
+        self.context.host.detach(async move {
+            let tenure = &guard.0;
+            tokio::select! {
+                biased;
+                _ = tenure.ended() => {}
+                error = task => if tenure.replica.is_serving() {
+                    tracing::warn!(namespace = %tenure.name, %error, "giving a namespace up");
+                },
+            }
+            drop(guard);
+        });
+    }
+
+    /// The share of the node's threads for the namespace's own tasks.
+    pub(crate) fn share(&self) -> Share {
+        Share::new(self.backlog.lock().tenant(), self.name.as_str())
+    }
+
+    /// Brings the backlog's charge in line with the tail, after that has changed.
+    pub(crate) fn charge_excess(&self) {
+        let mut backlog = self.backlog.lock();
+        backlog.set_excess(self.replica.read(State::excess_tail_bytes).unwrap_or(0));
+    }
+
+    /// Shows that whatever was read of the replica *before* the call was fresh, and may be shown.
+    pub async fn prove(&self, deadline: Instant) -> Result<(), Error> {
+        self.prove_aspect(Aspect::Settings, deadline).await
+    }
+
+    /// As [`Self::prove`], for a reply that shows no more than `aspect`.
+    pub(crate) async fn prove_aspect(
+        &self,
+        aspect: Aspect,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        self.await_floor(aspect, deadline).await?;
+        if planted("no-proof") {
+            return Ok(());
+        }
+        self.context.cluster.prove(self.incarnation, deadline).await.map_err(unavailable)?;
+        if self.head_check.is_due(&self.context) {
+            Box::pin(self.check_head(deadline)).await?;
+        }
+        // Last, so that the view is at least as new as the roster that the proof rests on.
+        self.overlap.get().map_or(Ok(()), |overlap| self.check_overlap(*overlap))
+    }
+
+    /// Waits until the floor has reached the contents, and with [`Aspect::Settings`] the settings too,
+    /// as they were *before* the call. Unless they have just changed, it is there already.
+    pub async fn await_floor(&self, aspect: Aspect, deadline: Instant) -> Result<(), Error> {
+        if self.floor.has_reached(aspect) {
+            return Ok(());
+        }
+        self.raise_floor(deadline).await
+    }
+
+    /// Waits until the floor has all that is known now. It fails at once in an outage.
+    pub(crate) async fn raise_floor(&self, deadline: Instant) -> Result<(), Error> {
+        let raised =
+            Box::pin(self.context.cluster.wait_for_bucket(deadline, self.floor.catch_up()));
+        raised.await.unwrap_or_else(|| Err(unavailable("the namespace's floor is being saved")))
+    }
+
+    /// The same for the reply to a change, which may show a later change too.
+    pub(crate) async fn await_floor_after_change(&self, deadline: Instant) -> Result<(), Error> {
+        let raised = self.await_floor(Aspect::Settings, deadline).await;
+        raised.map_err(|_| Error::Unsettled("the change could not be read back".into()))
+    }
+
+    async fn check_head(&self, deadline: Instant) -> Result<(), Error> {
+        let check = self.head_check.run(&self.context, &self.name, self.epoch, &self.claims);
+        let owner = self.context.cluster.wait_for_bucket(deadline, check).await;
+        let owner = owner.ok_or_else(|| unavailable(NoProof::TimedOut))??;
+        if owner == Owner::Us {
+            return Ok(());
+        }
+        // If we are giving the namespace up, a new owner is no surprise, and the ending is not ours to say.
+        if self.replica.stop() && !self.is_in_overlap() {
+            self.end(Ending::Untidy);
+            if owner == Owner::Successor {
+                self.context.cluster.note_deposed(self.incarnation);
+            }
+        }
+        Err(no_longer_owner())
+    }
+
+    /// Whether the claim that began this tenure found an earlier epoch's log to end at `slot`.
+    pub(crate) fn has_sealed(&self, slot: Position) -> bool {
+        let is_end = |end| slot == end || slot > end && slot == slot.epoch.start();
+        slot.epoch < self.epoch && self.inherited_end.is_some_and(is_end)
+    }
+
+    /// Whether the swap of a handover may have been sent.
+    pub fn is_in_overlap(&self) -> bool {
+        self.overlap.get().is_some()
+    }
+
+    fn check_overlap(&self, Overlap { successor, until }: Overlap) -> Result<(), Error> {
+        let mut is_successor_shown = self.context.cluster.view().member(successor).is_some();
+        if planted("overlap-without-successors-proof") {
+            is_successor_shown = true;
+        }
+        let mut is_in_time = self.context.host.now() < until;
+        if planted("overlap-without-deadline") {
+            is_in_time = true;
+        }
+        if is_successor_shown && is_in_time {
+            return Ok(());
+        }
+        // Neither can become true again. Once we have stopped, requests wait for the swap.
+        self.replica.stop();
+        Err(no_longer_owner())
+    }
+
+    /// Fails while the owner must be silent. Call it *before* reading the state for a reply.
+    pub(crate) fn check_not_silent(&self) -> Result<(), Error> {
+        if planted("answer-while-replacing") {
+            return self.replica.read(|_| ());
+        }
+        let sent = self.sent_generation.load(Ordering::SeqCst);
+        let applied = self.replica.read(|state| state.generation.0)?;
+        if applied < sent {
+            return Err(unavailable("the namespace is being created, replaced or deleted"));
+        }
+        Ok(())
+    }
+
+    /// Looks at the state once the owner need not be silent. A reply still needs a proof.
+    pub(crate) async fn look<T>(
+        &self,
+        deadline: Instant,
+        look: fn(&State) -> T,
+    ) -> Result<T, Error> {
+        if let Err(silent) = self.check_not_silent() {
+            let mut updates = self.replica.watch();
+            let may_speak = |_: &()| !self.replica.is_serving() || self.check_not_silent().is_ok();
+            let wait = async { updates.wait_for(may_speak).await.map(drop) };
+            let wait = Box::pin(self.context.cluster.wait_for_bucket(deadline, wait));
+            let _ = wait.await.ok_or(silent)?;
+        }
+        self.replica.read(look)
+    }
+
+    /// The documents, with every acknowledged write.
+    pub async fn fresh_documents(&self, deadline: Instant) -> Result<Documents, Failure> {
+        self.read(&self.replica, deadline, |state| state.documents.clone()).await
+    }
+
+    /// Stops everything. Only the first ending counts.
+    pub fn end(&self, ending: Ending) {
+        self.replica.stop();
+        self.ending
+            .send_if_modified(|current| current.is_none() && current.replace(ending).is_none());
+        self.backlog.lock().close();
+    }
+
+    /// `None` while the tenure lasts.
+    pub fn ending(&self) -> Option<Ending> {
+        *self.ending.borrow()
+    }
+
+    /// Waits for the tenure to end.
+    pub async fn ended(&self) -> Ending {
+        let mut ending = self.ending.subscribe();
+        let ending = ending.wait_for(Option::is_some).await.ok().and_then(|ending| *ending);
+        ending.expect("the sender is ours, and has sent an ending")
+    }
+
+    /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
+    pub fn pinned_replicas(&self) -> usize {
+        self.pinned_replicas.load(Ordering::SeqCst).into()
+    }
+
+    /// The namespace's own time for purging, if it has one.
+    pub(crate) fn purge_within(&self) -> Option<Duration> {
+        *self.purge_within.lock()
+    }
+
+    pub(crate) fn age(&self) -> Age {
+        self.clock.age_at(self.context.host.now())
+    }
+
+    /// What the head should record of the tail. `None` if that has not been read.
+    pub(crate) fn old_entries(&self) -> Option<OldEntries> {
+        let of = |state: &State| {
+            state.documents.existing().is_ok().then(|| TailEntry::old_among(&state.tail))
+        };
+        self.replica.read(of).ok()?
+    }
+
+    /// A revision of the head to edit and pass to [`Self::swap_head`].
+    pub(crate) fn revise(&self, saved: &SavedHead) -> Head {
+        // The owner of a damaged namespace has applied nothing, and must not hide what is missing.
+        let end = |state: &State| state.documents.existing().is_ok().then_some(state.end);
+        let end = self.replica.read(end);
+        let unloaded = Unloaded { since: self.unloaded_since, epoch: self.epoch };
+        let unloaded = matches!(end, Ok(None)).then_some(unloaded);
+        let applied = end.ok().flatten().or(saved.head.applied);
+        // We have outlived opening it, unless we never tried.
+        let is_aside =
+            |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside { .. }));
+        let is_opened = self.replica.read(is_aside) == Ok(false);
+        let mut claims = saved.head.claims.clone();
+        claims.note_inherited_end(self.inherited_end);
+        let mut log_ends = self.log_ends.clone();
+        applied.into_iter().for_each(|end| log_ends.note(end));
+        Head {
+            claims,
+            log_ends,
+            old_entries: self.old_entries().unwrap_or_else(|| saved.head.old_entries.clone()),
+            floor_revision: self.floor.saved_revision().or(saved.head.floor_revision),
+            failed_opens: if is_opened {
+                FailedOpens::default()
+            } else {
+                saved.head.failed_opens.clone()
+            },
+            age: self.age(),
+            applied,
+            unloaded,
+            stored: None,
+            ahead_of_floor: None,
+            effort_hint: None,
+            ..saved.head.revised(self.context.host.random())
+        }
+    }
+
+    /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so
+    /// the tenure ends and nothing is cleaned up.
+    pub(crate) async fn swap_head(&self, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
+        assert_eq!(head.revision, saved.head.revision.wrapping_add(1), "it revises the saved head");
+        let (key, body) = (paths::head(&self.name), head.encode());
+        self.sent_generation.store(head.generation.0, Ordering::SeqCst);
+        let swap = || async {
+            match self.context.bucket.swap(&key, Some(&saved.tag), body.clone()).await {
+                Swapped::Saved(tag) => Ok(tag),
+                Swapped::Unknown(error) if self.ending().is_none() => Err(unreachable(error)),
+                Swapped::Unknown(_) | Swapped::NotSaved => Err(unsettled()),
+            }
+        };
+        let Ok(tag) = self.context.persist(swap).await else {
+            self.end(Ending::Untidy);
+            return Err(unsettled());
+        };
+        // First, so that whoever reads any of the change waits for the floor.
+        if self.floor.is_active() || head.generation != saved.head.generation {
+            self.floor.note_head(&head, head.change_since(&saved.head));
+        }
+        self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
+        *self.purge_within.lock() = head.purging.within;
+        *saved = SavedHead { head, tag };
+        Ok(())
+    }
+
+    /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
+    /// The seal alone shows that only if the bucket has not lost it. Nor would a lease, since a
+    /// successor seals the log before that has run out. Likewise, a successor will read a head that is saved.
+    pub(crate) async fn prove_unreplaced(&self) -> Result<(), Error> {
+        let Context { host, cluster, .. } = &*self.context;
+        let prove = || async {
+            match cluster.prove_without_lease(self.incarnation, host.now() + PROOF_LIMIT).await {
+                Ok(()) => Ok(()),
+                Err(NoProof::Evicted) => Err(unsettled()),
+                Err(error @ NoProof::TimedOut) => Err(unavailable(error)),
+            }
+        };
+        self.context.persist(prove).await
+    }
+
+    /// Call it before acknowledging anything that was saved. It waits until the floor mentions that, so
+    /// that its loss would be noticed, and shows that it did not go to a copy of the bucket. A tenure's
+    /// first call also makes sure that no earlier owner could take an old roster for the latest.
+    pub(crate) async fn confirm_saved(&self) -> Result<(), Error> {
+        let context = &self.context;
+        let floor = context.persist(|| self.floor.catch_up());
+        let store = context
+            .persist(|| async { context.cluster.is_store_trusted().await.map_err(unreachable) });
+        let roster = context.persist(|| async {
+            context.cluster.raise_floor(self.first_roster).await.map_err(unreachable)
+        });
+        let ((), is_same_store, ()) = futures::try_join!(floor, store, roster)?;
+        if !is_same_store || self.floor.has_gone_back() {
+            // The store may lack what we have applied. The next claim holds it against the floor.
+            tracing::error!(namespace = %self.name, "the bucket has lost what it held a moment ago");
+            self.end(Ending::Untidy);
+            return Err(unsettled());
+        }
+        Ok(())
+    }
+
+    /// What an answer needs that changes nothing, but may acknowledge an earlier attempt which was
+    /// saved and never confirmed. That is all that the attempt itself needed, so no lease serves.
+    pub(crate) async fn prove_and_confirm(&self, deadline: Instant) -> Result<(), Error> {
+        let cluster = &self.context.cluster;
+        let unreplaced = async {
+            cluster.prove_without_lease(self.incarnation, deadline).await.map_err(unavailable)?;
+            self.prove(deadline).await
+        };
+        let confirmed = async {
+            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved())).await;
+            confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
+        };
+        futures::try_join!(unreplaced, confirmed).map(drop)
+    }
+
+    /// When a purge is next due, as a time of day. The caller holds the head's lock.
+    pub(crate) fn purge_due(&self, head: &Head) -> Result<Option<i64>, Error> {
+        let (ceiling, now) = (self.context.settings.purge_within, self.context.host.wall_time());
+        self.replica.read(|state| state.purge_due(&head.purging, ceiling, now))
+    }
+
+    /// How the tenure would end if the namespace were released now. The caller holds the head's lock.
+    pub(crate) fn ending_by_release(&self, head: &Head) -> Ending {
+        let is_indexed = self.backlog.lock().is_empty()
+            && self.replica.read(|state| state.tail.is_empty()) == Ok(true);
+        match self.purge_due(head) {
+            Ok(purge_due)
+                if is_indexed && head.receipts.is_empty() && !head.copies.has_spares() =>
+            {
+                Ending::Tidy { purge_due }
+            }
+            _ => Ending::Untidy,
+        }
+    }
+}
+
+impl Freshness for Tenure {
+    async fn read<T: Send>(
+        &self,
+        replica: &Replica,
+        deadline: Instant,
+        look: fn(&State) -> T,
+    ) -> Result<T, Failure> {
+        assert!(
+            std::ptr::eq(replica, &*self.replica),
+            "a lease vouches only for the owner's replica"
+        );
+        let seen = self.look(deadline, look).await?;
+        self.prove_aspect(Aspect::Contents, deadline).await?;
+        Ok(seen)
+    }
+}
+
+/// Ends the tenure when a task stops, even by a panic, so that no half-done change is served.
+struct EndOnDrop(Arc<Tenure>);
+
+impl Drop for EndOnDrop {
+    fn drop(&mut self) {
+        self.0.end(Ending::Untidy);
+    }
+}

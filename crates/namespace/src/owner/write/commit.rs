@@ -1,0 +1,226 @@
+//! Entries are PUT side by side, and applied and acknowledged strictly in slot order.
+//!
+//! A successor reads the log only up to its first empty slot. An entry beyond that slot does not
+//! count, so acknowledging one before all those ahead of it have landed could lose a confirmed write.
+//!
+//! A slot is never reused or skipped: its PUT is resent until it is settled. If a seal holds the
+//! slot, or settling fails, the tenure ends and the waiting writers are told that their outcome is
+//! unknown. Even a seal does not prove otherwise, since the entry may have landed, been replayed by a
+//! successor and been collected before a slower successor sealed its slot.
+//!
+//! A bucket may also lose a seal or the entry itself, or be a copy. So a stored entry is applied only
+//! after a second round trip, in which the roster and the pulse are read and the floor is raised.
+//! Each entry waits for that in its own task, and those that wait together share the requests.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Created};
+use freshet_host::{Lane, Task, planted, planted_cost};
+use freshet_model::{Error, WriteOutcome};
+use freshet_search::Chunk;
+use freshet_storage::errors::{damaged, unavailable};
+use freshet_storage::head::Contents;
+use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
+use freshet_storage::paths::Part;
+use freshet_storage::position::Position;
+use tokio::sync::{OwnedRwLockReadGuard, mpsc};
+
+use super::queue::Reply;
+use super::sequencer::Draft;
+use crate::context::Context;
+use crate::failure::{no_longer_owner, unsettled};
+use crate::owner::collect::Collector;
+use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::planted::acknowledge_unordered;
+use crate::owner::tenure::{PROOF_LIMIT, Tenure};
+use crate::replica::{Committed, Update};
+use crate::state::{Documents, TailEntry};
+
+/// Entries that are sent and not applied. At the default commit interval this rides out a commit that takes a second.
+pub(super) const MAX_ENTRIES_IN_FLIGHT: usize = 24;
+const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
+
+pub(super) type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
+
+/// Replies, and the entry that they wait for.
+pub(super) struct Commit {
+    append: Option<Task<Result<Committed, Error>>>,
+    replies: Replies,
+    _unsettled: OwnedRwLockReadGuard<()>,
+}
+
+impl Commit {
+    /// Sends the entry at once, without waiting for earlier ones.
+    pub fn send(
+        tenure: &Arc<Tenure>,
+        collector: &Arc<Collector>,
+        draft: Option<Draft>,
+        mut replies: Replies,
+        unsettled: OwnedRwLockReadGuard<()>,
+    ) -> Self {
+        let append = draft.map(|draft| {
+            let position = draft.position;
+            let append = tenure.share().scope(append(tenure.clone(), collector.clone(), draft));
+            if planted("ack-out-of-order") {
+                return acknowledge_unordered(tenure, position, append, &mut replies);
+            }
+            tenure.context.host.spawn(append)
+        });
+        Self { append, replies, _unsettled: unsettled }
+    }
+
+    pub fn has_entry(&self) -> bool {
+        self.append.is_some()
+    }
+}
+
+pub(super) async fn run(
+    tenure: &Arc<Tenure>,
+    collector: &Collector,
+    mut commits: mpsc::Receiver<Commit>,
+    forget_applied: impl Fn(),
+) -> Result<Infallible, Error> {
+    loop {
+        forget_applied();
+        let mut commit = commits.recv().await.ok_or_else(no_longer_owner)?;
+        let Some(append) = commit.append.take() else {
+            reply_once_proved(tenure, commit.replies);
+            continue;
+        };
+        let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
+        if let Err(error) = tenure.share().scope(applied).await {
+            // The replica must stop before anyone takes this entry for settled.
+            tenure.replica.stop();
+            tracing::warn!(namespace = %tenure.name, %error, "an entry was not committed");
+            return Err(error);
+        }
+        tenure.charge_excess();
+        // The entry got in before any seal, which proves these replies fresh.
+        for (reply, result) in commit.replies {
+            let _ = reply.send(result);
+        }
+    }
+}
+
+/// Replies drawn from state that write nothing obey the freshness rule, like queries. One may also
+/// acknowledge an earlier attempt, which was saved but never confirmed.
+fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
+    if replies.is_empty() {
+        return;
+    }
+    let tenure = tenure.clone();
+    let host = tenure.context.host.clone();
+    let deadline = host.now() + PROOF_LIMIT;
+    host.detach(async move {
+        if planted("skipped-write-unproved") {
+            return replies.into_iter().for_each(|(reply, result)| _ = reply.send(result));
+        }
+        let proof = tenure.prove_and_confirm(deadline).await;
+        for (reply, result) in replies {
+            let _ = reply.send(proof.clone().and(result));
+        }
+    });
+}
+
+async fn append(
+    tenure: Arc<Tenure>,
+    collector: Arc<Collector>,
+    draft: Draft,
+) -> Result<Committed, Error> {
+    let host = &tenure.context.host;
+    let (position, schema, reserved_bytes) =
+        (draft.position, draft.schema.clone(), draft.reserved_bytes);
+    let (started, written_at) = (host.now(), draft.written_at);
+    let (view, namespace) = (tenure.context.cluster.view(), Some(NameHash::of(&tenure.name)));
+    let claim = tenure.claims.stamp();
+    let (entry, body, changes) = host
+        .compute(Lane::Write, move || {
+            let entry = Entry { namespace, claim, ..draft.into_entry() };
+            let tail_entry = TailEntry::of(&entry, started);
+            let record = Record::Entry(entry);
+            let body = record.encode_for(&view.roster);
+            let Record::Entry(Entry { changes, .. }) = record else { unreachable!("built above") };
+            (tail_entry, body, changes)
+        })
+        .await;
+    // Batches that overwrote one another take less room together than apart.
+    tenure.backlog.lock().unreserve(reserved_bytes - entry.backlog_bytes);
+    metrics::counter!("freshet_log_entries_total").increment(1);
+    metrics::counter!("freshet_log_bytes_total").increment(body.len() as u64);
+
+    tenure.feed.send_entry(position, &schema, &body);
+
+    let key = Part::Log(position).key(&tenure.name);
+    let chunk_schema = schema.clone();
+    let chunk = async {
+        let chunk = host.compute(Lane::Write, move || Chunk::new(&chunk_schema, changes)).await;
+        chunk.map_err(|error| damaged(&key, error))
+    };
+    // The marker goes first: if we died with only the entry stored, no sweep would ever find it.
+    let stored = async {
+        tenure.context.persist(|| collector.ensure_marker()).await?;
+        collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body)).await?;
+        Box::pin(confirm(&tenure, position)).await
+    };
+    let ((), chunk) = futures::try_join!(stored, chunk)?;
+    Ok(Committed { entry, schema, chunk, written_at })
+}
+
+/// Waits until the stored entry at `position` may be applied.
+async fn confirm(tenure: &Tenure, position: Position) -> Result<(), Error> {
+    // These further fences would hide a fault in the first.
+    if planted("no-seal")
+        || planted("collect-seals")
+        || planted("seal-tried-once")
+        || planted("ack-out-of-order")
+        || planted("overlap-without-successors-proof")
+    {
+        return Ok(());
+    }
+    tenure.floor.note_stored(position).await;
+    // A node's roster stays old only while it cannot read it, and then this proof would hide the bug.
+    if planted("old-roster") {
+        return tenure.confirm_saved().await;
+    }
+    futures::try_join!(tenure.prove_unreplaced(), tenure.confirm_saved()).map(drop)
+}
+
+async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {
+    if planted_cost("one-more-get") {
+        let _ = bucket.get(key).await;
+    }
+    context
+        .persist(|| async {
+            match bucket.create(key, body.clone()).await {
+                Created::Ours(_) => Ok(()),
+                Created::Theirs(_) => Err(unsettled()),
+                Created::Unknown(error) => Err(unavailable(error)),
+            }
+        })
+        .await
+}
+
+async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> Result<(), Error> {
+    if !matches!(tenure.replica.documents()?, Documents::Absent) {
+        return tenure.replica.apply(Update::Append(committed), None).await.map(drop);
+    }
+    // Listing goes by the head, so it must say that the namespace exists. That swap follows the
+    // first entry, so that a first write which fails never leaves an empty namespace behind.
+    let (schema, now) = (committed.schema.clone(), committed.written_at);
+    let mut saved = tenure.head.lock().await;
+    let mut head = tenure.revise(&saved);
+    head.replace_contents(Some(Contents {
+        schema,
+        segments: vec![],
+        created_at: now,
+        updated_at: now,
+    }));
+    head.applied = Some(committed.entry.position.next());
+    let creation = HeadChange { head, outputs: vec![], update: Update::Append(committed) };
+    change_head(tenure, collector, &mut saved, creation).await?;
+    drop(saved);
+    // Should the head be damaged, listing goes by the floor.
+    tenure.confirm_saved().await
+}

@@ -1,0 +1,369 @@
+//! Group commit: once per commit interval, the waiting batches are put in order and become one entry.
+//!
+//! This is the async shell around the [`Sequencer`]: it fetches what a decision needs, asks for the
+//! decision, and sends the entry. Whoever holds its lock decides what is written next, so a deletion,
+//! a copy and a release each [pause](PausedWrites) writes by taking it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_format::ObjectId;
+use freshet_governor::{Pool, Reservation, Tenant};
+use freshet_host::{Instant, Share, planted};
+use freshet_model::{Error, Schema, WriteOutcome};
+use freshet_storage::errors::unavailable;
+use freshet_storage::position::Position;
+use freshet_storage::receipts::{RequestHash, listed_id_bytes};
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
+
+use super::bind::bind;
+use super::commit::{Commit, Replies};
+use super::lookups::too_many_lookups;
+use super::queue::{Content, MAX_WAITING_BATCHES, Reply, Submission, Write};
+use super::resolve::{Resolution, Resolved};
+use super::sequencer::{Candidate, Sequencer};
+use crate::failure::no_longer_owner;
+use crate::owner::collect::Collector;
+use crate::owner::receipts::descriptions;
+use crate::owner::receipts::duplicates::{Answer, Verdict, ambiguous, judge};
+use crate::owner::receipts::identity::Identity;
+use crate::owner::receipts::receipt_table::{self, SPANS_PER_WINDOW};
+use crate::owner::receipts::saved_receipts::{load_receipts, save_receipts};
+use crate::owner::tenure::Tenure;
+
+/// A batch that reads rows may be costly. Those that have waited this long behind one another are
+/// refused, so that the queue drains however slow they are.
+const MAX_WAIT_TO_READ: Duration = Duration::from_secs(5);
+
+pub(super) struct GroupCommit {
+    pub tenure: Arc<Tenure>,
+    pub collector: Arc<Collector>,
+    pub sequencer: Sequencer,
+    /// Each group holds a read guard until it has replied, so a pause can wait for them all.
+    unsettled: Arc<RwLock<()>>,
+    /// Earlier owners' receipts are read when first needed, so that queries never wait for them.
+    has_inherited_receipts: bool,
+    /// Stands for the table of receipts, and counts against the key that last added to it.
+    receipt_memory: Reservation,
+}
+
+/// What a write would do.
+enum Prepared {
+    /// Not known yet: it must first fetch more, or its client has gone.
+    Later,
+    Unchanged(WriteOutcome),
+    /// With the schema after it.
+    Change(Arc<Schema>, Resolved),
+}
+
+/// While this is held, all that was sequenced is applied, and nothing more is sequenced.
+pub(crate) struct PausedWrites {
+    pub(super) group_commit: OwnedMutexGuard<GroupCommit>,
+    /// The first empty slot of the log.
+    pub end: Position,
+}
+
+impl PausedWrites {
+    pub(super) async fn begin(group_commit: Arc<AsyncMutex<GroupCommit>>) -> Result<Self, Error> {
+        let mut group_commit = group_commit.lock_owned().await;
+        drop(group_commit.unsettled.write().await);
+        let end = group_commit.tenure.replica.read(|state| state.end)?;
+        if !group_commit.sequencer.is_settled(end) {
+            return Err(no_longer_owner());
+        }
+        Ok(Self { group_commit, end })
+    }
+}
+
+/// Sequences the queue's batches until the tenure ends.
+pub(super) async fn run(
+    tenure: &Tenure,
+    group_commit: &AsyncMutex<GroupCommit>,
+    mut queue: mpsc::Receiver<(Submission, Reply)>,
+    commits: mpsc::Sender<Commit>,
+) -> Result<Infallible, Error> {
+    let (host, interval) = (&tenure.context.host, tenure.context.settings.commit_interval);
+    let mut next_turn = Instant::default();
+    loop {
+        let first = wait_for_work(tenure, group_commit, &mut queue).await?;
+        if host.now() < next_turn {
+            host.sleep_until(next_turn).await;
+        }
+        // Taken first, so that nothing is sequenced and then has to wait to be sent.
+        let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
+        let mut turn = group_commit.lock().await;
+        let (started, mut replies) = (host.now(), Replies::new());
+        turn.sequencer.receipts.expire(tenure.age());
+        let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_WAITING_BATCHES);
+        for (submission, mut reply) in std::iter::once(first).chain(waiting) {
+            if reply.is_closed() {
+                continue;
+            }
+            if planted("repeat-before-commit")
+                && let Ok(Verdict::Repeat(answer)) = turn.judge(submission.identity).await
+            {
+                let _ = reply.send(answer);
+                continue;
+            }
+            match submission.share.scope(turn.sequence(&submission, &mut reply)).await {
+                None => {}
+                // These say nothing about the documents, so they need not wait for any commit.
+                Some(Err(
+                    error @ (Error::Overloaded { .. } | Error::Unavailable(_) | Error::Overtaken),
+                )) => {
+                    let _ = reply.send(Err(error));
+                }
+                Some(answer) => {
+                    if let Content::Write(Write { reading: Some(reading), .. }) =
+                        &submission.content
+                    {
+                        reading.place.leave();
+                    }
+                    replies.push((reply, answer));
+                }
+            }
+            // Slow batches must not hold back the replies of those before them.
+            if turn.sequencer.is_full() || host.now() > started + interval {
+                break;
+            }
+        }
+        turn.charge_receipts();
+        let is_full = turn.sequencer.is_full();
+        let commit = turn.close(replies).await?;
+        if commit.has_entry() && !is_full {
+            next_turn = started + interval;
+        }
+        place.send(commit);
+    }
+}
+
+/// Frees the rows of the entries that the replica has. The next write would too, but none may come.
+/// Whoever has the lock is making another commit, after which this is called again, or is pausing
+/// writes, which frees them as well.
+pub(super) fn forget_applied(tenure: &Tenure, group_commit: &AsyncMutex<GroupCommit>) {
+    if let Ok(mut turn) = group_commit.try_lock()
+        && let Ok(applied) = tenure.replica.read(|state| state.end)
+    {
+        turn.sequencer.is_settled(applied);
+    }
+}
+
+/// Meanwhile frees the receipts that expire, since other namespaces may need their memory.
+async fn wait_for_work(
+    tenure: &Tenure,
+    group_commit: &AsyncMutex<GroupCommit>,
+    queue: &mut mpsc::Receiver<(Submission, Reply)>,
+) -> Result<(Submission, Reply), Error> {
+    let host = &tenure.context.host;
+    let span = tenure.context.settings.idempotency_window / SPANS_PER_WINDOW;
+    loop {
+        if let Ok(next) = host.until(host.now() + span, queue.recv()).await {
+            return next.ok_or_else(no_longer_owner);
+        }
+        if let Ok(mut turn) = group_commit.try_lock() {
+            turn.sequencer.receipts.expire(tenure.age());
+            turn.charge_receipts();
+        }
+    }
+}
+
+impl GroupCommit {
+    pub fn new(tenure: Arc<Tenure>, collector: Arc<Collector>, sequencer: Sequencer) -> Self {
+        let unsettled = Arc::default();
+        let receipt_memory = tenure.context.memory.reserve(Pool::Receipts, Tenant::NOBODY);
+        let has_inherited_receipts = false;
+        Self { tenure, collector, sequencer, unsettled, has_inherited_receipts, receipt_memory }
+    }
+
+    /// Brings the charge for the receipts up to date. None may be forgotten, so it cannot be refused.
+    fn charge_receipts(&self) {
+        let (bytes, charged) = (self.sequencer.receipts.bytes(), self.receipt_memory.bytes());
+        if bytes > charged {
+            self.receipt_memory.force(bytes - charged);
+        } else if bytes < charged {
+            self.receipt_memory.shrink(charged - bytes);
+        }
+    }
+
+    /// Whether the node has room for another receipt from the current request's key.
+    fn check_receipt_memory(&mut self) -> Result<(), Error> {
+        self.receipt_memory.transfer(Share::current().tenant);
+        self.charge_receipts();
+        self.receipt_memory.check(0).map_err(|_| receipt_table::full())
+    }
+
+    /// Decides by the receipts whether an attempt may be applied. The verdict holds for as long as
+    /// the lock is held.
+    pub async fn judge(&mut self, identity: Identity) -> Result<Verdict, Error> {
+        self.judge_without(&[], identity).await
+    }
+
+    /// The same, without the receipts in the `lost` objects.
+    pub async fn judge_without(
+        &mut self,
+        lost: &[ObjectId],
+        identity: Identity,
+    ) -> Result<Verdict, Error> {
+        if identity != Identity::Anonymous && !self.has_inherited_receipts {
+            self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
+            self.has_inherited_receipts = lost.is_empty();
+            self.receipt_memory.shrink(u64::MAX);
+            self.receipt_memory.transfer(Share::current().tenant);
+            self.receipt_memory.inherit(self.sequencer.receipts.bytes());
+        }
+        let verdict = judge(&self.sequencer.receipts, identity, self.tenure.age())?;
+        if identity != Identity::Anonymous && !matches!(verdict, Verdict::Repeat(_)) {
+            self.check_receipt_memory()?;
+        }
+        Ok(verdict)
+    }
+
+    /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
+    pub fn may_have_applied(&self, request: RequestHash) -> bool {
+        let (receipts, now) = (&self.sequencer.receipts, self.tenure.age());
+        receipts.gap(now).is_some()
+            || receipts.numbered(request, now).any(|(_, effect)| effect.is_some())
+    }
+
+    /// `None` if the write is to be handed back, or its client has gone.
+    async fn sequence(&mut self, submission: &Submission, reply: &mut Reply) -> Option<Answer> {
+        let verdict = match self.judge(submission.identity).await {
+            Ok(Verdict::Repeat(answer)) => return Some(answer),
+            Ok(verdict) => verdict,
+            Err(error) => return Some(Err(error)),
+        };
+        let unchanged = match &submission.content {
+            Content::Unchanged(answer) => answer.clone(),
+            Content::Write(write) => match self.prepare(write, &verdict, reply).await {
+                Ok(Prepared::Later) => return None,
+                Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
+                Ok(Prepared::Change(schema, resolved)) => {
+                    let candidate = Candidate { schema, resolved, identity: submission.identity };
+                    match self.admit(candidate, submission, reply) {
+                        Ok(outcome) => return Some(Ok(outcome)),
+                        refusal => refusal,
+                    }
+                }
+                Err(error) => Err(error),
+            },
+        };
+        let answer = match unchanged {
+            // That is true whichever attempt deleted it, and nothing is left of any other change.
+            Err(Error::NotFound(name)) if name == self.tenure.name.as_str() => {
+                Err(Error::NotFound(name))
+            }
+            answer => verdict.qualify(answer),
+        };
+        let (tenure, now) = (&self.tenure, self.tenure.context.host.now());
+        let time = (now, tenure.clock.age_at(now));
+        Some(self.sequencer.record(submission.identity, answer, &mut tenure.backlog.lock(), time))
+    }
+
+    /// Works out what a write would do if it came next.
+    async fn prepare(
+        &mut self,
+        write: &Write,
+        verdict: &Verdict,
+        reply: &mut Reply,
+    ) -> Result<Prepared, Error> {
+        let (Self { tenure, sequencer, .. }, Write { request, bound_to, .. }) = (self, write);
+        // Only a holder of our lock changes this, so it still stands when the batch gets its place.
+        if !planted("write-while-read-only") {
+            tenure.replica.read(|state| state.properties.check_writable())??;
+        }
+        let bound_again;
+        let batch = if sequencer.has_schema(bound_to.as_ref()) {
+            Some(write.batch.clone())
+        } else {
+            let (name, schema) = (&tenure.name, sequencer.schema());
+            bound_again = bind(&tenure.context, name, request, schema, write.held_bytes).await?;
+            bound_again.as_ref().map(|bound| bound.batch.clone())
+        };
+        let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
+        let is_ambiguous = matches!(verdict, Verdict::Ambiguous(_));
+        if is_ambiguous && !sequencer.has_schema(Some(&batch.schema)) {
+            return Err(ambiguous());
+        }
+        let (committed, applied) =
+            tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
+        let (schema, before) = (batch.schema.clone(), sequencer.view(committed, applied));
+        let resolution = Resolution::new(tenure, batch, request.empty_outcome(), before);
+        let mut resolved = tokio::select! {
+            biased;
+            resolved = resolve(tenure, resolution.comparing(is_ambiguous), write) => resolved?,
+            () = reply.closed() => None,
+        };
+        if let Some(resolved) = resolved.as_mut().filter(|_| request.returns_schema()) {
+            resolved.outcome.description = Some(descriptions::encode(&schema));
+        }
+        match resolved {
+            None => Ok(Prepared::Later),
+            Some(resolved) if !is_ambiguous => Ok(Prepared::Change(schema, resolved)),
+            Some(resolved) if resolved.writes.is_empty() => {
+                Ok(Prepared::Unchanged(resolved.outcome))
+            }
+            Some(_) => Err(ambiguous()),
+        }
+    }
+
+    /// Nothing waits here, so the client is still there when its batch gets its place.
+    fn admit(&mut self, candidate: Candidate, submission: &Submission, reply: &Reply) -> Answer {
+        let (tenure, context) = (&self.tenure, &self.tenure.context);
+        let confirm = || {
+            if !planted("sequence-after-pause") {
+                context.cluster.last_pause().check_change_held_since(submission.arrived)?;
+            }
+            let is_awaited = !reply.is_closed() && submission.ticket.take();
+            is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))
+        };
+        // A receipt that lists ids may be larger than the whole pool, so it is reserved before it exists.
+        let id_bytes = listed_id_bytes(&candidate.resolved.outcome) as u64;
+        if id_bytes > 0 && matches!(candidate.identity, Identity::Keyed { .. }) {
+            self.receipt_memory.grow(id_bytes).map_err(|_| {
+                receipt_table::no_room_for(id_bytes, context.memory.largest_bytes(Pool::Receipts))
+            })?;
+        }
+        let (now, mut backlog) = (context.host.now(), tenure.backlog.lock());
+        backlog.set_tenant(submission.share.tenant);
+        let time = (now, tenure.clock.age_at(now));
+        let answer = self.sequencer.admit(candidate, &mut backlog, time, confirm);
+        if id_bytes > 0 {
+            self.charge_receipts();
+        }
+        answer
+    }
+
+    /// Closes the group, and sends its entry if it has one.
+    async fn close(&mut self, replies: Replies) -> Result<Commit, Error> {
+        let unsettled = self.unsettled.clone().read_owned().await;
+        let Self { tenure, collector, sequencer, .. } = self;
+        let unlogged = sequencer.take_unlogged_receipts();
+        if !unlogged.is_empty() {
+            Box::pin(save_receipts(tenure, collector, unlogged)).await?;
+        }
+        let committed = tenure.replica.read(|state| state.end.slot)?;
+        let time = (tenure.context.host.now(), tenure.context.host.wall_time());
+        let draft = sequencer.close(committed, &mut tenure.backlog.lock(), time);
+        Ok(Commit::send(tenure, collector, draft, replies, unsettled))
+    }
+}
+
+/// `None` if the write must first fetch more.
+async fn resolve(
+    tenure: &Tenure,
+    resolution: Resolution,
+    write: &Write,
+) -> Result<Option<Resolved>, Error> {
+    let Some(reading) = &write.reading else {
+        return resolution.beside(write.held_bytes).without_fetching(tenure, None).await;
+    };
+    if tenure.context.host.now() - reading.queued_at > MAX_WAIT_TO_READ {
+        return Err(too_many_lookups());
+    }
+    if reading.may_hand_back {
+        return resolution.without_fetching(tenure, Some(&reading.fetched)).await;
+    }
+    let mut fetched = reading.fetched.clone();
+    Box::pin(resolution.fetching(tenure, &mut fetched, |resolved| resolved)).await?.map(Some)
+}

@@ -1,0 +1,345 @@
+//! Changes that are not written to the log: deletion, the end of a copy, and changes of settings.
+//!
+//! Each pauses writes and swaps the head, within the owner's epoch. So every write is either committed
+//! before it, or judged after it. Each also leaves a receipt as a write does, or a late duplicate could
+//! delete a new namespace, or lift a legal hold that was placed since.
+//!
+//! One that turns out to change nothing ends its pause at once. It needs a proof or a receipt, which
+//! take a round trip, and a few such requests a second would otherwise stop all writes.
+//!
+//! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
+//! seals and collection need no special case.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_format::ObjectId;
+use freshet_host::planted;
+use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
+use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::head::Deletion;
+use freshet_storage::lineage::newer_objects::has_foreign_entry;
+use freshet_storage::log::Room;
+use freshet_storage::receipts::{Gap, Receipt};
+use freshet_storage::retention::purging::PurgeRequest;
+use tokio::sync::oneshot;
+
+use super::group_commit::{GroupCommit, PausedWrites};
+use super::writer::Writer;
+use crate::call::Call;
+use crate::failure::{Failure, no_longer_owner, unsettled};
+use crate::owner::collect::Output;
+use crate::owner::description::Description;
+use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::purge;
+use crate::owner::receipts::descriptions;
+use crate::owner::receipts::duplicates::{Verdict, ambiguous, issue};
+use crate::owner::receipts::identity::Identity;
+use crate::owner::receipts::saved_receipts::{find_lost_receipts, find_unloaded_receipts};
+use crate::owner::tenure::Tenure;
+use crate::replica::Update;
+use crate::state::{Documents, Live, State};
+
+/// How long a deletion waits to see whether its log is still its own.
+const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
+
+/// What takes the place of a namespace's documents.
+pub(crate) struct Replacement {
+    /// They have no tail.
+    pub documents: Documents,
+    pub properties: Properties,
+    /// From when each segment that has hidden rows counts as having waited to be purged.
+    pub hidden_since: Vec<(ObjectId, i64)>,
+    /// Their segments.
+    pub outputs: Vec<Output>,
+    /// The receipts of the log that they replace, if the replica lacks those.
+    pub unloaded_receipts: Vec<Receipt>,
+    /// What the client is told.
+    pub outcome: WriteOutcome,
+}
+
+enum Change {
+    Replace(Box<Replacement>),
+    Metadata(MetadataUpdate),
+    Purging(PurgeChange),
+}
+
+impl Writer {
+    /// Deletes the namespace. That is how a damaged one is repaired, so it also drops any receipts
+    /// that cannot be read, which would fail every later write that has to be judged by them.
+    /// A [gap](Receipt::gap) takes their place.
+    pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
+        let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
+        // A damaged namespace is soon released, and its receipts age only while it has an owner.
+        let found = tokio::select! {
+            biased;
+            _ = self.tenure.ended() => return Err(no_longer_owner().into()),
+            found = self.tenure.context.host.until(call.deadline, found) => found,
+        };
+        let (lost, mut unloaded_receipts) =
+            found.map_err(|_| unavailable("the receipts could not be read"))??;
+        unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
+        let lost = Vec::from_iter(lost.iter().map(|info| info.object));
+        let allowed = |state: &State| match state.documents {
+            Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),
+            _ => state.properties.check_writable().map(|()| true),
+        };
+        let nothing = Replacement {
+            documents: Documents::Absent,
+            properties: Properties::default(),
+            hidden_since: vec![],
+            outputs: vec![],
+            unloaded_receipts,
+            outcome: WriteOutcome::default(),
+        };
+        let change = || Change::Replace(Box::new(nothing));
+        self.change(call, identity, &lost, allowed, async { Ok(None) }, change).await.map(drop)
+    }
+
+    /// Replaces everything, if `allowed` accepts what is there. `replacement` is called only once
+    /// nothing can refuse the change, so that a refusal does not cost a copy its segments.
+    pub async fn replace(
+        &self,
+        call: &Call,
+        identity: Identity,
+        allowed: impl Fn(&Documents) -> Result<(), Error>,
+        replacement: impl FnOnce() -> Replacement,
+    ) -> Result<WriteOutcome, Failure> {
+        let allowed = |state: &State| {
+            state.properties.check_writable()?;
+            allowed(&state.documents).map(|()| true)
+        };
+        // The list call believes a head that has no floor at all, so a new name must have one first.
+        if self.tenure.floor.saved_revision().is_none() {
+            self.tenure.raise_floor(call.deadline).await?;
+        }
+        let change = || Change::Replace(Box::new(replacement()));
+        self.change(call, identity, &[], allowed, async { Ok(None) }, change).await
+    }
+
+    /// Changes the namespace's settings, all in one step. `describe` says how it will be afterwards.
+    pub async fn update_metadata(
+        &self,
+        call: &Call,
+        identity: Identity,
+        update: MetadataUpdate,
+        describe: impl FnOnce() -> Option<Metadata>,
+    ) -> Result<WriteOutcome, Failure> {
+        let allowed = |state: &State| {
+            // Otherwise a read-only namespace that is damaged could never be deleted.
+            let is_damaged = matches!(state.documents, Documents::Damaged(_));
+            if !is_damaged || update.read_only != Some(false) {
+                state.documents.clone().into_live(&call.name)?;
+            }
+            let pinned = self.tenure.pinned_replicas();
+            Ok(update.read_only.is_some_and(|it| it != state.properties.read_only)
+                || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
+        };
+        let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
+        self.change(call, identity, &[], allowed, describe, || Change::Metadata(update)).await
+    }
+
+    /// Changes when deleted rows are purged.
+    pub async fn change_purging(
+        &self,
+        call: &Call,
+        identity: Identity,
+        change: PurgeChange,
+    ) -> Result<WriteOutcome, Failure> {
+        let allowed = |state: &State| {
+            state.documents.clone().into_live(&call.name)?;
+            Ok(change != PurgeChange::Within(self.tenure.purge_within()))
+        };
+        // A second purge undoes nothing, so a resend need not be told from a new request.
+        let identity = match (change, identity) {
+            (PurgeChange::Now, Identity::Numbered { .. }) => Identity::Anonymous,
+            _ => identity,
+        };
+        let status = purge::foresee(&self.tenure, change, call.deadline);
+        let describe = async { Ok(Some(descriptions::encode(&status.await?))) };
+        self.change(call, identity, &[], allowed, describe, || Change::Purging(change)).await
+    }
+
+    /// `allowed` refuses the change, or says whether it would change anything. The change does without
+    /// the `lost` objects of receipts, and drops them. `describe` is run while writes are paused.
+    async fn change(
+        &self,
+        call: &Call,
+        identity: Identity,
+        lost: &[ObjectId],
+        allowed: impl Fn(&State) -> Result<bool, Error>,
+        describe: impl Future<Output = Result<Option<Bytes>, Error>>,
+        change: impl FnOnce() -> Change,
+    ) -> Result<WriteOutcome, Failure> {
+        let mut paused = self.pause(call.deadline).await?;
+        let verdict = paused.group_commit.judge_without(lost, identity).await;
+        let answer = match (verdict, self.tenure.replica.read(allowed)?) {
+            (Ok(Verdict::Apply), Ok(true)) => {
+                let description = describe.await?;
+                return self
+                    .apply(call, identity, lost.to_vec(), paused, description, change)
+                    .await;
+            }
+            (Ok(Verdict::Repeat(answer)), _) => answer,
+            (Ok(Verdict::Ambiguous(_)), Ok(true)) => Err(ambiguous()),
+            (Ok(Verdict::MayBeLate), Ok(true)) => Err(Error::Overtaken),
+            (Ok(_), Ok(_)) => {
+                Ok(WriteOutcome { description: describe.await?, ..WriteOutcome::default() })
+            }
+            (Err(error), _) | (_, Err(error)) => Err(error),
+        };
+        drop(paused);
+        if planted("delete-unproved") && !identity.may_be_resend() {
+            return Ok(answer?);
+        }
+        self.answer_unchanged(call, identity, answer).await
+    }
+
+    /// Swaps the head. That fails if there is a successor, unless the bucket has put our head back,
+    /// so the change is then confirmed like an entry.
+    async fn apply(
+        &self,
+        call: &Call,
+        identity: Identity,
+        lost: Vec<ObjectId>,
+        paused: PausedWrites,
+        description: Option<Bytes>,
+        change: impl FnOnce() -> Change,
+    ) -> Result<WriteOutcome, Failure> {
+        let (tenure, context) = (&self.tenure, &self.tenure.context);
+        context.cluster.last_pause().check_change_held_since(call.arrived)?;
+        let change = change();
+        let outcome = match &change {
+            Change::Replace(replacement) => replacement.outcome.clone(),
+            Change::Metadata(_) | Change::Purging(_) => {
+                WriteOutcome { description, ..WriteOutcome::default() }
+            }
+        };
+        let now = tenure.age();
+        let issued = [
+            issue(identity, Ok(&outcome), true, now),
+            descriptions::issue(identity, &outcome, now),
+        ];
+        let issued = issued.into_iter().flatten().collect();
+        // In its own task, so that a client hanging up cannot leave the head and the replica apart.
+        let (done, finished) = oneshot::channel();
+        context.host.detach(async move {
+            let _ = done.send(swap(paused, change, issued, &lost).await);
+        });
+        let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
+        swapped.ok_or_else(unsettled)??;
+        let confirmed =
+            futures::future::try_join(tenure.prove_unreplaced(), tenure.confirm_saved());
+        match context.host.until(call.deadline, Box::pin(confirmed)).await {
+            Ok(Ok(_)) => Ok(outcome),
+            _ => Err(unsettled().into()),
+        }
+    }
+}
+
+/// Whether the bucket has put another cluster's entry in the place of one that we hold. A deletion is
+/// the repair for that, but must not depend on the log, so it goes on if this cannot be found out.
+async fn is_log_foreign(tenure: &Tenure) -> bool {
+    let Tenure { context, name, claims, replica, .. } = tenure;
+    let (host, room) = (&context.host, Room::new(&context.host, &context.memory));
+    let tail = |state: &State| Vec::from_iter(state.tail.iter().map(|entry| entry.position));
+    let tail = replica.read(tail).unwrap_or_default();
+    let found = has_foreign_entry(host, &context.bucket, name, (&tail, claims), &room);
+    matches!(host.timeout(LOG_CHECK_LIMIT, found).await, Ok(Ok(true)))
+}
+
+async fn swap(
+    mut paused: PausedWrites,
+    change: Change,
+    mut issued: Vec<Receipt>,
+    lost: &[ObjectId],
+) -> Result<(), Error> {
+    let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
+    let is_deletion =
+        matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
+    let is_log_foreign = is_deletion && Box::pin(is_log_foreign(tenure)).await;
+    let mut saved = tenure.head.lock().await;
+    let mut head = tenure.revise(&saved);
+    if is_log_foreign {
+        head.foreign_log_before = Some(paused.end);
+    }
+    if is_deletion {
+        let cluster = tenure.context.cluster.view().roster.cluster_id();
+        let pulse = Some(tenure.context.cluster.pulse_mark());
+        head.deletion = Some(Deletion { cluster, pulse, end: paused.end });
+    }
+    head.receipts.retain(|info| !lost.contains(&info.object));
+    let mut receipts = Vec::new();
+    let (update, mut outputs) = match change {
+        Change::Replace(replacement) => {
+            let Replacement { documents, properties, hidden_since, outputs, .. } = *replacement;
+            issued.extend(replacement.unloaded_receipts);
+            // Receipts outlive the documents, or a late duplicate would create the namespace again.
+            receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
+            if planted("delete-drops-tail-receipts") {
+                receipts.clear();
+            }
+            if matches!(documents, Documents::Absent) {
+                let state = tenure.replica.read(State::clone)?;
+                if state.documents.existing().is_err() {
+                    // This is the repair, so whatever does not fit the earlier claims may go too.
+                    head.claims.forget_earlier();
+                }
+                // Nothing can be copied from a damaged namespace.
+                let describe = || Description::of(tenure, state, &saved.head.purging).ok();
+                head.copies.keep_spare(|| describe().map(|it| it.into_spare(tenure.age())));
+            }
+            head.position = paused.end;
+            let own_settings = (head.pinned_replicas, head.purging.within);
+            head.replace_contents(documents.existing()?.map(Live::contents));
+            // A copy only fills a namespace, so what was chosen for that stays.
+            if !is_deletion {
+                (head.pinned_replicas, head.purging.within) = own_settings;
+            }
+            head.properties = properties;
+            head.purging.tombstones_since = hidden_since.clone();
+            head.purging.hidden_since = hidden_since;
+            (Update::Replace(documents), outputs)
+        }
+        Change::Metadata(update) => {
+            head.update_metadata(update);
+            (Update::Publish(Vec::new()), Vec::new())
+        }
+        Change::Purging(change) => {
+            match change {
+                PurgeChange::Within(time) => head.purging.within = time,
+                PurgeChange::Now => head.purging.request = Some(PurgeRequest::Index(paused.end)),
+            }
+            (Update::Publish(Vec::new()), Vec::new())
+        }
+    };
+    let replacement = match &update {
+        Update::Replace(documents) => Some(documents.clone()),
+        _ => None,
+    };
+    collector.ensure_marker().await?;
+    receipts.extend(issued.clone());
+    if planted("metadata-leaves-no-receipt") && replacement.is_none() {
+        receipts.clear();
+    }
+    if !receipts.is_empty() {
+        let (info, output) = collector.store_receipts(receipts).await?;
+        head.receipts.push(info);
+        outputs.push(output);
+    }
+    let revision = head.revision;
+    let change = HeadChange { head, outputs, update };
+    let changed = change_head(tenure, collector, &mut saved, change).await;
+    // Once the swap is saved the change stands, even if the tenure has ended meanwhile.
+    if saved.head.revision != revision {
+        return changed;
+    }
+    if let Some(documents) = &replacement {
+        sequencer.restart(documents);
+    }
+    for receipt in issued {
+        sequencer.receipts.remember(receipt);
+    }
+    Ok(())
+}

@@ -1,0 +1,171 @@
+//! Finding the objects that no marker leads to.
+//!
+//! Markers cover a PUT that lands within a bounded time. But a request can be held up for any time, and a
+//! process can be frozen after any check. So once in each watch period, the node that has been a member
+//! for longest lists all namespaces, and leaves a reminder wherever it finds an object that may be a
+//! *stray*. A [sweep](crate::cleanup::sweep) then has the owner judge it.
+//!
+//! The census itself deletes nothing. If a head is missing, or older than its objects, its reminder
+//! only leads a sweep to report that. It leaves a namespace alone if nothing shows its head to be the latest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_bucket::{Listed, parse_upload_note};
+use freshet_cluster::{Role, View};
+use freshet_model::{Error, Name};
+use freshet_namespace::Context;
+use freshet_storage::errors::unreachable;
+use freshet_storage::head::Head;
+use freshet_storage::lineage::current_head::read_current_head;
+use freshet_storage::lineage::floor::Floor;
+use freshet_storage::list::{PAGE_KEYS, list_all};
+use freshet_storage::log::SEAL_BYTES;
+use freshet_storage::paths::{self, Marker, Part};
+use freshet_storage::position::Epoch;
+use freshet_storage::retention::marker::watch_period;
+use freshet_storage::retention::purging::AT_ONCE;
+use futures::{StreamExt, stream};
+
+/// Heads that are read at once.
+const CONCURRENT_READS: usize = 32;
+
+/// A node looks this often in a period whether the census has fallen to it, or a failed one can be repeated.
+const LOOKS_PER_PERIOD: u32 = 8;
+
+/// What a listing shows of one namespace, apart from its seals.
+#[derive(Default)]
+struct Objects {
+    parts: Vec<Part>,
+    has_upload: bool,
+}
+
+struct Census {
+    context: Arc<Context>,
+    /// A hash of each namespace that had no stray at the last census. While its objects and the size of
+    /// its head stay the same, the head is not read again.
+    clean: BTreeSet<u64>,
+}
+
+pub(crate) async fn run(context: Arc<Context>) {
+    let (host, settings) = (&context.host, &context.settings);
+    let period = watch_period(settings.collect_within());
+    let mut census = Census { context: context.clone(), clean: BTreeSet::new() };
+    let (mut due, mut forgotten_at) = (host.now() + period, host.now());
+    loop {
+        host.sleep_until(due).await;
+        let began = host.now();
+        // A head can change and keep its size, so that is not trusted for ever.
+        if began >= forgotten_at + settings.purge_within / 2 {
+            (census.clean, forgotten_at) = (BTreeSet::new(), began);
+        }
+        let is_done = is_oldest_node(&context.cluster.view()) && census.take().await == Ok(true);
+        due = if is_done { began + period } else { host.now() + period / LOOKS_PER_PERIOD };
+    }
+}
+
+pub(crate) fn is_oldest_node(view: &View) -> bool {
+    let nodes = view.roster.members.iter().filter(|member| member.role == Role::Node);
+    view.me.is_some() && nodes.map(|node| node.incarnation).min() == view.me
+}
+
+impl Census {
+    /// Whether every namespace was judged. It holds one page of objects at a time.
+    async fn take(&mut self) -> Result<bool, Error> {
+        let bucket = &self.context.bucket;
+        let heads = list_all(bucket, paths::HEADS).await?.into_iter();
+        let head_sizes = BTreeMap::from_iter(heads.map(|head| (head.key, head.bytes)));
+        let (mut clean, mut is_complete) = (BTreeSet::new(), true);
+        let (mut listed, mut after) = (BTreeMap::new(), None);
+        loop {
+            let page = bucket.list(paths::NAMESPACES, after.as_deref(), PAGE_KEYS).await;
+            let page = page.map_err(unreachable)?;
+            page.iter().for_each(|object| add(&mut listed, object));
+            after = page.get(PAGE_KEYS - 1).map(|last| last.key.clone());
+            // The next page may have more of the last namespace.
+            let unfinished = after.as_deref().and_then(paths::namespace_of);
+            let whole = listed.extract_if(.., |name, _| Some(name) != unfinished.as_ref());
+            let judge = |(name, objects)| {
+                let head_bytes = head_sizes.get(&paths::head(&name)).copied();
+                self.judge(name, objects, head_bytes)
+            };
+            let judged = stream::iter(Vec::from_iter(whole)).map(judge);
+            for verdict in judged.buffer_unordered(CONCURRENT_READS).collect::<Vec<_>>().await {
+                match verdict {
+                    Ok(hash) => clean.extend(hash),
+                    Err(Error::Damaged(_) | Error::Unsupported(_)) => {}
+                    Err(_) => is_complete = false,
+                }
+            }
+            if after.is_none() {
+                self.clean = clean;
+                return Ok(is_complete);
+            }
+        }
+    }
+
+    /// Leaves a reminder if the namespace may have a stray, and gives its hash if it has none.
+    async fn judge(
+        &self,
+        name: Name,
+        objects: Objects,
+        head_bytes: Option<u64>,
+    ) -> Result<Option<u64>, Error> {
+        let mut hasher = DefaultHasher::new();
+        let keys = Vec::from_iter(objects.parts.iter().map(|part| part.key(&name)));
+        (keys, objects.has_upload, head_bytes).hash(&mut hasher);
+        if self.clean.contains(&hasher.finish()) {
+            return Ok(Some(hasher.finish()));
+        }
+        let bucket = &self.context.bucket.replaying();
+        let Some(saved) = read_current_head(bucket, &name).await? else {
+            return self.remind(&name).await.map(|()| None);
+        };
+        let head = &saved.head;
+        let strays = Vec::from_iter(objects.parts.iter().filter(|part| may_be_stray(head, **part)));
+        let Some(newest) = strays.iter().map(|part| part.epoch()).max() else {
+            if objects.has_upload {
+                return self.remind(&name).await.map(|()| None);
+            }
+            return Ok(Some(hasher.finish()));
+        };
+        // The objects were listed before the head was read, so none is of a later epoch. Within an
+        // epoch that has not ended, only a floor shows that the head is the latest.
+        let is_open = newest == head.epoch && head.owner.is_some();
+        let is_old = objects.parts.iter().any(|part| part.epoch() > head.epoch);
+        // An owner can tell that from the objects' ids, unless an earlier build wrote the head.
+        if is_old && head.claims.is_empty()
+            || is_open && Floor::read(bucket, &name).await?.is_none()
+        {
+            return Ok(None);
+        }
+        self.remind(&name).await.map(|()| None)
+    }
+
+    /// Its key is always the same, so that a namespace which cannot be visited gathers no more.
+    async fn remind(&self, name: &Name) -> Result<(), Error> {
+        let reminder = Marker { id: Epoch(0).object_id(0), due: Some(AT_ONCE) };
+        self.context.bucket.put(&reminder.key(name), Bytes::new()).await.map_err(unreachable)
+    }
+}
+
+fn add(listed: &mut BTreeMap<Name, Objects>, Listed { key, bytes }: &Listed) {
+    let Some(name) = paths::namespace_of(key) else { return };
+    let uploaded = parse_upload_note(key).map(|(object, _)| object);
+    match Part::parse(&name, uploaded.unwrap_or(key)) {
+        None => {}
+        Some(Part::Log(_)) if *bytes == SEAL_BYTES => {}
+        Some(part) => {
+            let objects = listed.entry(name).or_default();
+            objects.parts.push(part);
+            objects.has_upload |= uploaded.is_some();
+        }
+    }
+}
+
+/// An entry of an earlier epoch may lie beyond its seal.
+fn may_be_stray(head: &Head, part: Part) -> bool {
+    !head.needs(part) || matches!(part, Part::Log(position) if position.epoch != head.epoch)
+}

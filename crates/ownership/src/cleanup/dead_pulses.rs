@@ -1,0 +1,56 @@
+//! Deleting the pulses that crashed processes leave behind.
+//!
+//! A running process changes its pulse once a second. The node that has been a member for longest reads
+//! them all once an hour, and deletes those that have not changed since its last look. A process that was
+//! only paused for that long writes its pulse again, once a peer that has its own has vouched for the store,
+//! or it has found the record of that deletion.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Listed};
+use freshet_cluster::{PULSES_PREFIX, retire_pulses};
+use freshet_model::Error;
+use freshet_namespace::Context;
+use freshet_storage::errors::unreachable;
+use freshet_storage::list::list_all;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::cleanup::census::is_oldest_node;
+
+/// Far longer than any lease, which is what a pulse tells whoever replaces a lost roster.
+const PERIOD: Duration = Duration::from_secs(3600);
+const CONCURRENT_READS: usize = 32;
+
+/// The body of each pulse, by its key. No two of its versions have the same.
+type Versions = BTreeMap<String, Bytes>;
+
+pub(crate) async fn run(context: Arc<Context>) {
+    let mut last = Versions::new();
+    loop {
+        context.host.sleep(PERIOD).await;
+        if is_oldest_node(&context.cluster.view())
+            && let Ok(seen) = delete_unchanged(&context.bucket.replaying(), &last).await
+        {
+            last = seen;
+        }
+    }
+}
+
+async fn delete_unchanged(bucket: &Bucket, last: &Versions) -> Result<Versions, Error> {
+    let read = |Listed { key, .. }| async move {
+        let body = bucket.get(&key).await.map_err(unreachable)?.map(|object| object.body);
+        Ok::<_, Error>((key, body.unwrap_or_default()))
+    };
+    let listed = stream::iter(list_all(bucket, PULSES_PREFIX).await?);
+    let seen: Versions = listed.map(read).buffered(CONCURRENT_READS).try_collect().await?;
+    let unchanged = seen.iter().filter(|(key, body)| last.get(*key) == Some(*body));
+    let dead = Vec::from_iter(unchanged.map(|(key, body)| (key.clone(), body.clone())));
+    // If not even ours has changed, the bucket takes no writes. Nobody would be left to vouch for it.
+    if (1..seen.len()).contains(&dead.len()) {
+        retire_pulses(bucket, &dead).await.map_err(unreachable)?;
+    }
+    Ok(seen)
+}

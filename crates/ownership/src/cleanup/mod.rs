@@ -1,0 +1,5 @@
+//! Finding the work and the garbage that no live owner is attending to.
+
+pub(crate) mod census;
+pub(crate) mod dead_pulses;
+pub(crate) mod sweep;

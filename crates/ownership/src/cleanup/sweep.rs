@@ -1,0 +1,201 @@
+//! Finishing the indexing, purging and deleting that an owner left undone.
+//!
+//! Nobody may ever ask for such a namespace again, and its deleted rows would then stay for ever.
+//! What escapes the markers is left to the [census](crate::cleanup::census).
+//!
+//! A sweep runs after the cluster has lost a node, and otherwise rarely. It *visits* each namespace
+//! that has a marker other than its owner's: it opens it, which gets its tail indexed and whatever is
+//! due purged, and hands the owner the orphans that a listing shows. A marker is deleted only by a
+//! second visit, one watch period after the first, which finds the PUTs that landed late.
+//!
+//! A reminder gets one visit, when it is due. Until then its namespace costs only a line in the listing.
+//!
+//! Work can fall due while a sweep runs. So visits go in [order](crate::registry::sweep_order) of urgency, and a
+//! sweep that takes long is cut short and begun again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_format::ObjectId;
+use freshet_host::Instant;
+use freshet_model::{Error, Name};
+use freshet_namespace::{Context, Failure, no_longer_owner};
+use freshet_storage::errors::unreachable;
+use freshet_storage::list::list_all;
+use freshet_storage::paths::{self, Marker};
+use freshet_storage::position::Epoch;
+use freshet_storage::retention::marker::watch_period;
+use freshet_storage::retention::purging::wait_ms;
+use futures::future::ready;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::peer::{self, Message};
+use crate::registry::intent::{Creation, Intent};
+use crate::registry::{CONCURRENT_SWEEPS, Registry};
+
+/// How long a sweep waits for one namespace to open.
+const OPEN_LIMIT: Duration = Duration::from_secs(30);
+
+/// How long a sweep waits for a peer's visit, so that one peer cannot hold up every later sweep.
+const PEER_LIMIT: Duration = Duration::from_secs(60);
+
+/// The least pause before a sweep, however short the grace period.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+
+/// A sweep may last for the interval between two, but for at least this long and so many of the pauses
+/// that precede it, so that most of the time goes to visits.
+const MIN_SWEEP_TIME: Duration = Duration::from_secs(10);
+const MIN_SWEEP_PAUSES: u32 = 4;
+
+/// Sweeps the namespaces that fall to this node.
+pub(crate) struct Sweeper {
+    registry: Arc<Registry>,
+    /// When this node first visited each marker. Every sweep drops those that have left the bucket,
+    /// which bounds the table. Losing it costs one more visit.
+    first_visits: Mutex<BTreeMap<ObjectId, Instant>>,
+}
+
+impl Sweeper {
+    pub fn new(registry: Arc<Registry>) -> Arc<Self> {
+        Arc::new(Self { registry, first_visits: Mutex::default() })
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let context = &self.registry.context;
+        let (host, settings) = (&context.host, &context.settings);
+        let mut roster = context.cluster.watch();
+        let mut is_wanted = roster.borrow_and_update().roster.has_lost_nodes;
+        loop {
+            if !is_wanted {
+                let lost_node = async {
+                    while roster.changed().await.is_ok() && !roster.borrow().roster.has_lost_nodes {
+                    }
+                };
+                let _ = host.timeout(settings.collect_within() / 4, lost_node).await;
+            }
+            // The lost node's last requests land or lapse meanwhile, and a burst of changes passes.
+            host.sleep(settings.grace.max(MIN_PAUSE)).await;
+            roster.mark_unchanged();
+            is_wanted = !self.sweep().await.unwrap_or(false);
+        }
+    }
+
+    /// Whether every marker that falls to this node was dealt with.
+    async fn sweep(&self) -> Result<bool, Error> {
+        let Context { host, settings, .. } = &*self.registry.context;
+        let namespaces = self.list_namespaces().await?;
+        let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
+        let (count, end) =
+            (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
+        let visits = stream::iter(namespaces)
+            .take_while(|_| ready(host.now() < end))
+            .map(|(name, markers)| self.visit_anywhere(name, markers))
+            .buffer_unordered(CONCURRENT_SWEEPS);
+        Ok(visits.filter(|is_done| ready(*is_done)).count().await == count)
+    }
+
+    /// The namespaces that fall to this node, most urgent first, with their markers that cannot wait.
+    async fn list_namespaces(&self) -> Result<Vec<(Name, Vec<Marker>)>, Error> {
+        let (registry, context) = (&self.registry, &self.registry.context);
+        let listed = list_all(&context.bucket, paths::MARKERS).await?;
+        let listed: Vec<_> = listed.iter().filter_map(|it| Marker::parse(&it.key)).collect();
+        let present: BTreeSet<ObjectId> = listed.iter().map(|(_, marker)| marker.id).collect();
+        self.first_visits.lock().retain(|marker, _| present.contains(marker));
+        registry.sweep_order.lock().keep_only(&listed);
+
+        // A reminder that is further ahead than any wait was set by another clock, or under a longer
+        // `purge_within`, so it is visited now.
+        let now = context.host.wall_time();
+        let ahead =
+            now.saturating_add(1)..=now.saturating_add(wait_ms(context.settings.purge_within));
+        let mut markers: BTreeMap<Name, Vec<Marker>> = BTreeMap::new();
+        for (name, marker) in listed {
+            let can_wait = marker.due.is_some_and(|due| ahead.contains(&due));
+            if !can_wait && (registry.holds(&name) || self.is_preferred(&name)) {
+                markers.entry(name).or_default().push(marker);
+            }
+        }
+        let (mut namespaces, order) = (Vec::from_iter(markers), registry.sweep_order.lock());
+        namespaces.sort_by_cached_key(|(name, markers)| order.rank(name, markers, now));
+        Ok(namespaces)
+    }
+
+    fn is_preferred(&self, name: &Name) -> bool {
+        let view = self.registry.context.cluster.view();
+        view.preferred(name).is_some_and(|node| Some(node.incarnation) == view.me)
+    }
+
+    /// Visits the namespace, or has its owner do so. False if that failed.
+    async fn visit_anywhere(&self, name: Name, markers: Vec<Marker>) -> bool {
+        let context = &self.registry.context;
+        let is_done = match self.visit(&name, markers.clone(), self.is_preferred(&name)).await {
+            // A damaged head needs an operator.
+            Ok(()) | Err(Failure::Error(Error::Damaged(_))) => true,
+            // The head may name a node that has given the namespace up. No other can claim it,
+            // and that node's own sweep does not know of it.
+            Err(Failure::Elsewhere(Some(owner))) => {
+                let visit = Message::Visit(name.clone(), markers.clone());
+                let asked = peer::tell(context, owner, visit);
+                matches!(context.host.timeout(PEER_LIMIT, asked).await, Ok(Ok(())))
+            }
+            Err(_) => false,
+        };
+        self.registry.sweep_order.lock().note_visit(&name, &markers, is_done, context.host.now());
+        is_done
+    }
+
+    /// Visits the namespace if one of its `markers` is new, is a reminder, or has been watched for long enough.
+    pub async fn visit(
+        &self,
+        name: &Name,
+        mut markers: Vec<Marker>,
+        may_claim: bool,
+    ) -> Result<(), Failure> {
+        let Self { registry, first_visits } = self;
+        let context = &registry.context;
+        let (host, period) = (&context.host, watch_period(context.settings.collect_within()));
+        if let Some(owned) = registry.serving(name) {
+            let kept = owned.owner.collector().marker_unless_in_doubt();
+            markers.retain(|marker| Some(marker.id) != kept);
+        }
+        let has_waited = |marker: &Marker| match marker.due {
+            Some(_) => Some(true),
+            None => first_visits.lock().get(&marker.id).map(|first| *first + period <= host.now()),
+        };
+        if markers.iter().all(|marker| has_waited(marker) == Some(false)) {
+            return Ok(());
+        }
+        // Skipping it instead would let those before it take the room in every sweep.
+        registry.wait_for_room_to_sweep(name).await;
+        let deadline = host.now() + OPEN_LIMIT;
+        let intent =
+            Intent { may_claim, creation: Creation::Always, has_traces: true, ..Intent::default() };
+        let owned = registry.open(name, intent, deadline).await?;
+        let _visiting = owned.begin_visit();
+        let (tenure, collector) = (owned.owner.tenure(), owned.owner.collector());
+        if owned.owner.replica().documents()?.existing().is_err() {
+            // Whatever is left of a damaged namespace may be wanted to repair it.
+            return Ok(());
+        }
+        let kept = collector.marker();
+        markers.retain(|marker| Epoch::of(marker.id) <= tenure.epoch && Some(marker.id) != kept);
+        let (watched, others): (Vec<_>, Vec<_>) =
+            markers.into_iter().partition(|marker| has_waited(marker) == Some(true));
+        let began = host.now();
+        // A change that is still settling can hold the head's lock for minutes after ownership has ended.
+        tokio::select! {
+            biased;
+            _ = tenure.ended() => return Err(no_longer_owner().into()),
+            adopted = collector.adopt_orphans() => drop(adopted?),
+        }
+        // An owner that has been replaced judges orphans by an old head.
+        tenure.prove(host.now() + OPEN_LIMIT).await?;
+        for marker in others {
+            first_visits.lock().entry(marker.id).or_insert(began);
+        }
+        let keys: Vec<String> = watched.iter().map(|marker| marker.key(name)).collect();
+        Ok(context.bucket.delete(&keys).await.map_err(unreachable)?)
+    }
+}

@@ -1,0 +1,456 @@
+//! The namespaces that this node owns or is opening. An unopened namespace costs nothing here.
+//!
+//! The head names a node, so it cannot tell two claims by the same node apart: the second would take
+//! the first for a failed one, while it was still serving. So one name has at most one opening or
+//! owner here at a time, and concurrent requests share an opening.
+
+pub(crate) mod incoming_copy;
+pub(crate) mod intent;
+pub(crate) mod owned;
+pub(crate) mod passed_on;
+pub(crate) mod successors;
+pub(crate) mod sweep_order;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use freshet_cluster::Incarnation;
+use freshet_host::{Instant, planted};
+use freshet_model::{Error, Name};
+use freshet_namespace::state::State;
+use freshet_namespace::{Context, Ending, Failure, Follower, Owner, Replica, no_longer_owner};
+use freshet_storage::errors::{report_damage, unavailable};
+use freshet_storage::head::{Aspect, Head, SavedHead};
+use freshet_storage::lineage::current_head::{
+    NameNote, look_for_head, note_used, read_current_head, read_name_note,
+};
+use freshet_storage::lineage::floor::{Floor, SavedFloor};
+use freshet_storage::lineage::newer_objects::check_none_is_newer;
+use freshet_storage::list::list_all;
+use freshet_storage::log::Room;
+use freshet_storage::paths;
+use freshet_storage::position::Position;
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::oneshot;
+
+use crate::placement::{Assignment, Followed};
+use crate::registry::intent::{Creation, Intent};
+use crate::registry::owned::Owned;
+use crate::registry::passed_on::PassedOn;
+use crate::registry::successors::Successors;
+use crate::registry::sweep_order::SweepOrder;
+use crate::transfer::claim::{self, Facts};
+use crate::transfer::prepared::Prepared;
+
+/// Openings and endings that one call waits through before it goes back to its router.
+const MAX_WAITS: usize = 4;
+
+/// Namespaces swept at once: few, so that clients' cold opens come first.
+pub(crate) const CONCURRENT_SWEEPS: usize = 8;
+
+/// How often the first of the visits that wait for a place looks for one.
+const ROOM_POLL: Duration = Duration::from_millis(100);
+
+type Opened = Result<Arc<Owned>, Failure>;
+
+#[derive(Clone)]
+enum Held {
+    Opening(Opening),
+    Owned(Arc<Owned>),
+}
+
+#[derive(Clone)]
+struct Opening {
+    /// What any of the waiting requests permits.
+    intent: Arc<Mutex<Intent>>,
+    preview: Arc<Mutex<Option<oneshot::Receiver<Replica>>>>,
+    result: Shared<oneshot::Receiver<Opened>>,
+}
+
+/// What a handover brings.
+pub(crate) struct Arrival {
+    pub replica: Replica,
+    pub end_of_log: Position,
+    pub inheritance: Assignment,
+}
+
+pub(crate) struct Registry {
+    pub context: Arc<Context>,
+    held: RwLock<BTreeMap<Name, Held>>,
+    /// Its lock may be held while that of `held` is taken, and never the other way round.
+    pub followed: RwLock<Followed>,
+    is_stopping: AtomicBool,
+    /// The cores that all the replicas here keep busy.
+    pub busy_cores: Mutex<f64>,
+    pub prepared: Prepared<Arrival>,
+    pub successors: Successors,
+    pub passed_on: PassedOn,
+    pub sweep_order: Mutex<SweepOrder>,
+    /// Held by the first of the visits that wait for a place. The lock is fair, so it is their queue.
+    sweep_queue: tokio::sync::Mutex<()>,
+}
+
+impl Registry {
+    pub fn new(context: Context) -> Arc<Self> {
+        Arc::new(Self {
+            context: Arc::new(context),
+            held: RwLock::default(),
+            followed: RwLock::default(),
+            is_stopping: AtomicBool::new(false),
+            busy_cores: Mutex::default(),
+            prepared: Prepared::default(),
+            successors: Successors::default(),
+            passed_on: PassedOn::default(),
+            sweep_order: Mutex::default(),
+            sweep_queue: tokio::sync::Mutex::default(),
+        })
+    }
+
+    pub fn holds(&self, name: &Name) -> bool {
+        self.held.read().contains_key(name)
+    }
+
+    /// `None` if the namespace is not held at all.
+    pub fn is_opening(&self, name: &Name) -> Option<bool> {
+        Some(matches!(self.held.read().get(name)?, Held::Opening(_)))
+    }
+
+    pub fn count(&self) -> usize {
+        self.held.read().len()
+    }
+
+    pub fn follower(&self, name: &Name) -> Option<Arc<Follower>> {
+        self.followed.read().get(name).cloned()
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn begin_stopping(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// Sweeps have places beyond the setting, or on a busy node they would never finish.
+    pub fn places_with_sweeps(&self) -> usize {
+        let places = self.context.settings.max_open_namespaces;
+        places.saturating_add(places.div_ceil(2).max(CONCURRENT_SWEEPS))
+    }
+
+    pub fn has_room_for_sweep(&self) -> bool {
+        self.held.read().len() < self.places_with_sweeps()
+    }
+
+    /// Waits until a sweep may open `name`. Places go to visits in the order of their arrival, or this
+    /// node's own sweeps could keep a peer's visit waiting for ever.
+    pub async fn wait_for_room_to_sweep(&self, name: &Name) {
+        if self.holds(name) {
+            return;
+        }
+        let _turn = self.sweep_queue.lock().await;
+        while !self.holds(name) && !self.has_room_for_sweep() {
+            self.context.host.sleep(ROOM_POLL).await;
+        }
+    }
+
+    pub fn is_sweep_waiting(&self) -> bool {
+        self.sweep_queue.try_lock().is_err()
+    }
+
+    pub fn serving(&self, name: &Name) -> Option<Arc<Owned>> {
+        match self.held.read().get(name)? {
+            Held::Owned(owned) if owned.is_serving() => Some(owned.clone()),
+            _ => None,
+        }
+    }
+
+    /// For a caller that trusts no clock: shows, without our lease, that nobody had taken `name` from
+    /// this node when the call began. Whatever its owner here says afterwards is at least that fresh.
+    pub async fn prove_without_lease(&self, name: &Name, deadline: Instant) -> Result<(), Error> {
+        let cluster = &self.context.cluster;
+        if !cluster.has_lease() {
+            return Ok(());
+        }
+        // Only our clock says that the successor is not serving yet.
+        if self.serving(name).is_some_and(|owned| owned.owner.tenure().is_in_overlap()) {
+            return Err(no_longer_owner());
+        }
+        let me = cluster.view().me.ok_or_else(no_longer_owner)?;
+        cluster.prove_without_lease(me, deadline).await.map_err(unavailable)
+    }
+
+    pub fn all_serving(&self) -> Vec<Arc<Owned>> {
+        let held = self.held.read();
+        let serving = held.values().filter_map(|held| match held {
+            Held::Owned(owned) if owned.is_serving() => Some(owned.clone()),
+            _ => None,
+        });
+        serving.collect()
+    }
+
+    /// The namespace, opened if need be. "Not found" rests on a head read sent after the call began.
+    pub async fn open(self: &Arc<Self>, name: &Name, intent: Intent, deadline: Instant) -> Opened {
+        if let Some(owned) = self.serving(name) {
+            return Ok(owned);
+        }
+        // The opening has a task of its own, which goes on through an outage.
+        let opening = self.wait_until_open(name, intent);
+        let opened = Box::pin(self.context.cluster.wait_for_bucket(deadline, opening)).await;
+        opened.unwrap_or_else(|| Err(unavailable("the namespace is still opening").into()))
+    }
+
+    /// A replica of the indexed part of a namespace that cannot be served yet. It may lack
+    /// acknowledged writes, so it is good only for learning what to fetch. One caller gets it.
+    pub async fn preview(&self, name: &Name) -> Option<Replica> {
+        let preview = match self.held.read().get(name)? {
+            Held::Opening(opening) => opening.preview.lock().take()?,
+            Held::Owned(_) => return None,
+        };
+        preview.await.ok()
+    }
+
+    async fn wait_until_open(self: &Arc<Self>, name: &Name, mut intent: Intent) -> Opened {
+        for waits in 0..MAX_WAITS {
+            let (held, is_new) = self.find_or_start(name, &intent)?;
+            let opening = match held {
+                Held::Opening(opening) => opening,
+                Held::Owned(owned) if owned.is_serving() => return Ok(owned),
+                Held::Owned(owned) => {
+                    owned.owner.tenure().ended().await;
+                    self.remove(&owned);
+                    continue;
+                }
+            };
+            let opened = opening.result.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
+            // An opening that we merely joined may have read the head before we arrived.
+            let mut is_ours = is_new || waits > 0;
+            if planted("joined-not-found") {
+                is_ours = true;
+            }
+            match opened {
+                Err(Failure::Error(Error::NotFound(_))) if intent.may_create().await => {
+                    intent.creation = Creation::Always;
+                }
+                Err(Failure::Error(Error::NotFound(_))) if !is_ours => {}
+                Err(Failure::Elsewhere(None)) if intent.may_claim => {}
+                opened => return opened,
+            }
+        }
+        Err(no_longer_owner().into())
+    }
+
+    /// What is held under `name`, and whether this call started it.
+    fn find_or_start(
+        self: &Arc<Self>,
+        name: &Name,
+        intent: &Intent,
+    ) -> Result<(Held, bool), Failure> {
+        let mut held = self.held.write();
+        if let Some(found) = held.get(name) {
+            if let Held::Opening(opening) = found {
+                opening.intent.lock().join(intent);
+            }
+            return Ok((found.clone(), false));
+        }
+        // A successor that has released the namespace sends requests back to the node that may claim it.
+        if !intent.may_claim
+            && let Some(successor) = self.successors.get(name, &self.context.cluster.view())
+        {
+            return Err(Failure::Elsewhere(Some(successor)));
+        }
+        let (view, now) = (self.context.cluster.view(), self.context.host.now());
+        if let Some(larger) = self.passed_on.claimant(name, &view, now) {
+            return Err(Failure::Elsewhere(Some(larger)));
+        }
+        // Releases normally keep the count near the setting; this is the hard bound.
+        let spare_places = self.context.settings.max_open_namespaces / 2;
+        if held.len() >= self.places_with_sweeps().saturating_add(spare_places) {
+            return Err(unavailable("this node has too many namespaces open").into());
+        }
+        // Nobody is charged for an open namespace. The controller is releasing some meanwhile.
+        if self.context.memory.is_short() {
+            return Err(unavailable("this node is short of memory").into());
+        }
+        let (sender, receiver) = oneshot::channel();
+        let (show, preview) = oneshot::channel();
+        let (intent, preview) =
+            (Arc::new(Mutex::new(intent.clone())), Arc::new(Mutex::new(Some(preview))));
+        let opening = Opening { intent: intent.clone(), preview, result: receiver.shared() };
+        held.insert(name.clone(), Held::Opening(opening.clone()));
+        drop(held);
+        // In its own task, so that no client's hang-up abandons a claim.
+        self.context.host.detach(self.clone().hold(name.clone(), intent, show, sender));
+        Ok((Held::Opening(opening), true))
+    }
+
+    /// Opens the namespace, and keeps its place until ownership ends.
+    async fn hold(
+        self: Arc<Self>,
+        name: Name,
+        intent: Arc<Mutex<Intent>>,
+        preview: oneshot::Sender<Replica>,
+        sender: oneshot::Sender<Opened>,
+    ) {
+        let opening = std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, intent, preview)))
+            .catch_unwind();
+        let opened = opening.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
+        if let Some(follower) = self.follower(&name).filter(|_| opened.is_err()) {
+            // The claim may have listed an older head's segments. While the follower has the namespace
+            // open, nothing else would take those off the cache disk.
+            follower.replica().list_segments_again().await;
+        }
+        match &opened {
+            Ok(owned) => self.held.write().insert(name, Held::Owned(owned.clone())),
+            Err(_) => self.held.write().remove(&name),
+        };
+        let _ = sender.send(opened.clone());
+        let Ok(owned) = opened else { return };
+        let follower = self.followed.write().remove(owned.name());
+        drop(follower);
+        let tenure = owned.owner.tenure();
+        let serve = async {
+            // From here on, no other replica on this node speaks for the namespace.
+            owned.owner.replica().list_segments_again().await;
+            tenure.ended().await
+        };
+        tokio::select! {
+            biased;
+            _ = serve => {}
+            () = self.evicted(tenure.incarnation) => tenure.end(Ending::Untidy),
+        }
+        self.remove(&owned);
+    }
+
+    async fn evicted(&self, incarnation: Incarnation) {
+        let _ = self.context.cluster.watch().wait_for(|view| view.me != Some(incarnation)).await;
+    }
+
+    async fn acquire(
+        &self,
+        name: &Name,
+        intent: Arc<Mutex<Intent>>,
+        preview: oneshot::Sender<Replica>,
+    ) -> Opened {
+        let context = &self.context;
+        if let Some(owned) = self.promote_prepared(name, None) {
+            return Ok(owned);
+        }
+        let read = async {
+            futures::try_join!(self.read_head(name), read_name_note(&context.bucket, name))
+        };
+        let (mut found, note) = tokio::select! {
+            biased;
+            () = self.prepared.accepted(name) => {
+                return self.promote_prepared(name, None).ok_or_else(|| no_longer_owner().into());
+            }
+            found = read => found?,
+        };
+        if let Some(owned) = self.promote_prepared(name, found.as_ref()) {
+            return Ok(owned);
+        }
+        let may_lack_floor = note != NameNote::Absent
+            || intent.lock().has_traces
+            || context.cluster.view().roster.was_upgraded;
+        if found.is_none() && may_lack_floor {
+            found = self.look_for_head(name).await?;
+        }
+        let unwritten = Head::unwritten();
+        let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
+        // Read only now, so that it includes the requests that joined while the head was read.
+        let intent = intent.lock().clone();
+        // If the floor does not show the deletion, an owner must raise it before anyone is told.
+        let is_gone = head.is_blank() && head.ahead_of_floor != Some(Aspect::Contents);
+        let is_unwanted = head.owner.is_none() && is_gone && !intent.may_create().await;
+        let (view, now) = (context.cluster.view(), context.host.now());
+        let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
+        let claim = claim::decide(facts).into_claim(name)?;
+        if head.name.is_some() && head.stored.is_none() {
+            Box::pin(self.check_without_floor(name, head)).await?;
+        }
+        if head.failed_opens.is_none() && head.owner.is_none() {
+            self.passed_on.forget(name);
+        }
+        // Without a floor, the claim writes the note anyway. With one, it need not wait for it.
+        if head.stored.is_some() && note != NameNote::Sound {
+            let (bucket, name) = (context.bucket.clone(), name.clone());
+            context.host.detach(async move { drop(note_used(&bucket, &name).await) });
+        }
+        // This only frees memory. A prepared head that has yet to be saved loses to our claim, or
+        // our claim to it. One that was saved and has been replaced names an evicted incarnation.
+        self.prepared.cancel(name);
+        let replica = Replica::new(context.clone(), name.clone());
+        // The follower carries on meanwhile, so it can answer during the quarantine.
+        let held = self.follower(name).and_then(|it| it.replica().read(State::clone).ok());
+        let held = held.filter(|state| state.can_resume(head));
+        let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
+        let inherited = self.followed.read().assignment(name).cloned();
+        Ok(Arc::new(Owned::new(owner, inherited)))
+    }
+
+    /// If the head shows a handover to this node, the last owner may still be answering. So this
+    /// gives such a head only after a quarantine, and the caller hopes for that owner's word sooner.
+    async fn read_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+        let context = &self.context;
+        let found = read_current_head(&context.bucket, name)
+            .await
+            .inspect_err(|error| report_damage(name, error))?;
+        if planted("adopt-without-quarantine") {
+            return Ok(found);
+        }
+        if self.prepared.is_shown_by(name, found.as_ref()) {
+            context.host.sleep(context.cluster.view().quarantine()).await;
+        }
+        Ok(found)
+    }
+
+    /// Makes sure that a name with no head and no floor is unused. If its head is lost, this leaves a
+    /// floor, so that requests, which list nothing, get the error too.
+    async fn look_for_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+        let bucket = &self.context.bucket;
+        let found =
+            look_for_head(bucket, name).await.inspect_err(|error| report_damage(name, error));
+        if let Err(Error::Damaged(_)) = found {
+            SavedFloor::default().raise(bucket, name, Floor::LOWEST).await?;
+        }
+        found
+    }
+
+    /// Holds a head whose floor is lost against the namespace's objects instead.
+    async fn check_without_floor(&self, name: &Name, head: &Head) -> Result<(), Error> {
+        let Context { host, bucket, .. } = &*self.context;
+        let listed = list_all(bucket, &paths::prefix(name)).await?;
+        let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
+        let room = &Room::new(host, &self.context.memory);
+        let checked =
+            check_none_is_newer(host, bucket, name, (head, &listed), is_replayed, room).await;
+        if let Err(Error::Damaged(_)) = checked {
+            claim::check_not_overtaken(&self.context, name, head).await?;
+        }
+        checked.inspect_err(|error| report_damage(name, error))
+    }
+
+    /// Completes a handover, if the last owner or the head that was `found` confirms its swap.
+    fn promote_prepared(&self, name: &Name, found: Option<&SavedHead>) -> Option<Arc<Owned>> {
+        let (Arrival { replica, end_of_log, inheritance }, saved) =
+            self.prepared.take_confirmed(name, found)?;
+        metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
+        // Only a namespace that is in use is handed over.
+        replica.usage().note_request();
+        let owner = Owner::start(replica, saved, Some(end_of_log));
+        Some(Arc::new(Owned::new(owner, Some(inheritance))))
+    }
+
+    fn remove(&self, ended: &Arc<Owned>) {
+        let (mut held, name) = (self.held.write(), ended.name());
+        if matches!(held.get(name), Some(Held::Owned(owned)) if Arc::ptr_eq(owned, ended)) {
+            held.remove(name);
+            if let Some(Ending::HandedTo(successor)) = ended.owner.tenure().ending() {
+                self.successors.note(name, successor, self.context.host.now());
+            }
+        }
+    }
+}

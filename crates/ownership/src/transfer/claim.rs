@@ -1,0 +1,423 @@
+//! Taking a namespace that was released, or whose owner was evicted.
+//!
+//! An evicted owner may be alive and unaware, so it has to be stopped from outside, in two ways.
+//!
+//! - Its *writes* are stopped by a seal in the first empty slot of its log. Without that, it could
+//!   acknowledge a write that we never replayed.
+//! - Its *reads* are stopped by time: we wait out a quarantine that is longer than its lease. Without
+//!   that, it could answer without a write that we have acknowledged.
+//!
+//! So the steps are to read the head, [`decide`], swap our name in, replay and seal the earlier
+//! epochs, and sit out the quarantine. Only then does the replica become an [`Owner`].
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use freshet_bucket::{Swapped, Tag};
+use freshet_cluster::{Incarnation, Standing, View};
+use freshet_governor::Load;
+use freshet_host::{Instant, planted};
+use freshet_model::{Error, Name};
+use freshet_namespace::state::State;
+use freshet_namespace::{Context, Failure, Owner, Replica, no_longer_owner};
+use freshet_search::Purpose;
+use freshet_storage::errors::{not_found, report_damage, unavailable, unreachable};
+use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::lineage::current_head::note_used;
+use freshet_storage::lineage::newer_objects::check_epoch_is_new;
+use freshet_storage::log::{Replay, Room, short_of_memory};
+use freshet_storage::paths;
+use freshet_storage::retention::marker::put_marker;
+use futures::future::OptionFuture;
+use tokio::sync::oneshot;
+
+/// How long a claimant waits to see itself in the roster. No request waits for longer.
+const PROOF_LIMIT: Duration = Duration::from_secs(25);
+
+/// What a node that holds nothing of a namespace knows after reading its head.
+#[derive(Clone, Copy)]
+pub(crate) struct Facts {
+    pub now: Instant,
+    /// Our incarnation, if the roster shows it.
+    pub me: Option<Incarnation>,
+    /// Who the head names, and what that same version of the roster says of it.
+    pub owner: Option<(Incarnation, Standing)>,
+    pub quarantine: Duration,
+    /// Placement chose this node.
+    pub may_claim: bool,
+    /// The namespace holds nothing, and no waiting request would create it.
+    pub is_unwanted: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Claim(Claim),
+    NotFound,
+    /// Ask this owner, or with `None` the node that placement prefers.
+    Redirect(Option<Incarnation>),
+    NotAMember,
+}
+
+/// Leave to claim a head.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Claim {
+    me: Incarnation,
+    quarantine_ends: Instant,
+}
+
+impl Facts {
+    pub fn gather(
+        head: &Head,
+        view: &View,
+        may_claim: bool,
+        is_unwanted: bool,
+        now: Instant,
+    ) -> Self {
+        let mut me = view.me;
+        if planted("claim-while-evicted") {
+            me = view.latest_me;
+        }
+        Self {
+            now,
+            me,
+            owner: head.owner.map(|owner| (owner, view.standing(owner))),
+            quarantine: view.quarantine(),
+            may_claim,
+            is_unwanted,
+        }
+    }
+}
+
+pub(crate) fn decide(
+    Facts { now, me, owner, quarantine, may_claim, is_unwanted }: Facts,
+) -> Decision {
+    let is_ours = me.is_some() && owner.map(|(owner, _)| owner) == me;
+    let quarantine_ends = match owner {
+        None if is_unwanted => return Decision::NotFound,
+        // The last owner stopped before it released the namespace.
+        None => now,
+        Some((_, Standing::Evicted { quarantine_ends })) => quarantine_ends,
+        Some(_) if is_ours && planted("reclaim-no-quarantine") => now,
+        // An opening of ours failed, and we no longer know whose quarantine it was sitting out.
+        Some(_) if is_ours => now + quarantine,
+        Some((_, Standing::Unseen)) if planted("old-roster") => now,
+        // An owner that is too new for our roster to show may well be serving.
+        Some((owner, Standing::Member | Standing::Unseen)) => {
+            return Decision::Redirect(Some(owner));
+        }
+    };
+    // Our own eviction must come after the owner's, so that a quarantine for us covers it too.
+    let Some(me) = me else { return Decision::NotAMember };
+    if !may_claim && !is_ours {
+        return Decision::Redirect(None);
+    }
+    Decision::Claim(Claim { me, quarantine_ends })
+}
+
+impl Decision {
+    pub fn into_claim(self, name: &Name) -> Result<Claim, Failure> {
+        match self {
+            Self::Claim(claim) => Ok(claim),
+            Self::NotFound => Err(not_found(name).into()),
+            Self::Redirect(owner) => Err(Failure::Elsewhere(owner)),
+            Self::NotAMember => Err(unavailable("this node is not in the roster").into()),
+        }
+    }
+}
+
+/// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If there
+/// is a log to seal first, `preview` meanwhile gets a replica of the indexed part alone. If this
+/// node `held` a state as a follower, it goes on from there.
+pub(crate) async fn take(
+    replica: Replica,
+    held: Option<State>,
+    found: Option<SavedHead>,
+    Claim { me, mut quarantine_ends }: Claim,
+    purpose: Purpose,
+    preview: oneshot::Sender<Replica>,
+) -> Result<Owner, Error> {
+    let (context, name) = (replica.context(), replica.name());
+    let (found, expected) =
+        found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
+    let mut head = found.revised(context.host.random()).claimed_by(me);
+    head.name = Some(name.clone());
+    head.origin.get_or_insert(head.token);
+    // A follower has opened the namespace already, and we have outlived any attempt of our own.
+    let is_untried = held.is_none() && found.owner != Some(me);
+    let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };
+    // A namespace that was not released was in use, and its queries will follow.
+    let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
+    let mut memory = found.has_open_log().then(|| context.memory.begin_load());
+    let loaded = match time_aside {
+        Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await,
+        None => {
+            // A node that was frozen, and has not heard of its eviction, must not apply the writes that
+            // it held. Had it been frozen after this proof, nobody could have written without a claim.
+            let proof = context.cluster.prove(me, context.host.now() + PROOF_LIMIT);
+            // It would hide a claim that rests on an old roster.
+            let proof = async { if planted("old-roster") { Ok(()) } else { proof.await } };
+            let found = (&found, expected);
+            let mut load =
+                pin!(Some(swap_and_load(context, name, found, (&head, held), purpose, preview)));
+            // The backlogs of several nodes may have fallen to this one. Giving up is like a failure
+            // of the bucket: the head may name us, and the next request tries again.
+            let load = poll_fn(|task| match load.as_mut().as_pin_mut() {
+                Some(load) if !memory.as_mut().is_some_and(Load::gives_way) => load.poll(task),
+                _ => {
+                    load.set(None);
+                    Poll::Ready(Err(short_of_memory()))
+                }
+            });
+            let (loaded, proof) = futures::join!(load, proof);
+            proof.map_err(unavailable).and(loaded)
+        }
+    };
+    if let Err(Error::Damaged(_)) = loaded {
+        Box::pin(check_not_overtaken(context, name, &head)).await?;
+    }
+    let (tag, state) = loaded?;
+    tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
+    if planted("early-release") {
+        crate::transfer::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends)
+            .await?;
+    }
+    if planted("no-quarantine") {
+        quarantine_ends = context.host.now();
+    }
+    if context.host.now() < quarantine_ends {
+        context.host.sleep_until(quarantine_ends).await;
+    }
+    let how = if found.owner.is_some() { "takeover" } else { "free" };
+    metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
+    let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, None);
+    drop(memory);
+    if !planted("takeover-skips-creation") {
+        owner.finish_creation().await.map_err(|_| no_longer_owner())?;
+    }
+    owner.record_opening().await.map_err(|_| no_longer_owner())?;
+    Ok(owner)
+}
+
+/// Counts the coming attempt in `head`, in case it kills us. If the namespace is set aside there is to
+/// be none, and this says for how much longer.
+fn count_attempt(context: &Context, found: &Head, head: &mut Head) -> Option<Duration> {
+    let (process, now) = (context.process_id, context.host.wall_time());
+    let failed = found.failed_opens.seen_by(process);
+    // A namespace's first write is in its log before its creation is in the head.
+    if found.contents.is_none() && !found.has_open_log() {
+        return None;
+    }
+    let time_aside = failed.time_aside(now, context.host.now() - context.started);
+    if time_aside.is_none() && (found.owner.is_some() || !found.failed_opens.is_none()) {
+        head.failed_opens = failed.and_another(process, now, |it| context.host.jitter(it));
+    }
+    time_aside
+}
+
+/// Swaps `head` in for `found` and seals the earlier epochs, but loads nothing, for `time` more.
+async fn set_aside(
+    context: &Context,
+    name: &Name,
+    (found, expected): (&Head, Option<Tag>),
+    head: &Head,
+    time: Duration,
+) -> Result<(Tag, State), Error> {
+    let claim = swap(context, name, expected, head);
+    let (tag, ()) = futures::try_join!(claim, leave_traces(context, name, found))?;
+    let has_entries = Replay::seal_unread(&context.host, &context.bucket, name, head).await?;
+    if head.contents.is_none() && !has_entries {
+        return Ok((
+            tag,
+            State::replay(context, name, head, None, (Vec::new(), &Room::default())).await?,
+        ));
+    }
+    let failures = head.failed_opens.count;
+    tracing::error!(namespace = %name, failures, ?time, "a namespace is set aside");
+    metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
+    let reason = format!(
+        "the namespace is set aside, because {failures} nodes in a row stopped while opening it. \
+         It will be tried again within about {} minutes, and can be deleted meanwhile",
+        time.as_secs().div_ceil(60)
+    );
+    Ok((tag, State::damaged(head, Error::SetAside { reason, lacks_memory: false })))
+}
+
+async fn swap(
+    context: &Context,
+    name: &Name,
+    expected: Option<Tag>,
+    head: &Head,
+) -> Result<Tag, Error> {
+    match context.bucket.swap(&paths::head(name), expected.as_ref(), head.encode()).await {
+        Swapped::Saved(tag) => Ok(tag),
+        Swapped::NotSaved => Err(no_longer_owner()),
+        Swapped::Unknown(error) => Err(unreachable(error)),
+    }
+}
+
+/// Saves what leads others to the namespace: its name, unless its floor shows that this was done, and a
+/// marker, since an owner that did not release it may have PUTs under way.
+async fn leave_traces(context: &Context, name: &Name, found: &Head) -> Result<(), Error> {
+    let Context { host, bucket, .. } = context;
+    let used = OptionFuture::from(found.stored.is_none().then(|| note_used(bucket, name)));
+    let marker =
+        OptionFuture::from(found.owner.map(|_| put_marker(host, bucket, name, found.epoch)));
+    let (used, marker) = futures::join!(used, marker);
+    used.transpose().and(marker.transpose()).map(drop)
+}
+
+/// The state of a namespace that we have claimed with `head`, from the bucket alone.
+async fn load_sealed(
+    context: &Context,
+    name: &Name,
+    head: &Head,
+    purpose: Purpose,
+    room: &Arc<Room>,
+) -> Result<State, Error> {
+    let Context { host, bucket, .. } = context;
+    let replay =
+        Replay::read_within(host, bucket, name, (head.position, head), room.clone()).await?;
+    let log = replay.seal_all(host, bucket, name).await?;
+    let indexed = State::load_segments(context, name, head, purpose).await?;
+    State::replay(context, name, head, indexed, (log, room)).await
+}
+
+/// Swaps `head` in for `found`, seals the earlier epochs, and gives all that they committed.
+async fn swap_and_load(
+    context: &Arc<Context>,
+    name: &Name,
+    (found, expected): (&Head, Option<Tag>),
+    (head, held): (&Head, Option<State>),
+    purpose: Purpose,
+    preview: oneshot::Sender<Replica>,
+) -> Result<(Tag, State), Error> {
+    let Context { host, bucket, .. } = &**context;
+    let claim = swap(context, name, expected, head);
+    let claim = Box::pin(check_epoch_is_new(host, bucket, (name, head), claim));
+    let room = &Arc::new(Room::new(host, &context.memory));
+    // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
+    // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
+    let log = async {
+        let from = held.as_ref().map_or(head.position, State::end);
+        let replay = Replay::read_within(host, bucket, name, (from, head), room.clone());
+        let (tag, replay) = futures::try_join!(claim, replay)?;
+        Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
+    };
+    let segments = async {
+        if held.is_some() {
+            return Ok(Ok(None));
+        }
+        let indexed = State::load_segments(context, name, head, purpose).await;
+        if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
+            let state =
+                State::replay(context, name, head, Some(live.clone()), (vec![], room)).await?;
+            let replica = Replica::new(context.clone(), name.clone()).with_state(state);
+            let _ = preview.send(replica);
+        }
+        Ok(indexed)
+    };
+    let marker = leave_traces(context, name, found);
+    let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
+    let state = match held {
+        Some(held) => match held.resume(context, name, head, (log, room)).await {
+            // A follower that had fallen behind may hold segments that have been collected. Only
+            // what the head needs can show that the namespace is damaged.
+            Err(Error::Damaged(_)) => {
+                Box::pin(load_sealed(context, name, head, purpose, room)).await
+            }
+            resumed => resumed,
+        },
+        None => async { State::replay(context, name, head, indexed?, (log, room)).await }.await,
+    };
+    match state {
+        // Like a damaged one, it can be deleted, and is tried again ever less often.
+        Err(_) if room.has_run_out() => {
+            tracing::error!(namespace = %name, "a backlog does not fit this node's memory");
+            metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
+            let reason = "the namespace is set aside, because its unindexed writes do not fit its \
+                node's --memory. It needs a larger node until they are indexed, and can be deleted meanwhile";
+            let error = Error::SetAside { reason: reason.into(), lacks_memory: true };
+            Ok((tag, State::damaged(head, error)))
+        }
+        Err(error @ Error::SetAside { .. }) => {
+            tracing::error!(namespace = %name, %error, "a namespace is set aside");
+            metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
+            Ok((tag, State::damaged(head, error)))
+        }
+        // It is still owned, so that it can be deleted.
+        Err(error @ Error::Damaged(_)) => {
+            Box::pin(check_not_overtaken(context, name, head)).await?;
+            report_damage(name, &error);
+            Ok((tag, State::damaged(head, error)))
+        }
+        state => Ok((tag, state?)),
+    }
+}
+
+/// Fails if another head has been saved after `head`, or in its place. What looks like damage may then
+/// be what a later owner has made or collected. Call it after the damage was met.
+pub(crate) async fn check_not_overtaken(
+    context: &Context,
+    name: &Name,
+    head: &Head,
+) -> Result<(), Error> {
+    let is_later = |latest: &Head| latest.revision >= head.revision && latest.token != head.token;
+    match SavedHead::read(&context.bucket, name).await {
+        Ok(Some(latest)) if is_later(&latest.head) => Err(no_longer_owner()),
+        Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_cluster::RosterVersion;
+
+    use super::*;
+
+    const ME: Incarnation = Incarnation { admitted: RosterVersion(1), token: 1 };
+    const OTHER: Incarnation = Incarnation { admitted: RosterVersion(2), token: 2 };
+
+    fn at(second: u64) -> Instant {
+        Instant::after_boot(Duration::from_secs(second))
+    }
+
+    fn facts(owner: Option<(Incarnation, Standing)>) -> Facts {
+        let quarantine = Duration::from_secs(5);
+        Facts { now: at(10), me: Some(ME), owner, quarantine, may_claim: true, is_unwanted: false }
+    }
+
+    fn serve_from(second: u64) -> Decision {
+        Decision::Claim(Claim { me: ME, quarantine_ends: at(second) })
+    }
+
+    #[test]
+    fn a_released_namespace_is_claimed_at_once_but_only_by_the_preferred_node() {
+        assert_eq!(decide(facts(None)), serve_from(10));
+        assert_eq!(decide(Facts { may_claim: false, ..facts(None) }), Decision::Redirect(None));
+    }
+
+    #[test]
+    fn a_name_that_nobody_would_create_gets_no_head() {
+        assert_eq!(decide(Facts { is_unwanted: true, ..facts(None) }), Decision::NotFound);
+    }
+
+    #[test]
+    fn only_an_evicted_owner_is_replaced_and_only_by_a_member() {
+        for standing in [Standing::Member, Standing::Unseen] {
+            assert_eq!(decide(facts(Some((OTHER, standing)))), Decision::Redirect(Some(OTHER)));
+        }
+        let evicted = facts(Some((OTHER, Standing::Evicted { quarantine_ends: at(12) })));
+        assert_eq!(decide(evicted), serve_from(12));
+        assert_eq!(decide(Facts { me: None, ..evicted }), Decision::NotAMember);
+    }
+
+    #[test]
+    fn a_node_that_finds_its_own_name_waits_a_full_quarantine_whatever_placement_says() {
+        let ours = Facts { may_claim: false, ..facts(Some((ME, Standing::Member))) };
+        assert_eq!(decide(ours), serve_from(15));
+    }
+}

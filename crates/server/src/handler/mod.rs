@@ -1,0 +1,456 @@
+//! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
+
+pub(crate) mod running;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use freshet_api as api;
+use freshet_cluster::{Cluster, Standing};
+use freshet_governor::{Pool, Reservation, Tenant, hold};
+use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
+use freshet_model::request::QueryRequest;
+use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
+use freshet_model::{CopyRequest, Error, Name, PurgeChange};
+use freshet_namespace::{Call, Failure, Identity};
+use freshet_ownership::{Namespaces, ReplicaSet};
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use crate::admission::{Admission, too_many_queries};
+use crate::endpoint::Operation;
+use crate::forward::{Attempt, Outcome, Request};
+use crate::handler::running::Running;
+use crate::keys::quotas::exceeded;
+use crate::keys::{Access, Quotas};
+use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
+use crate::reply::{News, Reply};
+use crate::{gzip, identity, listing};
+
+/// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
+/// places for followers, and for open namespaces, to other keys.
+const MAX_PINS: usize = 256;
+/// A query that is started again on a slower lane has at least this long to find its snapshot.
+const TIME_TO_RESTART: Duration = Duration::from_secs(2);
+
+pub(crate) struct Owner {
+    /// Its lanes are those of `admission`.
+    pub(crate) host: Host,
+    pub(crate) cluster: Cluster,
+    pub(crate) namespaces: Namespaces,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) limits: Limits,
+    pub(crate) running: Running,
+    pub(crate) new_pins: NewPins,
+}
+
+/// The pins that have been allowed and may not be saved yet. Each lasts until its request drops it.
+pub(crate) type NewPins = Mutex<Vec<Weak<(Name, u16)>>>;
+
+/// A request, and where it stands in this process.
+struct Work<'a> {
+    request: &'a Request,
+    call: Call,
+    attempt: Attempt,
+    began: Instant,
+    as_follower: bool,
+    share: Share,
+}
+
+impl Owner {
+    /// `arrived` is the earliest that this process can have held the request.
+    pub(crate) async fn attempt(
+        &self,
+        request: &Request,
+        attempt: Attempt,
+        arrived: Instant,
+    ) -> Outcome {
+        let may_follow = attempt.known_replicas.is_some();
+        let as_follower = may_follow && self.namespaces.is_ready_follower(&request.name);
+        if attempt.from_memory && !as_follower && !self.namespaces.is_likely_owner(&request.name) {
+            if may_follow {
+                return Outcome::NotAReplica;
+            }
+            // An heir is the preferred node before it is the owner, and need not read the head to
+            // say so. The router's next attempt is not from memory, so hints cannot lead in a circle.
+            let hint = self.namespaces.followed_owner(&request.name);
+            if hint.is_some() || !attempt.may_claim {
+                return Outcome::Elsewhere(hint);
+            }
+        }
+        let began = self.host.now();
+        let call = Call {
+            name: request.name.clone(),
+            arrived,
+            deadline: began + attempt.time_left,
+            may_claim: attempt.may_claim,
+            held_bytes: 0,
+        };
+        let share = Share::new(request.tenant, request.name.as_str());
+        let work = Work { request, call, attempt, began, as_follower, share };
+        // Boxed, the rarer operations do not swell the future that every query moves about.
+        let reply = match request.operation {
+            Operation::Query => self.query(&work).await,
+            Operation::Write => share.scope(self.write(&work).boxed()).await,
+            _ => share.scope(self.manage(&work).boxed()).await,
+        };
+        let mut outcome = match reply {
+            Ok(reply) if request.accepts_gzip && reply.body.len() > gzip::MIN_BYTES => {
+                Outcome::Replied(share.scope(compress(&self.host, reply, true)).boxed().await)
+            }
+            Ok(reply) => Outcome::Replied(reply),
+            Err(failure) => failure.into(),
+        };
+        // Refusals carry it too, since an overloaded owner may send little else.
+        if let (Operation::Query, Outcome::Replied(reply)) = (request.operation, &mut outcome) {
+            reply.news = self.news(&work);
+        }
+        outcome
+    }
+
+    /// The attempt of a router that trusts no clock, at a node that has a lease.
+    pub(crate) async fn attempt_without_lease(
+        &self,
+        request: &Request,
+        attempt: Attempt,
+        arrived: Instant,
+    ) -> Outcome {
+        // Our follower would rely on its owner's lease, or on our clock when it probes.
+        if attempt.known_replicas.is_some() && self.namespaces.is_ready_follower(&request.name) {
+            return Outcome::Elsewhere(self.namespaces.followed_owner(&request.name));
+        }
+        let deadline = arrived + attempt.time_left;
+        if let Err(error) = self.namespaces.prove_without_lease(&request.name, deadline).await {
+            return error.into();
+        }
+        let now = self.host.now();
+        let (waited, time_left) = (attempt.waited + (now - arrived), deadline - now);
+        self.attempt(
+            request,
+            Attempt { known_replicas: None, waited, time_left, ..attempt },
+            arrived,
+        )
+        .await
+    }
+
+    /// `None` if the namespace has no followers, and the router does not think so either.
+    fn news(&self, work: &Work<'_>) -> Option<News> {
+        let known = work.attempt.known_replicas;
+        let replicas = match self.namespaces.replica_set(&work.call.name) {
+            Some(set) => (Some(set.digest()) != known).then_some(set),
+            None if known.is_none() => return None,
+            None if work.as_follower => None,
+            None => Some(Arc::new(ReplicaSet::alone(self.cluster.view().me?))),
+        };
+        Some(News { search_delay: self.admission.search_delay(), replicas })
+    }
+
+    async fn identity(&self, work: &Work<'_>) -> Identity {
+        identity::of(&self.host, work.request).await
+    }
+
+    pub(crate) fn body_memory(&self, tenant: Tenant) -> BodyMemory {
+        BodyMemory::new(self.namespaces.memory(), self.limits, tenant)
+    }
+
+    fn reserve(&self, work: &Work<'_>) -> Reservation {
+        self.namespaces.memory().reserve(Pool::Requests, work.share.tenant)
+    }
+
+    async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        self.admission.admit(work.share, work.began)?;
+        let ((query, options), parsed) = self.parse(work, api::parse_query).await?;
+        let mut renewed: Option<Box<Call>> = None;
+        loop {
+            let (is_long, call) = (renewed.is_some(), renewed.as_deref().unwrap_or(&work.call));
+            let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), is_long);
+            let _listed = self.running.list(work.request.id, &account);
+            match account
+                .run(work.share, pin!(self.answer(work, call, &query, &options, &account)))
+                .await
+            {
+                Err(Stop::TooLong) if !is_long => {}
+                ended => return ended.map_err(refusal)?,
+            }
+            // It may be past its deadline by now, and must wait for a proof again.
+            let deadline = work.call.deadline.max(self.host.now() + TIME_TO_RESTART);
+            renewed = Some(Box::new(Call { deadline, ..work.call.clone() }));
+            metrics::counter!("freshet_restarted_queries_total").increment(1);
+        }
+    }
+
+    async fn answer(
+        &self,
+        work: &Work<'_>,
+        call: &Call,
+        query: &QueryRequest,
+        options: &api::ReplyOptions,
+        account: &Arc<Account>,
+    ) -> Result<Reply, Failure> {
+        let outcome = if work.as_follower {
+            self.namespaces.query_follower(call, query).boxed().await?
+        } else {
+            self.namespaces.query(call, query).await?
+        };
+        let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
+        let execution = self.host.now() - work.began;
+        let timing = api::Timing { execution, total: work.attempt.waited + execution };
+        if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
+            return Ok(Reply::ok(api::render_query(&outcome, *options, timing)));
+        }
+        let options = *options;
+        // The text is charged to the account as it is written.
+        let render = move || api::render_query(&outcome, options, timing);
+        let body = Box::pin(self.host.compute(Lane::Query, render)).await;
+        // The rows are gone by now, and only their text is left.
+        account.memory.resize(body.len() as u64).map_err(Error::from)?;
+        Ok(Reply { is_covered: true, ..Reply::ok(covered(body.into(), account.clone())) })
+    }
+
+    async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let (write, parsed) = self.parse(work, api::parse_write).await?;
+        if let api::Write::Copy(CopyRequest { source, .. }) = &write
+            && !work.request.grant.as_ref().is_some_and(|grant| grant.covers(source))
+        {
+            return Ok(Reply::forbidden());
+        }
+        let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
+        let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
+        let refusal = self.check_quotas(work, &write).await?;
+        self.check_writable(work)?;
+        let is_branch = matches!(&write, api::Write::Copy(request) if request.is_branch);
+        let outcome = match (refusal, write) {
+            // It may be an earlier attempt at this very write that reached the limit.
+            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
+            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
+            (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
+        };
+        let total = work.attempt.waited + (self.host.now() - work.began);
+        let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
+        let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
+        let render = if is_branch { api::render_branch } else { api::render_write };
+        let render = move || render(&outcome, total);
+        Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
+    }
+
+    /// The refusal, if `write` would take its key further past a limit on namespaces. Writes that are
+    /// under way are not counted, so several at once can overshoot.
+    async fn check_quotas(
+        &self,
+        work: &Work<'_>,
+        write: &api::Write,
+    ) -> Result<Option<Error>, Failure> {
+        let Some(grant) = &work.request.grant else { return Ok(None) };
+        let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
+        let (may_add, creates) = match write {
+            api::Write::Batch(batch) => (batch.may_add(), batch.creates()),
+            api::Write::Copy(_) => (true, true),
+        };
+        let max_namespaces = max_namespaces.filter(|_| creates);
+        let max_namespace_bytes = max_namespace_bytes.filter(|_| may_add);
+        if max_namespaces.is_none() && max_namespace_bytes.is_none() {
+            return Ok(None);
+        }
+        match self.namespaces.metadata(&work.call).boxed().await {
+            Ok(metadata) => Ok(max_namespace_bytes
+                .filter(|limit| metadata.size.logical_bytes >= limit.get())
+                .map(|limit| exceeded("max_namespace_bytes", limit.get(), "delete some rows"))),
+            Err(Failure::Error(Error::NotFound(_))) => {
+                let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {
+                    return Ok(None);
+                };
+                let existing = listing::count(&self.namespaces, grant, limit).boxed().await?;
+                let refusal = || exceeded("max_namespaces", limit as u64, "delete a namespace");
+                Ok((existing >= limit).then(refusal))
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    async fn manage(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let (namespaces, call) = (&self.namespaces, &work.call);
+        let body = match work.request.operation {
+            Operation::Delete => {
+                self.check_writable(work)?;
+                namespaces.delete(call, self.identity(work).await).await?;
+                api::render_delete()
+            }
+            Operation::UpdateSchema => {
+                let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
+                self.check_writable(work)?;
+                let identity = self.identity(work).await;
+                let schema = namespaces.update_schema(call, Arc::new(update), identity).await?;
+                api::render_schema(&schema)
+            }
+            Operation::UpdateMetadata => {
+                let (update, _memory) = self.parse(work, api::parse_metadata_update).await?;
+                // A legal hold must stand against the keys that it keeps from writing.
+                let is_admin =
+                    work.request.grant.as_ref().is_some_and(|it| it.access == Access::Admin);
+                if update.read_only == Some(false) && !is_admin {
+                    return Ok(Reply::forbidden());
+                }
+                let identity = self.identity(work).await;
+                self.check_writable(work)?;
+                let pin =
+                    Arc::new((work.request.name.clone(), update.pinned_replicas.unwrap_or(0)));
+                if !is_admin && !self.may_pin(work, &pin) {
+                    let advice = "unpin some namespaces, or pin fewer replicas";
+                    let refusal =
+                        exceeded("pinned replicas for each node", MAX_PINS as u64, advice);
+                    // If an earlier attempt was applied, the update below only repeats its answer.
+                    namespaces.refuse(call, identity, refusal).await?;
+                }
+                let metadata = namespaces.update_metadata(call, update, identity).await?;
+                api::render_metadata(&metadata)
+            }
+            Operation::PurgeStatus => api::render_purge(&namespaces.purge_status(call).await?),
+            Operation::PurgeNow => {
+                self.check_writable(work)?;
+                let asked =
+                    namespaces.change_purging(call, PurgeChange::Now, self.identity(work).await);
+                api::render_purge(&asked.await?)
+            }
+            Operation::SetPurge => {
+                let (change, _memory) = self.parse(work, api::parse_purge_settings).await?;
+                self.check_writable(work)?;
+                api::render_purge(
+                    &namespaces.change_purging(call, change, self.identity(work).await).await?,
+                )
+            }
+            Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
+            Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),
+            Operation::Warm => namespaces.warm(call).await.map(|()| api::render_warm())?,
+            Operation::PurgeCache => {
+                namespaces.purge_cache(call).await.map(|()| api::render_purged_cache())?
+            }
+            Operation::Explain => {
+                let ((request, _), parsed) = self.parse(work, api::parse_query).await?;
+                let metadata = namespaces.metadata(call).await?;
+                let explain = move || api::render_explanation(&request, &metadata);
+                // A few bytes of patterns can take long to compile, so the body's size says nothing.
+                let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), true);
+                let explained = self.host.compute(Lane::Query, explain).boxed();
+                account.run(work.share, explained).await.map_err(refusal)??
+            }
+            Operation::Recall => {
+                self.admission.admit(work.share, work.began)?;
+                let (request, parsed) = self.parse(work, api::parse_recall).await?;
+                let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), true);
+                let measure = async {
+                    let recall = namespaces.recall(call, &request).await?;
+                    let render = move || api::render_recall(&recall);
+                    Ok::<_, Failure>(self.host.compute(Lane::Query, render).await)
+                };
+                account.run(work.share, measure.boxed()).await.map_err(refusal)??
+            }
+            Operation::Query | Operation::Write => unreachable!("`attempt` does these itself"),
+        };
+        Ok(Reply::ok(body))
+    }
+
+    /// The parsed body, and the memory that stands for it while it is in use.
+    async fn parse<T: Send + 'static>(
+        &self,
+        work: &Work<'_>,
+        parser: fn(&[u8]) -> Result<T, Error>,
+    ) -> Result<(T, Reservation), Error> {
+        let Request { body, gzipped, operation, tenant, .. } = work.request;
+        let (memory, is_write) = (self.reserve(work), *operation == Operation::Write);
+        // Even a small body is charged, since thousands may be waiting for a proof or a thread.
+        let body_bytes = body.len() as u64;
+        let metered = move |body: &[u8], inflated_bytes: u64| {
+            let memory = memory.beside(body_bytes + inflated_bytes);
+            let parse = || {
+                // A write's parser counts for itself.
+                if !is_write {
+                    api::check_length(body)?;
+                    hold(body.len() as u64 * RESIDENT_PER_QUERY_BYTE);
+                }
+                parser(body)
+            };
+            let parsed = memory.cover(parse)??;
+            // An inflated body is dropped once it is parsed.
+            Ok((parsed, memory.beside(body_bytes)))
+        };
+        // A small gzipped body can inflate a thousandfold.
+        if body.len() <= SMALL_BODY_BYTES && !gzipped {
+            return metered(body, 0);
+        }
+        let (body, gzipped) = (body.clone(), *gzipped);
+        let mut inflated_memory = self.body_memory(*tenant).beside(body_bytes);
+        let parse = move || {
+            let body =
+                if gzipped { gzip::inflate(&body, &mut inflated_memory)?.into() } else { body };
+            metered(&body, if gzipped { body.len() as u64 } else { 0 })
+        };
+        let lane = if is_write { Lane::Write } else { Lane::Query };
+        Box::pin(work.share.scope(self.host.compute(lane, parse))).await
+    }
+
+    /// Counts the pins of all the namespaces here that the key reaches, whoever made them. If it allows
+    /// `pin`, that counts too from now on, so that requests which come together cannot all pass.
+    fn may_pin(&self, work: &Work<'_>, pin: &Arc<(Name, u16)>) -> bool {
+        let ((name, replicas), grant) = (&**pin, &work.request.grant);
+        if *replicas == 0 {
+            return true;
+        }
+        let is_reached = |other: &Name| grant.as_ref().is_some_and(|grant| grant.covers(other));
+        let counts = |other: &Name| other != name && is_reached(other);
+        let mut new_pins = self.new_pins.lock();
+        new_pins.retain(|pin| pin.strong_count() > 0);
+        // These are taken first, since one that ends meanwhile is saved by then.
+        let unsaved = new_pins.iter().filter_map(Weak::upgrade).filter(|pin| counts(&pin.0));
+        let mut most = BTreeMap::<Name, usize>::new();
+        for (other, replicas) in unsaved.map(|pin| (*pin).clone()) {
+            let known = most.entry(other).or_default();
+            *known = usize::from(replicas).max(*known);
+        }
+        let mut others = 0;
+        for (other, saved) in self.namespaces.pins(counts) {
+            others += saved.max(most.remove(&other).unwrap_or(0));
+        }
+        others += most.values().sum::<usize>();
+        let is_allowed = others + usize::from(*replicas) <= MAX_PINS;
+        new_pins.extend(is_allowed.then(|| Arc::downgrade(pin)));
+        is_allowed
+    }
+
+    /// A write held across a pause may have been resent elsewhere since, and then overwritten.
+    /// One let in during an outage would only wait, and end with its outcome unknown.
+    fn check_writable(&self, work: &Work<'_>) -> Result<(), Failure> {
+        self.cluster.last_pause().check_change_held_since(work.call.arrived)?;
+        // A node whose clock stood still knows of no pause, but it was evicted for its silence.
+        let view = self.cluster.view();
+        let mut holders = work.attempt.holders.into_iter().flatten();
+        if holders.any(|node| matches!(view.standing(node), Standing::Evicted { .. })) {
+            let reason = "the node that held the request is out of the roster; send it again";
+            return Err(Failure::Error(Error::Unavailable(reason.into())));
+        }
+        Ok(self.cluster.check_no_outage()?)
+    }
+}
+
+pub(crate) async fn compress(host: &Host, reply: Reply, accepts_gzip: bool) -> Reply {
+    if !accepts_gzip || reply.body.len() <= gzip::MIN_BYTES {
+        return reply;
+    }
+    let size = reply.body.len();
+    let deflate = move || {
+        let body = gzip::deflate(&reply.body).into();
+        Reply { gzipped: true, is_covered: false, body, ..reply }
+    };
+    sized(host, Lane::Query, size, deflate).await
+}
+
+fn refusal(stop: Stop) -> Error {
+    match stop {
+        Stop::Memory(refusal) => refusal.into(),
+        Stop::Shed | Stop::TooLong => too_many_queries(),
+    }
+}
+
+/// About what an id or a number takes in JSON.
+const VALUE_BYTES: usize = 12;

@@ -1,0 +1,449 @@
+//! The head: the one mutable object of a namespace, changed only by compare-and-swap.
+//!
+//! A namespace's state is the head's contents followed by the log from the head's position.
+//! Heads are never deleted, so epochs never restart.
+
+pub mod checkpoint;
+pub mod claims;
+pub mod failed_opens;
+pub mod old_entries;
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Tag};
+use freshet_cluster::{Incarnation, PulseMark};
+use freshet_format::envelope::{self, Stored};
+use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
+use freshet_host::planted;
+use freshet_model::{Error, MetadataUpdate, Name, Properties, Schema};
+use freshet_search::SegmentInfo;
+use serde::{Deserialize, Serialize};
+
+use crate::age::Age;
+use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
+use crate::features::CORRECTIONS;
+use crate::head::checkpoint::CheckpointInfo;
+use crate::head::claims::{Claims, LogEnds};
+use crate::head::failed_opens::FailedOpens;
+use crate::head::old_entries::OldEntries;
+use crate::paths::{self, Part};
+pub use crate::position::Generation;
+use crate::position::{Epoch, Position};
+use crate::retention::copies::Copies;
+use crate::retention::purging::Purging;
+
+/// Each open epoch costs a takeover one seal. A head with more than this is not one of ours.
+const MAX_OPEN_EPOCHS: u32 = 1 << 20;
+
+/// Who owns a namespace, and what has been indexed of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    /// Goes up by one with every swap.
+    pub revision: u64,
+    /// Tells this body from another writer's attempt at the same revision.
+    pub token: u64,
+    /// `None` after a release.
+    pub owner: Option<Incarnation>,
+    /// The epoch of the latest claim.
+    pub epoch: Epoch,
+    /// Counts the changes that a request can observe but that are not in the log: creation,
+    /// deletion, copying and `read_only`. A reader that follows the log must reload when it changes.
+    pub generation: Generation,
+    /// How many of those changes are known to have left the contents alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings_changes: Option<u64>,
+    /// The log before this is in `contents`.
+    pub position: Position,
+    /// How far the owner had applied the log when it last revised the head. The schema in
+    /// `contents` may be that recent, so a follower answers nothing until it has come this far.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub applied: Option<Position>,
+    /// How far the [floor](crate::lineage::floor) showed the log to be stored when this was read. No owner
+    /// need have applied that much, so it only serves to notice a loss.
+    #[serde(skip)]
+    pub stored: Option<Position>,
+    /// What it may say that its floor had not reached when it was read.
+    #[serde(skip)]
+    pub ahead_of_floor: Option<Aspect>,
+    /// `None` before the namespace is created and after it is deleted.
+    pub contents: Option<Contents>,
+    /// The objects holding the receipts of the log before `position`, oldest first.
+    pub receipts: Vec<ReceiptsInfo>,
+    /// The hidden rows of some of the segments, if working them out would slow an open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<CheckpointInfo>,
+    /// When deleted and overwritten rows are to leave the segments.
+    #[serde(default, skip_serializing_if = "Purging::is_empty")]
+    pub purging: Purging,
+    /// The namespace's age when an owner last revised the head.
+    pub age: Age,
+    /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
+    #[serde(default)]
+    pub pinned_replicas: u16,
+    /// The efforts that earlier versions learned. It is ignored, and dropped at the next revision.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub effort_hint: Option<Bytes>,
+    /// Whether the namespace is read-only, and where it came from.
+    #[serde(default, skip_serializing_if = "Properties::is_default")]
+    pub properties: Properties,
+    /// The takeovers in a row that no node is known to have survived.
+    #[serde(default, skip_serializing_if = "FailedOpens::is_none")]
+    pub failed_opens: FailedOpens,
+    /// Whose head it is. Every claim sets it, but earlier builds did not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<Name>,
+    /// Tells it from the head of another cluster's namespace of the same name. It is the token of the
+    /// first claim that set `name`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<u64>,
+    /// The latest claims, by which this head's own entries, floors and objects are known.
+    #[serde(default, skip_serializing_if = "Claims::is_empty")]
+    pub claims: Claims,
+    /// Tells a slot that this history has filled from one that only another history can have.
+    #[serde(default, skip_serializing_if = "LogEnds::is_empty")]
+    pub log_ends: LogEnds,
+    /// The log before this has been deleted, and was known to hold another claim's entries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub foreign_log_before: Option<Position>,
+    /// The latest deletion of the namespace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deletion: Option<Deletion>,
+    /// Since when the namespace has been damaged or set aside, if it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unloaded: Option<Unloaded>,
+    /// The unindexed entries of earlier builds, as the first owner to read them found them.
+    #[serde(default, skip_serializing_if = "OldEntries::is_empty")]
+    pub old_entries: OldEntries,
+    /// A revision that the floor is known to have reached.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor_revision: Option<u64>,
+    /// The unfinished copies of the namespace, and what is kept for them.
+    #[serde(default, skip_serializing_if = "Copies::is_empty")]
+    pub copies: Copies,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
+}
+
+/// What a client can be shown that only a head records. An older head would undo it unnoticed, so it
+/// is not shown until the [floor](crate::lineage::floor) has reached it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aspect {
+    /// A creation, a deletion or the arrival of a copy. Every answer depends on those.
+    Contents,
+    /// `read_only`, pinning or purging. No query depends on those.
+    Settings,
+}
+
+/// Where a namespace was deleted. In that cluster, the log that it ended is garbage, whatever it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// See [`freshet_cluster::Roster::cluster_id`].
+    pub cluster: u64,
+    /// That of the process which deleted it. A copy that was never adopted has the same id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pulse: Option<PulseMark>,
+    /// The end of the log.
+    pub end: Position,
+}
+
+/// A run of owners, none of which could load the namespace, and so none of which added to its log.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unloaded {
+    /// When the first began.
+    pub since: Age,
+    /// The epoch of the last. Any later owner may have served the namespace without saying so.
+    pub epoch: Epoch,
+}
+
+/// What a head says of an object that holds receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReceiptsInfo {
+    /// The object.
+    pub object: ObjectId,
+    /// When the last of them was issued. The object is needed for one window from then.
+    pub last_issued: Age,
+    /// Whether any goes by a retry count. Only earlier builds read this.
+    pub has_resends: bool,
+    /// None lists the ids of rows, or holds a refusal that may quote one. If any may, a purge that is
+    /// asked for waits until the object has gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds_no_ids: bool,
+}
+
+/// The indexed part of a namespace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contents {
+    /// As of the head's position, or later.
+    pub schema: Arc<Schema>,
+    /// Oldest first.
+    pub segments: Vec<SegmentInfo>,
+    /// When the namespace was created, in milliseconds since 1970.
+    pub created_at: i64,
+    /// When it was last written, likewise.
+    pub updated_at: i64,
+}
+
+/// A head as the bucket held it at some moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedHead {
+    /// What it said.
+    #[serde(deserialize_with = "lossless")]
+    pub head: Head,
+    /// What a swap that replaces it must name.
+    pub tag: Tag,
+}
+
+/// What an observer of the bucket, such as the simulation, can tell from a stored head.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeadSummary {
+    /// Who owns the namespace.
+    pub owner: Option<Incarnation>,
+    /// How often it has been claimed.
+    pub epoch: u32,
+    /// Whether it has been created, and not deleted since.
+    pub exists: bool,
+    /// How often the head has been swapped.
+    pub revision: u64,
+    /// See [`Head::generation`].
+    pub generation: Generation,
+}
+
+impl HeadSummary {
+    /// `None` if the bytes are not a head.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let head = Head::decode(bytes).ok()?;
+        let Head { owner, epoch, revision, generation, contents, .. } = head;
+        Some(Self { owner, epoch: epoch.0, exists: contents.is_some(), revision, generation })
+    }
+}
+
+impl Stored for Head {
+    const MAGIC: [u8; 4] = *b"FRHD";
+    const IS_REWRITTEN: bool = true;
+    const FEATURES: &[Feature] = &[CORRECTIONS];
+
+    /// An older build's tools do not read the roster, and would misread what this head names.
+    fn required_features(&self) -> Vec<Feature> {
+        Vec::from_iter(self.name.as_ref().map(|_| CORRECTIONS))
+    }
+}
+
+impl Head {
+    /// Stands for a head that was never written.
+    pub fn unwritten() -> Self {
+        let (epoch, position) = (Epoch(0), Epoch(1).start());
+        Self {
+            revision: 0,
+            token: 0,
+            owner: None,
+            epoch,
+            generation: Generation::default(),
+            settings_changes: None,
+            position,
+            applied: None,
+            stored: None,
+            ahead_of_floor: None,
+            contents: None,
+            receipts: vec![],
+            checkpoint: None,
+            purging: Purging::default(),
+            age: Age::default(),
+            pinned_replicas: 0,
+            effort_hint: None,
+            properties: Properties::default(),
+            failed_opens: FailedOpens::default(),
+            name: None,
+            origin: None,
+            floor_revision: None,
+            claims: Claims::default(),
+            log_ends: LogEnds::default(),
+            foreign_log_before: None,
+            deletion: None,
+            unloaded: None,
+            old_entries: OldEntries::default(),
+            copies: Copies::default(),
+            unknown: Unknown::NONE,
+        }
+    }
+
+    /// The next revision, so far unchanged.
+    pub fn revised(&self, token: u64) -> Self {
+        Self { revision: self.revision.wrapping_add(1), token, ..self.clone() }
+    }
+
+    /// Creates, replaces or deletes the namespace, and so starts the next generation.
+    pub fn replace_contents(&mut self, contents: Option<Contents>) {
+        self.contents = contents;
+        self.checkpoint = None;
+        // A purge that was asked for is not done until the old contents have been collected.
+        self.purging = Purging { request: self.purging.request.take(), ..Purging::default() };
+        self.pinned_replicas = 0;
+        self.effort_hint = None;
+        self.properties = Properties::default();
+        self.failed_opens = FailedOpens::default();
+        self.unloaded = None;
+        self.raise_generation();
+    }
+
+    /// Says whether that changed anything.
+    pub fn update_metadata(&mut self, update: MetadataUpdate) -> bool {
+        let before = self.clone();
+        self.pinned_replicas = update.pinned_replicas.unwrap_or(self.pinned_replicas);
+        self.properties.read_only = update.read_only.unwrap_or(self.properties.read_only);
+        if self.properties != before.properties {
+            self.raise_generation();
+            self.settings_changes = Some(self.settings_changes.unwrap_or(0).wrapping_add(1));
+        }
+        *self != before
+    }
+
+    /// Goes up whenever the contents are replaced, and when an earlier build changes `read_only`.
+    pub fn replacements(&self) -> u64 {
+        self.generation.0.wrapping_sub(self.settings_changes.unwrap_or(0))
+    }
+
+    /// How a client could tell this head from an `earlier` one with its log.
+    pub fn change_since(&self, earlier: &Self) -> Option<Aspect> {
+        let settings = |it: &Self| {
+            (it.generation, it.pinned_replicas, it.purging.within, it.purging.request.is_some())
+        };
+        if self.replacements() != earlier.replacements() {
+            return Some(Aspect::Contents);
+        }
+        (settings(self) != settings(earlier)).then_some(Aspect::Settings)
+    }
+
+    fn raise_generation(&mut self) {
+        self.generation = Generation(self.generation.0.wrapping_add(1));
+    }
+
+    /// Names `owner`, with the next epoch. Call it on a new [revision](Self::revised).
+    pub fn claimed_by(mut self, owner: Incarnation) -> Self {
+        self.claims.add(self.epoch.next(), self.revision, self.token);
+        Self { owner: Some(owner), epoch: self.epoch.next(), ..self }
+    }
+
+    /// Names nobody. If the log, which ends at `end`, is all indexed, the epoch closes unsealed.
+    pub fn released(self, end: Position) -> Self {
+        let mut is_indexed = self.position == end;
+        if planted("release-skips-inherited-log") && end == self.epoch.start() {
+            is_indexed = true;
+        }
+        let position = if is_indexed { self.epoch.next().start() } else { self.position };
+        Self { owner: None, position, ..self }
+    }
+
+    /// The end of the log that this head shows to be applied.
+    pub fn confirmed_end(&self) -> Position {
+        self.applied.map_or(self.position, |applied| applied.max(self.position))
+    }
+
+    /// A log that ends before this has lost something.
+    pub fn stored_end(&self) -> Position {
+        self.confirmed_end().max(self.stored.unwrap_or(self.position))
+    }
+
+    /// Whether an owner of this head's own history is known to have applied an entry at `position`.
+    pub fn has_filled(&self, position: Position) -> bool {
+        let ends = self.log_ends.all().chain(self.claims.inherited_ends());
+        ends.chain([self.confirmed_end()]).any(|end| end.epoch == position.epoch && position < end)
+    }
+
+    /// Whether some epoch's log may hold, or may yet get, entries beyond the position.
+    pub fn has_open_log(&self) -> bool {
+        self.position.epoch <= self.epoch
+    }
+
+    /// Whether an owner would find nothing: no documents, and nothing for a resent change.
+    pub fn is_blank(&self) -> bool {
+        self.contents.is_none()
+            && !self.has_open_log()
+            && self.receipts.is_empty()
+            && !self.copies.has_spares()
+    }
+
+    /// Oldest first.
+    pub fn segments(&self) -> &[SegmentInfo] {
+        self.contents.as_ref().map_or(&[], |contents| &contents.segments)
+    }
+
+    /// Whether `object` is among the head's objects of receipts.
+    pub fn names_receipts(&self, object: ObjectId) -> bool {
+        self.receipts.iter().any(|info| info.object == object)
+    }
+
+    /// Whether `part` is one of the head's objects, or lies in the log that follows it.
+    pub fn needs(&self, part: Part) -> bool {
+        match part {
+            _ if self.copies.keeps(part) => true,
+            Part::Log(position) => position >= self.position,
+            Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
+            Part::Receipts(id) => self.names_receipts(id),
+            Part::Checkpoint(id) => self.checkpoint.as_ref().is_some_and(|it| it.object == id),
+        }
+    }
+
+    /// Whether neither this head nor any later one can need `part`. Seals are not asked about.
+    pub fn is_done_with(&self, part: Part) -> bool {
+        // An owner publishes only what was made for its own epoch.
+        let orphaned = |id| match Epoch::of(id).cmp(&self.epoch) {
+            Ordering::Less => true,
+            Ordering::Equal if planted("collect-work-in-progress") => true,
+            Ordering::Equal => self.owner.is_none(),
+            Ordering::Greater if planted("collect-successors-segments") => true,
+            Ordering::Greater => false,
+        };
+        match part {
+            _ if self.copies.keeps(part) => false,
+            Part::Log(position) => position < self.position,
+            Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
+            Part::Receipts(id) => orphaned(id) && !self.names_receipts(id),
+            Part::Checkpoint(id) => orphaned(id) && !self.needs(part),
+        }
+    }
+
+    /// The stored size is even exactly when the namespace exists, so listing reads no heads.
+    pub fn encode(&self) -> Bytes {
+        let parity = usize::from(self.contents.is_none());
+        envelope::encode_padded(self, |bytes| (bytes + parity) % 2)
+    }
+
+    /// Whether a stored head of this size is of a namespace that exists.
+    pub fn exists_by_size(stored_bytes: u64) -> bool {
+        stored_bytes.is_multiple_of(2)
+    }
+
+    /// Checks the bytes, and that their numbers are in range.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let head: Self = envelope::decode(bytes)?;
+        let sound = head.epoch.0 < u32::MAX - 2
+            && head.confirmed_end() <= head.epoch.next().start()
+            && head.epoch.next().0 - head.position.epoch.0 <= MAX_OPEN_EPOCHS;
+        if sound {
+            Ok(head)
+        } else {
+            Err(Damaged::new("the head's position is out of range").into())
+        }
+    }
+}
+
+impl SavedHead {
+    /// Whatever head the bucket holds, which may be none or an old one if it has gone wrong. To act
+    /// on it, use [`read_current_head`](crate::lineage::current_head::read_current_head).
+    pub async fn read(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
+        read_twice_if_damaged(|| Self::read_once(bucket, name)).await
+    }
+
+    async fn read_once(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
+        let key = paths::head(name);
+        let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
+        let head = Head::decode(&object.body).map_err(|error| unreadable(&key, error))?;
+        if head.name.as_ref().is_some_and(|its| its != name) {
+            return Err(damaged(&key, "it is the head of another namespace"));
+        }
+        Ok(Some(Self { head, tag: object.tag }))
+    }
+}

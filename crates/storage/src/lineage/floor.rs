@@ -1,0 +1,233 @@
+//! Floors: a second record of how far a namespace has come.
+//!
+//! Nothing in a head shows that it is the latest, and nothing in an empty slot shows that it was never
+//! filled. So an owner notes both in another object, before it acknowledges them. A head or a log
+//! that falls short of that is damage. A floor only ever lags, so it raises no false alarm, and it never goes down.
+
+use freshet_bucket::{Bucket, Swapped, Tag};
+use freshet_format::envelope::{self, Stored};
+use freshet_format::{Damaged, DecodeError};
+use freshet_model::{Error, Name};
+use serde::{Deserialize, Serialize};
+
+use crate::errors::{unavailable, unreachable, unreadable};
+use crate::head::Head;
+use crate::head::claims::Stamp;
+use crate::paths;
+use crate::position::{Epoch, Position, Slot};
+
+/// A swap is lost only to an earlier owner's last one, or to a late copy of our own.
+const MAX_SWAPS: usize = 4;
+
+/// The size of every floor that says that its namespace does not exist. Any other floor is smaller, so
+/// it cannot come to this size by being cut short. It is odd, which is all that earlier builds look at.
+pub(crate) const DELETED_FLOOR_BYTES: u64 = 511;
+
+/// What is known to have been in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    /// A head of this revision was saved.
+    pub revision: u64,
+    /// Whether that head had contents.
+    pub exists: bool,
+    /// The log was stored up to here, without a gap. Its owner applies it only afterwards.
+    pub applied: Position,
+    /// That head's [origin](crate::head::Head::origin).
+    #[serde(default)]
+    pub origin: Option<u64>,
+    /// The stamp of that head's latest [claim](crate::head::claims).
+    #[serde(default)]
+    pub claim: Option<Stamp>,
+    /// That head's count of [replacements](Head::replacements). Earlier builds leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replacements: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FloorFile {
+    name: Name,
+    floor: Floor,
+}
+
+impl Stored for FloorFile {
+    const MAGIC: [u8; 4] = *b"FRFL";
+}
+
+/// What the bucket held at some moment. There is no tag if it held nothing.
+#[derive(Clone, Default)]
+pub struct SavedFloor {
+    floor: Option<Floor>,
+    tag: Option<Tag>,
+    has_gone_back: bool,
+    /// The start of the epoch whose owner raises it, if one does.
+    own_start: Option<Position>,
+}
+
+impl Floor {
+    /// Says only that there has been a head.
+    pub const LOWEST: Self = Self {
+        revision: 0,
+        exists: true,
+        applied: Position { epoch: Epoch(1), slot: Slot(0) },
+        origin: None,
+        claim: None,
+        replacements: None,
+    };
+
+    /// Refuses every head, until an operator puts the right head and floor back.
+    pub const HIGHEST: Self = Self { revision: u64::MAX, ..Self::LOWEST };
+
+    /// What is known once `head` has been saved.
+    pub fn of(head: &Head) -> Self {
+        Self {
+            revision: head.revision,
+            exists: head.contents.is_some(),
+            applied: head.stored_end(),
+            origin: head.origin,
+            claim: head.claims.stamp(),
+            replacements: Some(head.replacements()),
+        }
+    }
+
+    /// All that the two say.
+    pub fn merged(self, other: Self) -> Self {
+        let newer = if other.revision > self.revision { other } else { self };
+        Self { applied: self.applied.max(other.applied), ..newer }
+    }
+
+    /// Whether `other` says nothing new.
+    pub fn covers(self, other: Self) -> bool {
+        self.merged(other) == self
+    }
+
+    /// Like a head's, the size is even exactly when the namespace exists.
+    pub(crate) fn encode(self, name: &Name) -> bytes::Bytes {
+        let file = FloorFile { name: name.clone(), floor: self };
+        envelope::encode_padded(&file, |bytes| match self.exists {
+            true => bytes % 2,
+            false => DELETED_FLOOR_BYTES as usize - bytes,
+        })
+    }
+
+    /// As earlier builds stored it.
+    #[cfg(test)]
+    pub(crate) fn encode_by_parity(self, name: &Name) -> bytes::Bytes {
+        let (file, parity) = (FloorFile { name: name.clone(), floor: self }, !self.exists);
+        envelope::encode_padded(&file, |bytes| (bytes + usize::from(parity)) % 2)
+    }
+
+    fn decode(bytes: &[u8], name: &Name) -> Result<Self, DecodeError> {
+        let file: FloorFile = envelope::decode(bytes)?;
+        if file.name != *name {
+            return Err(Damaged::new("it is the floor of another namespace").into());
+        }
+        Ok(file.floor)
+    }
+
+    /// `None` if there is none: earlier builds wrote no floors.
+    pub async fn read(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
+        let key = paths::floor(name);
+        let object = bucket.get(&key).await.map_err(unreachable)?;
+        let floor = object.map(|object| Self::decode(&object.body, name));
+        floor.transpose().map_err(|error| unreadable(&key, error))
+    }
+
+    /// Whether the floor is sound, and says that the namespace does not exist.
+    pub(crate) async fn confirms_deletion(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+        let object = bucket.get(&paths::floor(name)).await.map_err(unreachable)?;
+        Ok(object.is_some_and(|it| Self::decode(&it.body, name).is_ok_and(|floor| !floor.exists)))
+    }
+}
+
+impl SavedFloor {
+    /// For the owner of `epoch`.
+    pub fn for_owner(epoch: Epoch) -> Self {
+        Self { own_start: Some(epoch.start()), ..Self::default() }
+    }
+
+    /// Whether the bucket was ever found to hold a lower floor than it did before. It is then a copy,
+    /// or has been rolled back, and may lack more than the floor.
+    pub fn has_gone_back(&self) -> bool {
+        self.has_gone_back
+    }
+
+    /// Makes the bucket's floor cover `wanted`. A damaged one is replaced. Further calls need no read,
+    /// unless a swap is lost.
+    pub async fn raise(
+        &mut self,
+        bucket: &Bucket,
+        name: &Name,
+        wanted: Floor,
+    ) -> Result<(), Error> {
+        let key = paths::floor(name);
+        for lost_swaps in 0..MAX_SWAPS {
+            if self.tag.is_none() || lost_swaps > 0 {
+                self.read(bucket, name).await?;
+            }
+            if self.floor.is_some_and(|floor| floor.covers(wanted)) {
+                return Ok(());
+            }
+            let ours = self.floor.filter(|floor| !self.is_of_other_history(*floor, wanted));
+            let floor = ours.map_or(wanted, |floor| floor.merged(wanted));
+            match bucket.swap(&key, self.tag.as_ref(), floor.encode(name)).await {
+                Swapped::Saved(tag) => {
+                    (self.floor, self.tag) = (Some(floor), Some(tag));
+                    return Ok(());
+                }
+                Swapped::NotSaved => {}
+                Swapped::Unknown(error) => {
+                    self.tag = None;
+                    return Err(unreachable(error));
+                }
+            }
+        }
+        Err(unavailable("the floor keeps changing"))
+    }
+
+    /// Whether `found` passes for an earlier floor, but no earlier owner can have written it. Merging would
+    /// put our name to a log that never was. One that passes for a later floor keeps its own name.
+    fn is_of_other_history(&self, found: Floor, wanted: Floor) -> bool {
+        let is_in_our_epoch = self.own_start.is_some_and(|start| found.applied > start);
+        found.revision < wanted.revision
+            && (found.origin.zip(wanted.origin).is_some_and(|(its, ours)| its != ours)
+                || is_in_our_epoch && found.claim != wanted.claim)
+    }
+
+    async fn read(&mut self, bucket: &Bucket, name: &Name) -> Result<(), Error> {
+        let key = paths::floor(name);
+        let object = bucket.get(&key).await.map_err(unreachable)?;
+        let floor = match object.as_ref().map(|object| Floor::decode(&object.body, name)) {
+            Some(Ok(floor)) => Some(floor),
+            None | Some(Err(DecodeError::Damaged(_))) => None,
+            Some(Err(error)) => return Err(unreadable(&key, error)),
+        };
+        self.has_gone_back |= floor.zip(self.floor).is_some_and(|(now, then)| !now.covers(then));
+        (self.floor, self.tag) = (floor, object.map(|object| object.tag));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::head::claims::Claims;
+
+    #[test]
+    fn the_largest_floor_of_a_namespace_that_exists_is_smaller_than_that_of_a_deleted_one() {
+        let name = Name::new(&"n".repeat(128)).unwrap();
+        let mut claims = Claims::default();
+        claims.add(Epoch(1), 1, u64::MAX);
+        let largest = Floor {
+            revision: u64::MAX,
+            exists: true,
+            applied: Position { epoch: Epoch(u32::MAX), slot: Slot(u64::MAX) },
+            origin: Some(u64::MAX),
+            claim: claims.stamp(),
+            replacements: Some(u64::MAX),
+        };
+        assert!((largest.encode(&name).len() as u64) < DELETED_FLOOR_BYTES);
+        let deleted = Floor { exists: false, ..largest };
+        assert_eq!(deleted.encode(&name).len() as u64, DELETED_FLOOR_BYTES);
+        assert_eq!(Floor::decode(&deleted.encode(&name), &name), Ok(deleted));
+    }
+}
