@@ -23,6 +23,13 @@ pub const CORRECTIONS: Feature = Feature {
     summary: "Keeps out builds that would misread newer objects. This build needs it on.",
 };
 
+/// The stored forms and messages that a build with only [`CORRECTIONS`] would misread. None of
+/// them is written until this is on, so such a cluster can be upgraded one process at a time.
+pub const FORMAT_5: Feature = Feature {
+    name: "format-5",
+    summary: "Allows sponsors, and the newer forms of indexes, receipts and messages.",
+};
+
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
 
@@ -143,7 +150,7 @@ pub struct Roster {
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS];
+    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5];
 
     /// That keeps an older build's tools from rewriting the roster, and not only its members.
     fn required_features(&self) -> Vec<Feature> {
