@@ -1,6 +1,6 @@
 # What the corrections cost
 
-[The corrections](../CHANGELOG.md#corrections) that followed `2dae3d4` put right answers before speed. Two of them cost the most: by default
+[The corrections](earlier-changes.md#corrections) that followed `2dae3d4` put right answers before speed. Two of them cost the most: by default
 [every query waits for the bucket](bugs/frozen_clock.md), and [a search scores every row that matches](bugs/starting_effort.md).
 **At `2d285d2a` the nodes take 1.9 to 2.5 times the CPU, and writes over twice the time. Four nodes on one 32-core machine carry 11,000 queries a second, where they carried 32,000 or more.** Recall rose from 0.93-0.96 to 0.999.
 

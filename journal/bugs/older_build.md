@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `this_build_never_joins_a_live_older_member_and_names_it`, `this_build_takes_over_once_the_older_members_have_left_or_died`, `an_older_member_that_cannot_be_called_but_is_alive_keeps_its_cluster`, `an_older_member_that_slept_through_the_upgrade_stays_out` in `testing/simulation/tests/membership/features.rs`; `a_bucket_that_an_older_build_wrote_is_served_with_the_same_answers` in `crates/freshet/tests/cluster/older_bucket.rs`
+- **Test:** `an_older_member_that_slept_through_the_upgrade_stays_out` in `testing/simulation/tests/membership/features.rs`; `a_bucket_that_an_older_build_wrote_is_served_with_the_same_answers` in `crates/freshet/tests/cluster/older_bucket.rs`
 
 ## How it showed
 
@@ -21,6 +21,8 @@ That step cannot be undone, so a silent member is not at once taken for dead: it
 A new process that merely cannot call its peers therefore leaves a running cluster as it was.
 
 The case that first showed it now passes, with 2dae3d4 as the older build.
+
+Later the wait for older members was removed, with its three tests, since it served only old programs that were still running. The first new process now evicts them in the swap that turns the feature on. They still cannot return, which is what this bug needs.
 
 ## Cost
 
