@@ -22,6 +22,7 @@ pub fn status(error: &Error) -> u16 {
         Error::Overloaded { .. } => 429,
         Error::Damaged(_) => 500,
         Error::Unavailable(_)
+        | Error::SnapshotLost
         | Error::Unsettled(_)
         | Error::Overtaken
         | Error::Ambiguous
@@ -35,6 +36,7 @@ pub fn retry_after(error: &Error) -> Option<Duration> {
     match error {
         Error::Overloaded { retry_after, .. } => Some(*retry_after),
         Error::Unavailable(_)
+        | Error::SnapshotLost
         | Error::Unsettled(_)
         | Error::Ambiguous
         | Error::SetAside { .. }

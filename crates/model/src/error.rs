@@ -39,6 +39,9 @@ pub enum Error {
     /// The request cannot be served safely right now; sending it again is safe.
     #[error("{0}")]
     Unavailable(String),
+    /// The segments that a query was reading were collected meanwhile. It may begin again.
+    #[error("the query outlasted its snapshot")]
+    SnapshotLost,
     /// A later attempt at the same request was answered, so this one may be a late duplicate. Only
     /// the client knows whether it is, so only the client may send it again.
     #[error("a later attempt at the same request was answered; if this one is new, send it again")]

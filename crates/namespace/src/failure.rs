@@ -33,10 +33,6 @@ pub fn no_longer_owner() -> Error {
     unavailable("the namespace is changing owner")
 }
 
-/// Why a query was refused whose segments were collected while it ran. Routers know it by these words,
-/// and give the query the time to begin again.
-pub const SNAPSHOT_LOST: &str = "the query outlasted its snapshot";
-
 pub(crate) fn unsettled() -> Error {
     Error::Unsettled("the write was not confirmed, and may or may not have been applied".into())
 }

@@ -29,7 +29,7 @@ mod warming;
 
 pub use call::Call;
 pub use context::Context;
-pub use failure::{Failure, SNAPSHOT_LOST, no_longer_owner};
+pub use failure::{Failure, no_longer_owner};
 pub use feed::{Confirmation, News, Pull};
 pub use follower::{Follower, Upstream};
 pub use holds::{HOLD_TIME, Holds};

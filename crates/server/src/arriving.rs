@@ -6,15 +6,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use freshet_cluster::CallError;
+use freshet_cluster::NoRoom;
 use freshet_governor::Refusal;
 
 /// Messages of up to this size may pass the limit by half, so that large ones do not shut them out.
 const SMALL_BYTES: u64 = 1 << 20;
-
-/// A refusal travels as its reason.
-const NOT_NOW: &str = "the receiver has no memory for the message now";
-const NEVER: &str = "the message is larger than the receiver's --memory allows, in bytes: ";
 
 /// Like memory itself, these are shared by all of the process's links.
 static LIMIT_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
@@ -54,15 +50,11 @@ impl Arriving {
     }
 
     /// The whole message, or why it was discarded.
-    pub(crate) fn finish(mut self, last_frame: &[u8]) -> Result<Vec<u8>, String> {
+    pub(crate) fn finish(mut self, last_frame: &[u8]) -> Result<Vec<u8>, NoRoom> {
         let limit_bytes = LIMIT_BYTES.load(Relaxed);
         if self.is_refused {
             let is_too_large = self.size_bytes > limit_bytes;
-            return Err(if is_too_large {
-                format!("{NEVER}{limit_bytes}")
-            } else {
-                NOT_NOW.into()
-            });
+            return Err(if is_too_large { NoRoom::Ever { limit_bytes } } else { NoRoom::Now });
         }
         self.bytes.extend_from_slice(last_frame);
         Ok(std::mem::take(&mut self.bytes))
@@ -77,11 +69,10 @@ impl Drop for Arriving {
     }
 }
 
-/// The lack of memory for which a call or its reply was discarded, if that is why it failed.
-pub(crate) fn refusal_of(error: &CallError) -> Option<Refusal> {
-    let (CallError::NotDelivered(reason) | CallError::NoReply(reason)) = error;
-    match reason.split_once(NEVER) {
-        Some((_, limit)) => Some(Refusal::Never { limit_bytes: limit.parse().ok()? }),
-        None => reason.ends_with(NOT_NOW).then_some(Refusal::NotNow),
+/// What a client is told whose request or reply was discarded.
+pub(crate) fn refusal_for(no_room: NoRoom) -> Refusal {
+    match no_room {
+        NoRoom::Now => Refusal::NotNow,
+        NoRoom::Ever { limit_bytes } => Refusal::Never { limit_bytes },
     }
 }

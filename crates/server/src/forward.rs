@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{Incarnation, Member};
+use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster};
 use freshet_format::{Damaged, DecodeError, encoding};
 use freshet_model::{Error, Name};
 use freshet_namespace::Failure;
@@ -167,6 +167,20 @@ pub(crate) enum Outcome {
     Unsettled(String),
     /// Nothing was done. The router took this node for a replica, and it is none.
     NotAReplica,
+    /// The query's segments were collected while it ran, so it deserves the time to begin again.
+    SnapshotLost,
+}
+
+impl Outcome {
+    /// The nearest outcome that every member of `roster` can read.
+    pub(crate) fn readable_by(self, roster: &Roster) -> Self {
+        match self {
+            Self::SnapshotLost if !roster.all_have(FORMAT_5) => {
+                Self::Unavailable(Error::SnapshotLost.to_string())
+            }
+            outcome => outcome,
+        }
+    }
 }
 
 impl From<Error> for Outcome {
@@ -174,6 +188,7 @@ impl From<Error> for Outcome {
         match error {
             Error::Unavailable(reason) => Self::Unavailable(reason),
             Error::Unsettled(reason) => Self::Unsettled(reason),
+            Error::SnapshotLost => Self::SnapshotLost,
             error => Self::Replied(error.into()),
         }
     }

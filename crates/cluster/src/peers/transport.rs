@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Member, Secret};
 
@@ -27,6 +28,41 @@ pub enum CallError {
     /// The callee may have run it.
     #[error("the peer did not reply: {0}")]
     NoReply(String),
+    /// The callee had no memory for the call, and did not run it.
+    #[error("the peer discarded the call: {0}")]
+    CallDiscarded(NoRoom),
+    /// The callee ran it, and we had no memory for the reply.
+    #[error("the peer's reply was discarded: {0}")]
+    ReplyDiscarded(NoRoom),
+}
+
+impl CallError {
+    /// If not, the call did nothing and never will, so it may be sent again.
+    pub fn may_have_run(&self) -> bool {
+        matches!(self, Self::NoReply(_) | Self::ReplyDiscarded(_))
+    }
+
+    /// The lack of memory that ended the call, if any. Then nothing is wrong with the link or the peer.
+    pub fn no_room(&self) -> Option<NoRoom> {
+        match self {
+            Self::CallDiscarded(no_room) | Self::ReplyDiscarded(no_room) => Some(*no_room),
+            Self::NotDelivered(_) | Self::NoReply(_) => None,
+        }
+    }
+}
+
+/// Why the receiver of a message discarded it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NoRoom {
+    /// Too many others were arriving.
+    #[error("there is no memory for it now")]
+    Now,
+    /// It is too large even alone.
+    #[error("it is larger than the {limit_bytes} bytes that the receiver's --memory allows")]
+    Ever {
+        /// The largest message that the receiver takes.
+        limit_bytes: u64,
+    },
 }
 
 /// The calling side.

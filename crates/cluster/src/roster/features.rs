@@ -43,6 +43,11 @@ impl Roster {
         self.features.contains(feature.name)
     }
 
+    /// Whether a *message* may need `feature`. It outlives no member, so the feature need not be on.
+    pub fn all_have(&self, feature: Feature) -> bool {
+        self.is_on(feature) || self.members_without(feature.name).next().is_none()
+    }
+
     /// The members that keep the feature of this name from being turned on.
     pub fn members_without(&self, feature: &str) -> impl Iterator<Item = &Member> {
         let is_off = !self.features.contains(feature);

@@ -39,7 +39,7 @@ pub use self::listen::Upstream;
 use self::probe::{Probe, Prober};
 use self::rounds::{Outcome, Rounds};
 use crate::context::Context;
-use crate::failure::{Failure, SNAPSHOT_LOST};
+use crate::failure::Failure;
 use crate::feed::Applied;
 use crate::replica::{Freshness, Replica};
 use crate::state::State;
@@ -154,7 +154,7 @@ impl Follower {
         state.resume(replica.context(), replica.name(), head, (Vec::new(), &Room::default())).await
     }
 
-    /// Answers one query or several, or says with [`Failure::Elsewhere`] or [`SNAPSHOT_LOST`] that the owner must.
+    /// Answers one query or several, or says with [`Failure::Elsewhere`] or [`Error::SnapshotLost`] that the owner must.
     pub async fn query(
         &self,
         deadline: Instant,
@@ -177,11 +177,9 @@ impl Follower {
                 // Most likely our segments were collected, and a newer head names others.
                 self.knowledge.suspect_head();
                 tracing::debug!(namespace = %self.replica().name(), %error, "a follower forwards");
-                ("forwarded", Err(unavailable(SNAPSHOT_LOST).into()))
+                ("forwarded", Err(Error::SnapshotLost.into()))
             }
-            Err(Failure::Error(Error::Unavailable(ref reason))) if reason == SNAPSHOT_LOST => {
-                ("forwarded", answer)
-            }
+            Err(Failure::Error(Error::SnapshotLost)) => ("forwarded", answer),
             // The owner decides which version of a text index is built, and its build may not be ours.
             Err(Failure::Error(error @ (Error::Unavailable(_) | Error::Indexing(_)))) => {
                 tracing::debug!(namespace = %self.replica().name(), %error, "a follower forwards");

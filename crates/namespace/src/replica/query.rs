@@ -11,14 +11,13 @@ use freshet_host::{Account, Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
 use freshet_search::{Search, Snapshot, check_text_is_indexed};
-use freshet_storage::errors::unavailable;
 
 use super::Replica;
 use super::audit::{self, Served};
 use super::shared_scan::{is_worth_sharing, may_share};
 use super::summary::Summary;
 use crate::context::Context;
-use crate::failure::{Failure, SNAPSHOT_LOST};
+use crate::failure::Failure;
 use crate::loader::Loader;
 use crate::state::{Live, State};
 use freshet_storage::errors::not_found;
@@ -179,7 +178,7 @@ impl Replica {
         let deadline = deadline.max(self.context.host.now() + TIME_TO_LOOK_AGAIN);
         match freshness.read(self, deadline, |state| state.documents.clone()).await {
             Ok(current) if current.has_segments_of(snapshot) => Ok(()),
-            _ => Err(unavailable(SNAPSHOT_LOST)),
+            _ => Err(Error::SnapshotLost),
         }
     }
 }

@@ -28,7 +28,6 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Role, Standing, View};
 use freshet_host::{Instant, planted};
 use freshet_model::Name;
-use freshet_namespace::SNAPSHOT_LOST;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -265,7 +264,7 @@ impl Router {
             }
             // The owner is away, and its last writes could change this query's answer.
             Outcome::Elsewhere(_) => {}
-            Outcome::Unavailable(reason) if reason == SNAPSHOT_LOST => {}
+            Outcome::SnapshotLost => {}
             Outcome::NotAReplica => self.routes.forget(&request.name, node),
             Outcome::Unavailable(_) | Outcome::Unsettled(_) => {
                 self.peers.lock().note_no_reply(node, sent, host.now());
@@ -446,7 +445,7 @@ impl Router {
     /// so long for its last requests, and announces its exit before it drops them.
     fn is_cut_short(&self, outcome: &Outcome, node: Incarnation) -> bool {
         match outcome {
-            Outcome::Unavailable(reason) => reason == SNAPSHOT_LOST,
+            Outcome::SnapshotLost => true,
             Outcome::Unsettled(_) => self.suspects.survivors().known().contains(&node),
             _ => false,
         }

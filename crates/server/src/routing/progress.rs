@@ -126,6 +126,7 @@ impl Progress {
                 "the namespace is changing owners".into()
             }
             Outcome::Unavailable(reason) => reason,
+            Outcome::SnapshotLost => Error::SnapshotLost.to_string(),
             Outcome::NotAReplica => "the node does not have the namespace".into(),
             Outcome::Unsettled(reason) => {
                 self.unsettled = self.changes_state;

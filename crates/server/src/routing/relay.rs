@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service};
+use freshet_cluster::{Cluster, Incarnation, Role, Service};
 use freshet_host::{Host, Instant, Lane, planted, planted_cost};
 use freshet_model::Error;
 use parking_lot::Mutex;
 
 use super::peers::{Link, Peers};
-use crate::arriving::refusal_of;
+use crate::arriving::refusal_for;
 use crate::forward::{Attempt, Message, Outcome, Request, Steps, Wire};
 use crate::limits::sized;
 
@@ -95,22 +95,16 @@ impl Relay {
         };
         tracing::debug!(request = request.id, %error, "forwarding failed");
         // Nothing is wrong with the link or the peer. But a change whose reply was discarded may be applied.
-        let may_be_applied =
-            request.operation.changes_state() && matches!(error, CallError::NoReply(_));
-        if let Some(refusal) = refusal_of(&error).filter(|_| !may_be_applied) {
-            return Error::from(refusal).into();
+        let may_be_applied = request.operation.changes_state() && error.may_have_run();
+        if let Some(no_room) = error.no_room().filter(|_| !may_be_applied) {
+            return Error::from(refusal_for(no_room)).into();
         }
         self.use_link(&mut self.peers.lock(), to).is_bad = true;
         // Clients are not told the transport's reasons, which name addresses inside the cluster.
-        match error {
-            CallError::NotDelivered(_) => {
-                Outcome::Unavailable("the owner cannot be reached".into())
-            }
-            CallError::NoReply(_) if onward.is_some() && planted("silent-relay-did-nothing") => {
-                Outcome::Unavailable("the owner cannot be reached".into())
-            }
-            CallError::NoReply(_) => Outcome::Unsettled("the owner did not reply".into()),
+        if !error.may_have_run() || onward.is_some() && planted("silent-relay-did-nothing") {
+            return Outcome::Unavailable("the owner cannot be reached".into());
         }
+        Outcome::Unsettled("the owner did not reply".into())
     }
 
     /// A node to go through, if the link to `to` is bad and there is one.

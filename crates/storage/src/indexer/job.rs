@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_cluster::{FORMAT_5, Roster};
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
 use freshet_model::{Error, Name, Schema};
@@ -104,29 +105,56 @@ pub enum Inputs {
 pub struct JobReply(pub Result<Done, JobFailure>);
 
 /// Why a job failed.
+#[derive(Debug, thiserror::Error)]
+pub enum JobError {
+    /// The indexer gave it up, because it was slow and held up a purge.
+    #[error("the job gave way to a purge")]
+    GaveWay,
+    /// The indexer took it, and then died or panicked, or its link broke.
+    #[error("the indexer stopped while it had the job")]
+    Lost,
+    /// For any other reason.
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+/// What an indexer's reply says of a [`JobError`].
 #[derive(Serialize, Deserialize)]
 pub enum JobFailure {
     /// One of its inputs is missing or corrupt.
     Damaged(String),
     /// Another try may succeed.
     Other(String),
+    /// See [`JobError::GaveWay`].
+    GaveWay,
 }
 
-impl From<Error> for JobFailure {
-    fn from(error: Error) -> Self {
+impl JobFailure {
+    /// Reports `error` in a form that every member of `roster` can read.
+    pub(super) fn new(error: JobError, roster: &Roster) -> Self {
         match error {
-            Error::Damaged(reason) => Self::Damaged(reason),
+            JobError::Failed(Error::Damaged(reason)) => Self::Damaged(reason),
+            JobError::GaveWay if roster.all_have(FORMAT_5) => Self::GaveWay,
             error => Self::Other(error.to_string()),
         }
     }
 }
 
-impl From<JobFailure> for Error {
+impl From<JobFailure> for JobError {
     fn from(failure: JobFailure) -> Self {
         match failure {
-            JobFailure::Damaged(reason) => Self::Damaged(reason),
-            JobFailure::Other(reason) if reason == gave_way().to_string() => gave_way(),
-            JobFailure::Other(reason) => unavailable(reason),
+            JobFailure::Damaged(reason) => Error::Damaged(reason).into(),
+            JobFailure::Other(reason) => unavailable(reason).into(),
+            JobFailure::GaveWay => Self::GaveWay,
+        }
+    }
+}
+
+impl From<JobError> for Error {
+    fn from(error: JobError) -> Self {
+        match error {
+            JobError::Failed(error) => error,
+            JobError::GaveWay | JobError::Lost => unavailable(error),
         }
     }
 }
@@ -137,11 +165,6 @@ impl Stored for Job {
 
 impl Stored for JobReply {
     const MAGIC: [u8; 4] = *b"FRJR";
-}
-
-/// Why a job failed that an indexer gave up, because it was slow and held up a purge.
-pub fn gave_way() -> Error {
-    unavailable("the job gave way to a purge")
 }
 
 impl Job {

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Doubt};
+use freshet_cluster::Roster;
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
@@ -25,7 +26,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::errors::{damaged, missing, unavailable, unreachable, unreadable};
 use crate::indexer::job::{
-    Done, FOLD_MEMORY_PER_INPUT_BYTE, Inputs, Job, JobFailure, JobReply, Work, gave_way,
+    Done, FOLD_MEMORY_PER_INPUT_BYTE, Inputs, Job, JobError, JobFailure, JobReply, Work,
 };
 use crate::indexer::job_queue::JobQueue;
 use crate::log::read_entries;
@@ -129,29 +130,29 @@ impl Indexer {
         Self { host, bucket, memory_bytes, classes: Arc::new(classes), read_ahead }
     }
 
-    /// Answers a `Service::Job` call.
-    pub async fn handle(&self, body: Bytes) -> Bytes {
+    /// Answers a `Service::Job` call from a member of `roster`.
+    pub async fn handle(&self, body: Bytes, roster: &Roster) -> Bytes {
         let result = match envelope::decode(&body) {
-            Ok(job) => self.run_if_possible(job).await.map_err(JobFailure::from),
-            Err(error) => Err(JobFailure::Other(error.to_string())),
+            Ok(job) => self.run_if_possible(job).await,
+            Err(error) => Err(unavailable(error).into()),
         };
-        envelope::encode(&JobReply(result))
+        envelope::encode(&JobReply(result.map_err(|error| JobFailure::new(error, roster))))
     }
 
     /// Rows that cannot fit were written while the cluster had no indexer this small. Trying to fold them
     /// would kill everyone else's jobs too.
-    async fn run_if_possible(&self, job: Job) -> Result<Done, Error> {
+    async fn run_if_possible(&self, job: Job) -> Result<Done, JobError> {
         let needed_bytes = bytes_for_rows(&job.work);
         if needed_bytes > self.memory_bytes.max(MIN_MEMORY_BYTES) {
             let problem =
                 format!("the fold takes {needed_bytes} bytes, more than the indexer's --memory");
-            return Err(unavailable(problem));
+            return Err(unavailable(problem).into());
         }
         self.run(job).await
     }
 
     /// Runs `job` in its turn. A slow merge is given up if a purge is waiting for its memory.
-    pub async fn run(&self, job: Job) -> Result<Done, Error> {
+    pub async fn run(&self, job: Job) -> Result<Done, JobError> {
         // A marker that was saved before a long wait would have to be renewed before the upload.
         let turn = self.await_turn(&job.source, &job.work).await?;
         let (class, is_urgent) = (self.class_of(&job.work), self.is_urgent(&job.work));
@@ -162,8 +163,8 @@ impl Indexer {
         };
         tokio::select! {
             biased;
-            done = self.build_and_store(job, turn) => done,
-            () = wanted, if !is_urgent => Err(gave_way()),
+            done = self.build_and_store(job, turn) => Ok(done?),
+            () = wanted, if !is_urgent => Err(JobError::GaveWay),
         }
     }
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use freshet_cluster::{CallError, Role, Service};
 use freshet_format::envelope;
-use freshet_model::{Error, Name};
+use freshet_model::Name;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
-use freshet_storage::indexer::job::{Done, Job, JobReply, Work};
+use freshet_storage::indexer::job::{Done, Job, JobError, JobReply, Work};
 use freshet_storage::indexer::{Indexer, merge_limit_bytes};
 use freshet_storage::paths::Part;
 use freshet_storage::retention::marker::watch_period;
@@ -52,7 +52,7 @@ pub(crate) async fn build(
     collector: &Arc<Collector>,
     work: Work,
     run_on: RunOn<'_>,
-) -> Result<Product, Error> {
+) -> Result<Product, JobError> {
     let (built, output) = run_job(tenure, collector, &tenure.name, work, run_on).await?;
     let Some(info) = built else { return Ok(Product { segment: None, output }) };
     tenure.feed.announce(&info);
@@ -67,7 +67,7 @@ pub(crate) async fn run_job(
     source: &Name,
     work: Work,
     run_on: RunOn<'_>,
-) -> Result<(Option<SegmentInfo>, Output), Error> {
+) -> Result<(Option<SegmentInfo>, Output), JobError> {
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
     collector.ensure_marker().await?;
@@ -79,23 +79,18 @@ pub(crate) async fn run_job(
         watch_period: watch_period(context.settings.collect_within()),
     };
     let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;
-    let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));
+    let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long").into()));
     let outcome = if result.is_ok() { "done" } else { "failed" };
     metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
     let Done { segment, markers } = result?;
     output.take_over(markers);
     if segment.as_ref().is_some_and(|info| info.object != output.id()) {
-        return Err(unavailable("the indexer built another segment"));
+        return Err(unavailable("the indexer built another segment").into());
     }
     Ok((segment, output))
 }
 
-/// The indexer took the job, and then died or panicked, or its link broke.
-pub(super) fn lost_job() -> Error {
-    unavailable("the indexer stopped while it had the job")
-}
-
-async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Error> {
+async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, JobError> {
     let context = &tenure.context;
     let view = context.cluster.view();
     let indexers = view.ranked(&tenure.name, Role::Indexer);
@@ -103,21 +98,21 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Erro
     let indexer = match ((turn as usize).checked_rem(indexers.len()), run_on) {
         (Some(index), _) => &indexers[index],
         (None, RunOn::AnyOr(local)) => return local.run(job).await,
-        (None, _) => return Err(unavailable("the cluster has no indexer")),
+        (None, _) => return Err(unavailable("the cluster has no indexer").into()),
     };
     if indexer.memory_bytes.is_some_and(|it| run_on.must_be_planned_again(&job.work, it)) {
-        return Err(unavailable("a smaller indexer has joined since the job was planned"));
+        return Err(unavailable("a smaller indexer has joined since the job was planned").into());
     }
     let indexer = indexer.incarnation;
     let reply =
         context.cluster.call_by_any_way(indexer, Service::Job, envelope::encode(&job)).await;
     let reply = reply.map_err(|error| match error {
         // A process that dies breaks its links at once. One that is evicted first is only out of reach.
-        CallError::NoReply(_) if context.cluster.view().member(indexer).is_some() => lost_job(),
+        CallError::NoReply(_) if context.cluster.view().member(indexer).is_some() => JobError::Lost,
         // A copy's client may be told this, and the transport's reasons name addresses inside the cluster.
         _ => {
             tracing::debug!(%error, "a call to an indexer failed");
-            unavailable("an indexer cannot be reached")
+            unavailable("an indexer cannot be reached").into()
         }
     })?;
     let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use freshet_cluster::Role;
 use freshet_host::{Backoff, Lane};
-use freshet_model::{Error, Schema};
+use freshet_model::Schema;
 use freshet_search::{Hidden, Segment, Snapshot, Split};
-use freshet_storage::indexer::job::{self, Work};
+use freshet_storage::indexer::job::{self, JobError, Work};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::dispatch::{Product, RunOn, build};
@@ -109,7 +109,7 @@ impl Merge {
         mut self,
         tenure: &Tenure,
         collector: &Arc<Collector>,
-    ) -> Result<Vec<Product>, Error> {
+    ) -> Result<Vec<Product>, JobError> {
         let Tenure { context, name, .. } = tenure;
         let (mut needless, planned_bytes) = (None, self.planned_bytes);
         if let Some((snapshot, run)) = self.tombstones.take() {
@@ -166,7 +166,7 @@ async fn build_share(
     work: Work,
     planned_bytes: u64,
     first_turn: u64,
-) -> Result<Product, Error> {
+) -> Result<Product, JobError> {
     let attempt =
         |turn| build(tenure, collector, work.clone(), RunOn::Turn { turn, planned_bytes });
     let (last_turn, mut backoff) = (first_turn + MAX_SHARE_ATTEMPTS - 1, SHARE_BACKOFF);

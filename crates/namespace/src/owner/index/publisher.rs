@@ -18,7 +18,7 @@ use freshet_search::Snapshot;
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
 use freshet_storage::head::checkpoint::{CheckpointInfo, encode_checkpoint};
-use freshet_storage::indexer::job::{Work, gave_way, time_limit};
+use freshet_storage::indexer::job::{JobError, Work, time_limit};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use freshet_storage::receipts::Receipt;
@@ -26,7 +26,7 @@ use freshet_storage::retention::purging::{PurgeRequest, Purging};
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
 
-use super::dispatch::{Product, RunOn, build, lost_job};
+use super::dispatch::{Product, RunOn, build};
 use super::merge::{Merge, merge_limit_bytes};
 use super::policy::Shape;
 use super::publish::{Finished, Replaces, publish};
@@ -99,7 +99,7 @@ struct Running {
     times_out_at: Instant,
     /// For a merge that is not urgent: from when a purge no longer waits for it, but has it sent anew.
     gives_way_at: Option<Instant>,
-    result: MaybeDone<Task<Result<Finished, Error>>>,
+    result: MaybeDone<Task<Result<Finished, JobError>>>,
 }
 
 /// What the publisher does after a step.
@@ -303,7 +303,8 @@ impl Publisher {
             (NewJob::Checkpoint, Some(snapshot)) => self.start_checkpoint(snapshot, state.end),
             (NewJob::FinishPurge, _) => {
                 let limit = tenure.context.settings.collect_within();
-                let collect = async move { collector.collect_all().await.map(|()| Vec::new()) };
+                let collect =
+                    async move { Ok(collector.collect_all().await.map(|()| Vec::new())?) };
                 self.merges.push(self.spawn(Replaces::PurgeRequest, limit, collect, Vec::new()));
             }
             (_, None) => {}
@@ -335,7 +336,7 @@ impl Publisher {
         &self,
         replaces: Replaces,
         time_limit: Duration,
-        build: impl Future<Output = Result<Vec<Product>, Error>> + Send + 'static,
+        build: impl Future<Output = Result<Vec<Product>, JobError>> + Send + 'static,
         receipts: Vec<Receipt>,
     ) -> Running {
         let (host, collector) = (&self.tenure.context.host, self.collector.clone());
@@ -345,7 +346,7 @@ impl Publisher {
                 if receipts.is_empty() {
                     return Ok(None);
                 }
-                collector.store_receipts(receipts).await.map(Some)
+                Ok(Some(collector.store_receipts(receipts).await?))
             };
             let (products, receipts) = futures::try_join!(build, store)?;
             Ok(Finished { replaces: replaced, products, receipts })
@@ -375,12 +376,12 @@ impl Publisher {
                     if self.schedule.should_warn() {
                         tracing::warn!(namespace = %self.tenure.name, ?kind, %error, "a job failed");
                     }
-                    if let Some(kind) = kind.filter(|_| error == lost_job()) {
+                    if let Some(kind) = kind.filter(|_| matches!(error, JobError::Lost)) {
                         // One death loses all the jobs that the indexer had, and counts once.
                         lost[kind as usize] = Some(kind);
                     }
                     any_failed = true;
-                    if now >= job.times_out_at || error == gave_way() {
+                    if now >= job.times_out_at || matches!(error, JobError::GaveWay) {
                         tracing::warn!(namespace = %self.tenure.name, "a job ran out of time");
                         self.schedule.note_timeout();
                     }

@@ -10,6 +10,7 @@ use async_task::Task;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use freshet_cluster::{Callee, LastPause, Secret, Service};
+use freshet_format::encoding;
 use freshet_host::{Host, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -104,7 +105,11 @@ impl Link {
                     self.send(Kind::Declined, call, Bytes::new());
                 }
                 Kind::Call(service) => match frame.refusal {
-                    Some(reason) => self.send(Kind::Declined, call, reason.into()),
+                    Some(no_room) => {
+                        let mut body = Vec::new();
+                        encoding::write(&no_room, &[], &mut body);
+                        self.send(Kind::Declined, call, body.into());
+                    }
                     None => self.start(service, message),
                 },
                 Kind::Unknown => {
