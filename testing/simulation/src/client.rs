@@ -299,7 +299,7 @@ async fn exchange(
     let response = match timeout(patience, exchange).await {
         Ok(Ok(response)) => response,
         Ok(Err(CallError::NotDelivered(_))) => return Attempt::Refused(0),
-        Ok(Err(CallError::NoReply(_))) | Err(_) => return Attempt::Unknown,
+        Ok(Err(_)) | Err(_) => return Attempt::Unknown,
     };
     world.note(response.body());
     let reply: Value = serde_json::from_slice(response.body()).expect("every reply is JSON");

@@ -444,8 +444,8 @@ mod tests {
         let indexer = Indexer::new(store.host.clone(), bucket, 1 << 20);
         let gives_way = async |slow, next| {
             let (slow, next) = futures::join!(indexer.run(slow), indexer.run(next));
-            assert!(matches!(next.err(), Some(Error::Damaged(_))));
-            slow.err() == Some(gave_way())
+            assert!(matches!(next.err(), Some(JobError::Failed(Error::Damaged(_)))));
+            matches!(slow, Err(JobError::GaveWay))
         };
         assert!(gives_way(job(false, 1), job(true, 1)).await);
         assert!(!gives_way(job(false, 1), job(false, 1)).await);

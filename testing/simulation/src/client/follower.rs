@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_api as api;
 use freshet_host::Host;
 use freshet_model::{Error, Name};
-use freshet_namespace::{Call, Failure, SNAPSHOT_LOST};
+use freshet_namespace::{Call, Failure};
 use freshet_server::Node;
 use futures::FutureExt;
 use serde_json::Value;
@@ -71,7 +71,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
             (200, api::render_query(&outcome, options, timing))
         }
         // A router takes this to the owner too.
-        Err(Failure::Error(Error::Unavailable(reason))) if reason == SNAPSHOT_LOST => {
+        Err(Failure::Error(Error::SnapshotLost)) => {
             return Attempt::Refused(503);
         }
         Err(Failure::Error(error)) => (api::status(&error), api::render_error(&error)),
