@@ -1,9 +1,8 @@
 # A ready follower does not answer for an absent owner until a query has gone through its node
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
 - **Test:** `a_follower_answers_its_nodes_first_query_while_the_owner_is_away` in `testing/simulation/tests/scenarios/spreading.rs`
-- **Left:** A node learns which replicas a namespace has only from replies, even if it is one of them. If the owner goes away before any query for the namespace has gone through a node, queries through that node wait for the takeover, about 2 s. It costs only time. `a_follower_answers_its_nodes_first_query_while_the_owner_is_away` is expected to fail.
 
 ## How it showed
 
@@ -16,4 +15,5 @@ The router's table of routes is filled by replies alone. With no route, it asks 
 
 ## Fix
 
-None was tried. The router could start from what its own node follows, but that would change where the first query goes in every failover, and would not help a node that has no replica.
+A router that knows of no follower now asks its own node, which has the replicas in its assignment. That also covers a route that was learned before the namespace had followers.
+A node with no replica and no route still asks only the owner.

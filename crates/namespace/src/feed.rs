@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::Incarnation;
+use freshet_format::packed;
 use freshet_host::Instant;
 use freshet_model::{Error, Schema};
 use freshet_search::SegmentInfo;
@@ -58,6 +59,25 @@ pub struct Confirmation {
     /// See [`Feed::handed_over_at`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) handed_over_at: Option<Position>,
+}
+
+/// An owner's answers to a joint question, in the order asked. They are packed, since most queries on
+/// followers cause one.
+#[derive(Serialize, Deserialize)]
+pub struct Confirmations(#[serde(with = "packed")] Vec<Option<(Applied, Option<Position>)>>);
+
+impl FromIterator<Option<Confirmation>> for Confirmations {
+    fn from_iter<I: IntoIterator<Item = Option<Confirmation>>>(answers: I) -> Self {
+        let pack = |it: Confirmation| (it.applied, it.handed_over_at);
+        Self(answers.into_iter().map(|answer| answer.map(pack)).collect())
+    }
+}
+
+impl From<Confirmations> for Vec<Option<Confirmation>> {
+    fn from(Confirmations(answers): Confirmations) -> Self {
+        let unpack = |(applied, handed_over_at)| Confirmation { applied, handed_over_at };
+        answers.into_iter().map(|answer| answer.map(unpack)).collect()
+    }
 }
 
 /// A follower's request for news.

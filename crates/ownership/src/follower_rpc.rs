@@ -13,6 +13,8 @@ use freshet_namespace::{
     Confirmation, Failure, Follower, News, Pull, Replica, Upstream, no_longer_owner,
 };
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
@@ -20,6 +22,8 @@ use crate::registry::intent::Intent;
 
 /// The follower gives up sooner, and hangs up.
 const CONFIRM_LIMIT: Duration = Duration::from_secs(5);
+/// The answers to a joint question share a proof, so they are ready together unless one waits for the bucket.
+const MAX_WAIT_FOR_OTHERS: Duration = Duration::from_millis(5);
 
 /// A namespace that this node follows.
 #[derive(Clone)]
@@ -43,11 +47,11 @@ impl Following {
 }
 
 pub(crate) fn start_follower(registry: &Arc<Registry>, name: Name, owner: Incarnation) -> Follower {
-    Follower::start(Replica::new(registry.context.clone(), name), owner, upstream(registry))
+    Follower::start(Replica::new(registry.context.clone(), name), owner, &registry.followers)
 }
 
-pub(crate) fn upstream(registry: &Arc<Registry>) -> Arc<dyn Upstream> {
-    Arc::new(Peers(Arc::downgrade(registry)))
+pub(crate) fn upstream(registry: Weak<Registry>) -> Arc<dyn Upstream> {
+    Arc::new(Peers(registry))
 }
 
 /// The owner's answer to a question, which counts as use of the namespace. A claimant serves only
@@ -73,6 +77,31 @@ pub(crate) async fn confirm(
     }
 }
 
+/// The owner's answers to a joint question. It opens no namespace.
+pub(crate) async fn confirm_all(registry: &Registry, names: &[Name], trusts_clocks: bool) -> Reply {
+    let host = &registry.context.host;
+    let deadline = host.now() + CONFIRM_LIMIT;
+    let confirm = |place: usize| async move {
+        let owned = registry.serving(&names[place])?;
+        if !trusts_clocks {
+            registry.prove_without_lease(&names[place], deadline).await.ok()?;
+        }
+        Some((place, owned.for_request().confirm(deadline).await.ok()?))
+    };
+    let mut pending = FuturesUnordered::from_iter((0..names.len()).map(confirm));
+    let (mut answers, mut limit) = (vec![None; names.len()], None);
+    while let Some(answer) = match limit {
+        None => pending.next().await,
+        Some(limit) => host.until(limit, pending.next()).map(Result::unwrap_or_default).await,
+    } {
+        if let Some((place, confirmation)) = answer {
+            answers[place] = Some(confirmation);
+            limit.get_or_insert_with(|| host.now() + MAX_WAIT_FOR_OTHERS);
+        }
+    }
+    Reply::ConfirmedAll(answers.into_iter().collect())
+}
+
 /// The owner's answer to a pull. Listening alone keeps no namespace open.
 pub(crate) async fn feed(registry: &Registry, name: &Name, pull: Pull) -> Result<Reply, Error> {
     let owned = registry.serving(name).ok_or_else(no_longer_owner)?;
@@ -96,6 +125,21 @@ impl Upstream for Peers {
             let here = |may_claim| confirm(&registry, name, may_claim, trusts_clocks);
             match peer::ask_owner(&registry.context, name, guess, question, here).await? {
                 (owner, Reply::Confirmed(confirmation)) => Ok((owner, confirmation)),
+                _ => Err(no_longer_owner()),
+            }
+        })
+    }
+
+    fn ask_jointly(
+        &self,
+        owner: Incarnation,
+        names: Vec<Name>,
+    ) -> BoxFuture<'_, Result<Vec<Option<Confirmation>>, Error>> {
+        Box::pin(async move {
+            let context = self.0.upgrade().ok_or_else(no_longer_owner)?.context.clone();
+            let trusts_clocks = context.cluster.has_lease();
+            match peer::ask(&context, owner, Message::ConfirmAll { names, trusts_clocks }).await? {
+                Reply::ConfirmedAll(answers) => Ok(answers.into()),
                 _ => Err(no_longer_owner()),
             }
         })

@@ -82,7 +82,8 @@ impl Namespaces {
         settings: Settings,
     ) -> Self {
         let local_indexer = Indexer::new(host.clone(), bucket.clone(), LOCAL_JOB_BYTES);
-        let registry = Registry::new(Context::new(host.clone(), bucket, cache, cluster, settings));
+        let context = Context::new(host.clone(), bucket, cache, cluster, settings);
+        let registry = Registry::new(context, follower_rpc::upstream);
         let sweeper = Sweeper::new(registry.clone());
         host.detach(controller::run(registry.clone()));
         host.detach(freshet_namespace::audit_cache(registry.context.clone()));
@@ -447,6 +448,9 @@ impl Namespaces {
             Message::Accept(name, saved) => handover::accept(registry, &name, saved).await?,
             Message::Confirm { name, may_claim, trusts_clocks } => {
                 return Ok(follower_rpc::confirm(registry, &name, may_claim, trusts_clocks).await);
+            }
+            Message::ConfirmAll { names, trusts_clocks } => {
+                return Ok(follower_rpc::confirm_all(registry, &names, trusts_clocks).await);
             }
             Message::Measure => return larger_node::measure(registry),
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,

@@ -6,7 +6,9 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Service, Standing};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Asker, Confirmation, Context, Description, News, Pull, no_longer_owner};
+use freshet_namespace::{
+    Asker, Confirmation, Confirmations, Context, Description, News, Pull, no_longer_owner,
+};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
@@ -49,6 +51,8 @@ pub(crate) enum Message {
     Place(Orders),
     /// Say how much memory you have, if you would open a namespace now.
     Measure,
+    /// As `Confirm`, for those of these namespaces that you can answer for without delay.
+    ConfirmAll { names: Vec<Name>, trusts_clocks: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +71,7 @@ pub(crate) enum Reply {
     Damaged(String),
     /// The bytes that the node has for requests.
     Memory(u64),
+    ConfirmedAll(Confirmations),
 }
 
 /// Everything that a successor needs to load the final state.
@@ -109,7 +114,7 @@ pub enum Subject {
 pub fn subject(body: &[u8]) -> Subject {
     match envelope::decode(body) {
         Ok(Message::Prepare(..)) => Subject::Preparation,
-        Ok(Message::Confirm { .. }) => Subject::Question,
+        Ok(Message::Confirm { .. } | Message::ConfirmAll { .. }) => Subject::Question,
         Ok(Message::Pull(..)) => Subject::Feed,
         _ => Subject::Other,
     }

@@ -21,7 +21,7 @@ use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
-use crate::feed::Applied;
+use crate::feed::{Applied, Confirmation};
 use crate::replica::{Committed, Replica};
 use crate::state::schema_backlog_bytes;
 use crate::warming::{audit_interval, load_built};
@@ -106,6 +106,14 @@ impl Knowledge {
             }
             is_news
         });
+    }
+
+    /// Takes in what `owner` has answered to a question, and gives its position.
+    pub fn hear_answer(&self, owner: Incarnation, answer: Confirmation) -> Applied {
+        self.hear_of_handover(answer.handed_over_at);
+        self.hear_of_owner(answer.applied.end.epoch, Some(owner));
+        self.hear_applied(answer.applied);
+        answer.applied
     }
 
     pub fn hear_applied(&self, applied: Applied) {

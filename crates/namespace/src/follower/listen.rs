@@ -1,6 +1,6 @@
-//! A follower's two conversations with the owner: reading its feed, and asking it questions.
+//! Reading the owner's feed.
 //!
-//! Only an answer to a question is given under the owner's lease, so only that shows freshness.
+//! Only an answer to a question is given with the owner's proof, so only that shows freshness.
 //! The feed merely lets the follower be caught up by the time the answer comes.
 
 use std::sync::Arc;
@@ -17,17 +17,12 @@ use freshet_storage::position::Position;
 use futures::future::{BoxFuture, join_all};
 
 use super::knowledge::Knowledge;
-use super::rounds::{Pace, Rounds};
-use crate::feed::{Applied, Confirmation, Cursor, Item, MAX_PULL_WAIT, News, Pull};
+use crate::feed::{Confirmation, Cursor, Item, MAX_PULL_WAIT, News, Pull};
 use crate::replica::Committed;
 use crate::state::TailEntry;
 
 /// Long enough to send a full feed.
 const PULL_LIMIT: Duration = MAX_PULL_WAIT.saturating_mul(6);
-/// A question to an owner that is paused gives its place up after this long.
-const QUESTION_LIMIT: Duration = Duration::from_secs(1);
-/// Questions overlap only when they are slow, as they all are without a lease.
-const QUESTION_PACE: Pace = Pace { spacing: Duration::from_millis(10), max_in_flight: 32 };
 /// While there is no owner to listen to, the head is read this often.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 
@@ -41,6 +36,13 @@ pub trait Upstream: Send + Sync + 'static {
         guess: Option<Incarnation>,
     ) -> BoxFuture<'a, Result<(Incarnation, Confirmation), Error>>;
 
+    /// Has `owner` confirm each of `names` that it can without delay.
+    fn ask_jointly(
+        &self,
+        owner: Incarnation,
+        names: Vec<Name>,
+    ) -> BoxFuture<'_, Result<Vec<Option<Confirmation>>, Error>>;
+
     /// Has `owner` answer a [pull](crate::Owner::pull).
     fn pull<'a>(
         &'a self,
@@ -48,26 +50,6 @@ pub trait Upstream: Send + Sync + 'static {
         owner: Incarnation,
         pull: Pull,
     ) -> BoxFuture<'a, Result<News, Error>>;
-}
-
-/// Asks one question after another, for as long as queries wait for one.
-pub(super) async fn ask_questions(
-    knowledge: Arc<Knowledge>,
-    upstream: Arc<dyn Upstream>,
-    questions: Arc<Rounds<Applied>>,
-) {
-    let (host, name) = (&knowledge.replica.context().host, knowledge.replica.name());
-    let ask = || async {
-        metrics::counter!("freshet_follower_questions_total").increment(1);
-        let answer = host.timeout(QUESTION_LIMIT, upstream.ask(name, knowledge.owner())).await;
-        let (owner, Confirmation { applied, handed_over_at }) =
-            answer.map_err(|_| unavailable("the owner did not answer"))??;
-        knowledge.hear_of_handover(handed_over_at);
-        knowledge.hear_of_owner(applied.end.epoch, Some(owner));
-        knowledge.hear_applied(applied);
-        Ok(applied)
-    };
-    questions.run(QUESTION_PACE, ask).await;
 }
 
 /// Reads the feed of one owner after another. In between, it looks for the next in the head.

@@ -6,21 +6,24 @@
 //!
 //! A confirmed state may be stale. Each query therefore needs one of two proofs, begun after it came:
 //!
-//! - Usually the follower *asks* the owner how far it has applied, and catches up to there.
-//! - If the owner is slow or gone, it [probes](probe) the bucket for the entries in doubt, and
-//!   answers if [none of them matters](doubt).
+//! - Usually the follower [asks](questions) the owner how far it has applied, and catches up to there.
+//! - If the owner is silent or gone, it [probes](probe) the bucket for the entries in doubt, within
+//!   its node's [budget], and answers if [none of them matters](doubt).
 //!
 //! If neither works, the query goes to the owner. No write ever waits for a follower.
 //! `model/replicas.pml` checks these rules. Change them only together with it.
 
+mod budget;
 mod catch_up;
 mod doubt;
 mod knowledge;
 mod listen;
 mod lookahead;
 mod probe;
+mod questions;
 mod rounds;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,36 +35,57 @@ use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
 use freshet_storage::log::Room;
 use freshet_storage::position::Position;
+use futures::FutureExt;
 use parking_lot::Mutex;
 
+use self::budget::ProbeBudget;
 use self::knowledge::Knowledge;
 pub use self::listen::Upstream;
 use self::probe::{Probe, Prober};
-use self::rounds::{Outcome, Rounds};
+use self::questions::{JointQuestions, Questions};
+use self::rounds::Rounds;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::feed::Applied;
 use crate::replica::{Freshness, Replica};
 use crate::state::State;
 
-/// A question that takes longer than this has the bucket probed as well. It is far more than a
+/// If the owner answers no question for this long, the bucket is probed as well. It is far more than a
 /// round trip between peers, and far less than one to the bucket.
 const PROBE_AFTER: Duration = Duration::from_millis(40);
 /// Without a lease, the owner reads the bucket before each answer.
 const PROBE_AFTER_WITHOUT_LEASE: Duration = Duration::from_millis(300);
+/// A query that waits for a probe repeats a failed question this often, in case there is a new owner.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// If the owner has answered and we cannot catch up in this time, it had better answer the query.
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_millis(50);
 
 /// A follower that lacks more of the newest head's segments than a fold or two is not warm.
 const MAX_LACKING_BYTES: u64 = 32 << 20;
 
+/// What all of a node's followers share.
+pub struct Followers {
+    upstream: Arc<dyn Upstream>,
+    joint_questions: Arc<JointQuestions>,
+    probe_budget: Arc<ProbeBudget>,
+}
+
+impl Followers {
+    /// For a node that follows nothing yet.
+    pub fn new(context: &Context, upstream: Arc<dyn Upstream>) -> Self {
+        let probe_budget =
+            Arc::new(ProbeBudget::new(context.host.clone(), context.settings.search_threads));
+        Self { upstream, joint_questions: Arc::default(), probe_budget }
+    }
+}
+
 /// This node's following of one namespace. Dropping it stops its tasks.
 pub struct Follower {
     knowledge: Arc<Knowledge>,
-    questions: Arc<Rounds<Applied>>,
+    questions: Questions,
     probes: Arc<Rounds<Arc<Probe>>>,
     last_probed: Mutex<Instant>,
-    _tasks: [Task<()>; 5],
+    _tasks: [Task<()>; 4],
 }
 
 /// Why a query may be answered.
@@ -72,30 +96,32 @@ enum Proof {
 
 impl Follower {
     /// Starts loading `replica`, which holds nothing, and listening to `owner` and its successors.
-    pub fn start(replica: Replica, owner: Incarnation, upstream: Arc<dyn Upstream>) -> Self {
-        Self::run(Knowledge::new(replica, owner), upstream)
+    pub fn start(replica: Replica, owner: Incarnation, followers: &Followers) -> Self {
+        Self::run(Knowledge::new(replica, owner), followers)
     }
 
     /// Carries on from the last state of an owner that has handed the namespace over with `head`.
-    pub fn after_handover(replica: Replica, head: Head, upstream: Arc<dyn Upstream>) -> Self {
+    pub fn after_handover(replica: Replica, head: Head, followers: &Followers) -> Self {
         let end_of_log = replica.read(State::end).expect("it has the owner's last state");
         let knowledge = Knowledge::new(replica, head.owner.expect("it names the successor"));
         knowledge.hear_of_handover(Some(end_of_log));
         knowledge.hear_head(Arc::new(head));
         knowledge.note_caught_up();
-        Self::run(knowledge, upstream)
+        Self::run(knowledge, followers)
     }
 
-    fn run(knowledge: Knowledge, upstream: Arc<dyn Upstream>) -> Self {
+    fn run(knowledge: Knowledge, followers: &Followers) -> Self {
         let host = knowledge.replica.context().host.clone();
         let knowledge = Arc::new(knowledge);
-        let (questions, probes) = (Rounds::new(host.clone()), Rounds::new(host.clone()));
+        let Followers { upstream, joint_questions, probe_budget } = followers;
+        let questions =
+            Questions::start(knowledge.clone(), upstream.clone(), joint_questions.clone());
+        let probes = Rounds::new(host.clone());
         let tasks = [
             host.spawn(listen::read_feed(knowledge.clone(), upstream.clone())),
-            host.spawn(listen::ask_questions(knowledge.clone(), upstream, questions.clone())),
             host.spawn(catch_up::follow_log(knowledge.clone())),
             host.spawn(catch_up::follow_heads(knowledge.clone())),
-            host.spawn(Prober::new(knowledge.clone()).run(probes.clone())),
+            host.spawn(Prober::new(knowledge.clone()).run(probes.clone(), probe_budget.clone())),
         ];
         Self { knowledge, questions, probes, last_probed: Mutex::default(), _tasks: tasks }
     }
@@ -192,47 +218,55 @@ impl Follower {
         answer
     }
 
-    /// Asks the owner, and if that takes long or fails, probes the bucket too.
+    /// Asks the owner, and if that fails or the owner is silent, probes the bucket too.
     async fn prove(&self, deadline: Instant) -> Result<Proof, Error> {
-        let cluster = &self.replica().context().cluster;
+        let Context { host, cluster, .. } = &**self.replica().context();
         if !self.replica().is_serving() {
             return Err(unavailable("the follower is still loading"));
         }
-        let mut question = match self.questions.under_way() {
-            Some(earlier) if planted("earlier-confirmation") => earlier,
-            _ => self.questions.join(),
+        let mut question = pin!(self.questions.ask());
+        let has_failed = tokio::select! {
+            biased;
+            answer = &mut question => match answer {
+                Ok(applied) => return Ok(Proof::Confirmed(applied)),
+                Err(_) => true,
+            },
+            () = self.await_silence(deadline) => false,
         };
-        if let Some(applied) = self.await_answer(&mut question, deadline).await {
-            return Ok(Proof::Confirmed(applied));
-        }
         cluster.check_no_outage()?;
-        let either = Box::pin(async {
+        let keep_asking = async {
+            let mut answer = if has_failed { None } else { question.await.ok() };
+            loop {
+                if let Some(applied) = answer {
+                    return applied;
+                }
+                host.sleep(ASK_AGAIN_AFTER).await;
+                answer = self.questions.ask().await.ok();
+            }
+        };
+        let either = async {
             tokio::select! {
                 biased;
-                Ok(applied) = &mut question => Ok(Proof::Confirmed(applied)),
+                applied = keep_asking => Ok(Proof::Confirmed(applied)),
                 probe = self.probes.join() => probe.map(Proof::Probed),
             }
-        });
+        };
         let timed_out = || Err(unavailable("neither the owner nor the bucket answered"));
-        Box::pin(cluster.wait_for_bucket(deadline, either)).await.unwrap_or_else(timed_out)
+        Box::pin(cluster.wait_for_bucket(deadline, either.boxed())).await.unwrap_or_else(timed_out)
     }
 
-    /// Waits for `question` until it is time to probe. While the owner answers nobody, the time that
-    /// earlier queries have waited counts too.
-    async fn await_answer(
-        &self,
-        question: &mut Outcome<Applied>,
-        deadline: Instant,
-    ) -> Option<Applied> {
+    /// Ends when the owner has been silent for so long that it is time to probe.
+    async fn await_silence(&self, deadline: Instant) {
         let Context { host, cluster, .. } = &**self.replica().context();
         let patience = if cluster.has_lease() { PROBE_AFTER } else { PROBE_AFTER_WITHOUT_LEASE };
-        let (arrived, silent_since) = (host.now(), self.questions.unanswered_since());
-        let limit = |since: Instant| deadline.min(since + patience);
-        let mut answer = host.until(limit(silent_since.unwrap_or(arrived)), &mut *question).await;
-        if answer.is_err() && self.questions.unanswered_since() != silent_since {
-            answer = host.until(limit(arrived), question).await;
+        let arrived = host.now();
+        loop {
+            let limit = deadline.min(self.questions.silent_since(arrived) + patience);
+            if limit <= host.now() {
+                return;
+            }
+            host.sleep_until(limit).await;
         }
-        answer.ok()?.ok()
     }
 }
 

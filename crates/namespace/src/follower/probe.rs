@@ -32,6 +32,7 @@ use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::budget::ProbeBudget;
 use super::knowledge::Knowledge;
 use super::lookahead::Lookahead;
 use super::rounds::{Pace, Rounds};
@@ -109,8 +110,8 @@ impl Prober {
         Self { knowledge, furthest: Mutex::default(), lookahead: Lookahead::default() }
     }
 
-    pub async fn run(self, rounds: Arc<Rounds<Arc<Probe>>>) {
-        futures::join!(rounds.run(PACE, || self.probe()), self.forget_confirmed());
+    pub async fn run(self, rounds: Arc<Rounds<Arc<Probe>>>, budget: Arc<ProbeBudget>) {
+        futures::join!(rounds.run(PACE, Some(&budget), |()| self.probe()), self.forget_confirmed());
     }
 
     /// Lets go of entries as the replica passes them, since there may never be another probe.

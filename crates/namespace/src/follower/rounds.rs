@@ -17,19 +17,22 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use super::budget::ProbeBudget;
+
 type Sender<T> = oneshot::Sender<Result<T, Error>>;
 
-/// The queries that wait for the next round.
-pub(super) struct Rounds<T> {
+/// The queries that wait for the next round, and the batch `B` in which they say what they need of it.
+pub(super) struct Rounds<T, B = ()> {
     host: Host,
-    progress: Mutex<Progress<T>>,
+    progress: Mutex<Progress<T, B>>,
     is_wanted: Notify,
 }
 
-struct Progress<T> {
-    next: Option<(Sender<T>, Outcome<T>)>,
+struct Progress<T, B> {
+    next: Option<(Sender<T>, Outcome<T>, B)>,
     under_way: Option<Outcome<T>>,
     unanswered_since: Option<Instant>,
+    last_answered: Instant,
 }
 
 /// What a round comes to. It may be awaited again after it is ready.
@@ -56,20 +59,27 @@ pub(super) struct Pace {
     pub max_in_flight: usize,
 }
 
-impl<T: Clone> Rounds<T> {
+impl<T: Clone, B: Default> Rounds<T, B> {
     pub fn new(host: Host) -> Arc<Self> {
-        let progress = Mutex::new(Progress { next: None, under_way: None, unanswered_since: None });
+        let (next, under_way, unanswered_since, last_answered) = Default::default();
+        let progress = Mutex::new(Progress { next, under_way, unanswered_since, last_answered });
         Arc::new(Self { host, progress, is_wanted: Notify::new() })
     }
 
     /// The outcome of a round that begins after this call.
     pub fn join(&self) -> Outcome<T> {
+        self.join_with(|_| ())
+    }
+
+    /// The same, for a query that has something to `add` to that round's batch.
+    pub fn join_with(&self, add: impl FnOnce(&mut B)) -> Outcome<T> {
         let mut progress = self.progress.lock();
-        let (_, outcome) = progress.next.get_or_insert_with(|| {
+        let (_, outcome, batch) = progress.next.get_or_insert_with(|| {
             self.is_wanted.notify_one();
             let (sender, receiver) = oneshot::channel();
-            (sender, Outcome(receiver.shared()))
+            (sender, Outcome(receiver.shared()), B::default())
         });
+        add(batch);
         outcome.clone()
     }
 
@@ -78,26 +88,30 @@ impl<T: Clone> Rounds<T> {
         self.progress.lock().under_way.clone()
     }
 
-    /// When the first round since the last success began.
-    pub fn unanswered_since(&self) -> Option<Instant> {
-        self.progress.lock().unanswered_since
+    /// Since when rounds have gone unanswered, for a query that `arrived` then. The time that earlier
+    /// queries have waited counts too, and any success starts it afresh.
+    pub fn silent_since(&self, arrived: Instant) -> Instant {
+        let progress = self.progress.lock();
+        progress.unanswered_since.unwrap_or(arrived.max(progress.last_answered))
     }
 
-    /// Does `work` for each round, for ever.
+    /// What these rounds are for was found out, by one of them or in another way.
+    pub fn note_answer(&self) {
+        let mut progress = self.progress.lock();
+        (progress.unanswered_since, progress.last_answered) = (None, self.host.now());
+    }
+
+    /// Does `work` for each round, for ever. While one waits for its turn in a `budget`, more may join it.
     pub async fn run<F: Future<Output = Result<T, Error>>>(
         &self,
         pace: Pace,
-        work: impl Fn() -> F,
+        budget: Option<&ProbeBudget>,
+        work: impl Fn(B) -> F,
     ) {
         let (host, work) = (&self.host, &work);
         let (mut running, mut next_start) = (FuturesUnordered::new(), host.now());
         loop {
-            let next = async {
-                if host.now() < next_start {
-                    host.sleep_until(next_start).await;
-                }
-                self.begin().await
-            };
+            let next = self.await_next(next_start, budget);
             tokio::select! {
                 biased;
                 Some(has_succeeded) = running.next() => {
@@ -105,33 +119,58 @@ impl<T: Clone> Rounds<T> {
                         next_start = host.now();
                     }
                 }
-                sender = next, if running.len() < pace.max_in_flight => {
+                () = next, if running.len() < pace.max_in_flight => {
                     next_start = host.now() + pace.spacing;
-                    running.push(async move { self.finish(sender, work().await) });
+                    let (sender, batch) = self.begin();
+                    running.push(async move { self.finish(sender, work(batch).await) });
                 }
             }
         }
     }
 
-    /// Waits until a query has joined, and closes the round. Only then may its work start.
-    async fn begin(&self) -> Sender<T> {
+    /// Ends once a query is waiting for the next round, and that may begin.
+    async fn await_next(&self, not_before: Instant, budget: Option<&ProbeBudget>) {
         loop {
-            self.is_wanted.notified().await;
-            let mut progress = self.progress.lock();
-            if let Some((sender, outcome)) = progress.next.take() {
-                progress.under_way = Some(outcome);
-                progress.unanswered_since.get_or_insert(self.host.now());
-                return sender;
+            while !self.is_awaited() {
+                self.is_wanted.notified().await;
+            }
+            // Most rounds end before the next is wanted, and so set no timer.
+            if self.host.now() < not_before {
+                self.host.sleep_until(not_before).await;
+            }
+            let may_begin = match budget {
+                Some(budget) => budget.await_turn(|| self.is_awaited()).await,
+                None => self.is_awaited(),
+            };
+            if may_begin {
+                return;
             }
         }
     }
 
+    /// Queries that have gone since they joined the next round no longer need it.
+    fn is_awaited(&self) -> bool {
+        let next = &mut self.progress.lock().next;
+        next.take_if(|(_, outcome, _)| outcome.0.strong_count() <= Some(1));
+        next.is_some()
+    }
+
+    /// Closes the next round. Only then may its work start.
+    fn begin(&self) -> (Sender<T>, B) {
+        let mut progress = self.progress.lock();
+        let (sender, outcome, batch) = progress.next.take().expect("a query has joined");
+        progress.under_way = Some(outcome);
+        progress.unanswered_since.get_or_insert(self.host.now());
+        (sender, batch)
+    }
+
     /// True if the round has succeeded.
     fn finish(&self, sender: Sender<T>, result: Result<T, Error>) -> bool {
-        let (mut progress, has_succeeded) = (self.progress.lock(), result.is_ok());
-        progress.under_way = None;
-        progress.unanswered_since.take_if(|_| has_succeeded);
-        drop(progress);
+        let has_succeeded = result.is_ok();
+        self.progress.lock().under_way = None;
+        if has_succeeded {
+            self.note_answer();
+        }
         let _ = sender.send(result);
         has_succeeded
     }
@@ -143,12 +182,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_round_serves_all_who_came_before_it_began_and_nobody_who_came_after() {
-        let rounds = Rounds::new(Host::virtual_time(0));
+        let rounds = Rounds::<_>::new(Host::virtual_time(0));
         let (first, second) = (rounds.join(), rounds.join());
-        let round = rounds.begin().await;
+        let round = rounds.begin().0;
         let late = rounds.join();
         rounds.finish(round, Ok(1));
-        rounds.finish(rounds.begin().await, Ok(2));
+        rounds.finish(rounds.begin().0, Ok(2));
         assert_eq!([first.await, second.await, late.await], [Ok(1), Ok(1), Ok(2)]);
     }
 }

@@ -19,7 +19,6 @@ use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::log::seal;
 
-use crate::follower_rpc::upstream;
 use crate::peer::{self, Message, Prepare, Reply};
 use crate::placement::{Assignment, Duty, ReplicaSet};
 use crate::registry::intent::Intent;
@@ -66,7 +65,7 @@ pub(crate) async fn hand_over(
     let _ = host.timeout(PAUSE_LIMIT, tell_successor(context, name, successor, &saved)).await;
     if stays && owner.tenure().ending().is_none() {
         let replica = Replica::new(context.clone(), name.clone()).with_state(last_state);
-        let follow = || Follower::after_handover(replica, saved.head, upstream(registry));
+        let follow = || Follower::after_handover(replica, saved.head, &registry.followers);
         registry.followed.write().insert(name, Some((inheritance, host.now())), follow);
     }
     owner.tenure().end(Ending::HandedTo(successor));

@@ -12,15 +12,17 @@ pub(crate) mod successors;
 pub(crate) mod sweep_order;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
-use freshet_namespace::{Context, Ending, Failure, Follower, Owner, Replica, no_longer_owner};
+use freshet_namespace::{
+    Context, Ending, Failure, Follower, Followers, Owner, Replica, Upstream, no_longer_owner,
+};
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::lineage::current_head::{
@@ -83,6 +85,7 @@ pub(crate) struct Registry {
     held: RwLock<BTreeMap<Name, Held>>,
     /// Its lock may be held while that of `held` is taken, and never the other way round.
     pub followed: RwLock<Followed>,
+    pub followers: Followers,
     is_stopping: AtomicBool,
     /// The cores that all the replicas here keep busy.
     pub busy_cores: Mutex<f64>,
@@ -95,8 +98,9 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
-    pub fn new(context: Context) -> Arc<Self> {
-        Arc::new(Self {
+    pub fn new(context: Context, upstream: fn(Weak<Self>) -> Arc<dyn Upstream>) -> Arc<Self> {
+        Arc::new_cyclic(|registry| Self {
+            followers: Followers::new(&context, upstream(registry.clone())),
             context: Arc::new(context),
             held: RwLock::default(),
             followed: RwLock::default(),

@@ -113,7 +113,10 @@ impl Router {
             {
                 return progress.give_up(error.to_string());
             }
-            let route = self.routes.get(&request.name);
+            let mut route = self.routes.get(&request.name);
+            if may_spread && route.as_ref().is_none_or(|it| it.set.followers.is_empty()) {
+                route = self.learn_from_own_follower(&request.name).or(route);
+            }
             // Only once, since a follower that could not answer has already waited for its proof.
             if let Some(route) =
                 route.as_ref().filter(|it| may_spread && !it.set.followers.is_empty())
@@ -147,6 +150,14 @@ impl Router {
             note(&self.refusals, request.tenant, &request.name, host.now());
         }
         reply
+    }
+
+    /// A node that follows `name` knows its replicas before any reply has named them.
+    fn learn_from_own_follower(&self, name: &Name) -> Option<Arc<Route>> {
+        let namespaces = &self.owner.namespaces;
+        let set = namespaces.is_ready_follower(name).then(|| namespaces.replica_set(name))??;
+        self.routes.learn(name, (*set).clone());
+        self.routes.get(name)
     }
 
     /// The node that we were `told` of, or else the `remembered` one, while that is a member. Otherwise

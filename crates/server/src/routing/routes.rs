@@ -1,6 +1,6 @@
 //! Which nodes answer for each recently used namespace. A lone owner is a set of one.
 //!
-//! It is all learned from replies, and is only ever a hint: a wrong one costs a redirection.
+//! It is learned from replies and from this node's own followers, and is only ever a hint: a wrong one costs a redirection.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

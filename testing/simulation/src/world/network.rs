@@ -68,6 +68,10 @@ pub struct Network {
     broken_links: Mutex<Vec<(usize, usize)>>,
     /// The processes that can exchange only small packets with their peers.
     black_holes: Mutex<Vec<usize>>,
+    /// How much later than usual each follower gets the answers to its questions.
+    answer_delays: Mutex<BTreeMap<usize, Duration>>,
+    /// The questions that each follower has sent.
+    questions: Mutex<BTreeMap<usize, usize>>,
     /// The last call that had a successor prepare for a handover.
     last_preparation: Mutex<Option<(Member, Secret, Bytes)>>,
 }
@@ -97,7 +101,21 @@ impl Drop for BrokenLink {
     }
 }
 
+/// Keeps the answers to one follower's questions late.
+pub struct LateAnswers(Arc<World>, usize);
+
+impl Drop for LateAnswers {
+    fn drop(&mut self) {
+        self.0.network.answer_delays.lock().remove(&self.1);
+    }
+}
+
 impl Network {
+    /// How many questions the process at `follower` has sent since this was last asked.
+    pub fn take_questions(&self, follower: usize) -> usize {
+        self.questions.lock().remove(&follower).unwrap_or(0)
+    }
+
     /// Hands calls for `address` to `callee`, on its host.
     pub fn listen(&self, address: usize, host: Host, callee: Arc<dyn Callee>) {
         self.listeners.lock().insert(address, (host, callee));
@@ -171,6 +189,12 @@ impl World {
     pub fn break_link(self: &Arc<Self>, from: usize, to: usize) -> BrokenLink {
         self.network.broken_links.lock().push((from, to));
         BrokenLink(self.clone(), (from, to))
+    }
+
+    /// Has every answer to a question of `follower` come late, as those of overloaded owners do.
+    pub fn delay_answers(self: &Arc<Self>, follower: usize, delay: Duration) -> LateAnswers {
+        self.network.answer_delays.lock().insert(follower, delay);
+        LateAnswers(self.clone(), follower)
     }
 
     /// How the process at `address` calls its peers, whose addresses are numbers too.
@@ -264,6 +288,9 @@ impl Dialer {
             },
             Service::Job => Step::Job,
         };
+        if step == Step::Question {
+            self.pass_question(phase).await;
+        }
         let passage = Passage {
             sender: self.address,
             step,
@@ -273,6 +300,16 @@ impl Dialer {
         };
         let passed = self.world.pass(&passage, phase).await;
         if passed { Ok(()) } else { Err(CallError::NoReply("connection reset".into())) }
+    }
+
+    async fn pass_question(&self, phase: Phase) {
+        let network = &self.world.network;
+        let delay = network.answer_delays.lock().get(&self.address).copied();
+        match (phase, delay) {
+            (Phase::Before, _) => *network.questions.lock().entry(self.address).or_default() += 1,
+            (Phase::After, Some(delay)) => sleep(delay).await,
+            (Phase::After, None) => {}
+        }
     }
 
     fn extra_job_time(&self, body: &[u8]) -> Duration {

@@ -16,6 +16,7 @@ mod followers;
 mod given_up;
 mod health;
 mod keys;
+mod late_owners;
 mod links;
 mod long_queries;
 
