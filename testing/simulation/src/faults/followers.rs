@@ -61,6 +61,8 @@ impl Strike {
         let dice = &self.world().dice;
         let steps = dice.pick(&[&[Step::Question, Step::Feed][..], &[Step::Feed]]).to_vec();
         let _deaf = self.block(steps, dice.chance(0.5));
+        // Any questions that get through overlap, and each holds many namespaces and queries.
+        let _late = self.world().delay_answers(self.victim, dice.millis(0..=200));
         for _ in 0..dice.within(0..=2) {
             let _slow = self.block(vec![Step::LogRead], false);
             self.linger().await;

@@ -62,7 +62,6 @@ fn followers_answer_for_as_long_as_a_takeover_lasts() {
 }
 
 #[test]
-#[should_panic(expected = "known bug follower_unaware_of_itself")]
 fn a_follower_answers_its_nodes_first_query_while_the_owner_is_away() {
     tell(
         |_| {},
@@ -77,7 +76,7 @@ fn a_follower_answers_its_nodes_first_query_while_the_owner_is_away() {
             let ask = |node| client.try_once(node, NAME, READ, ms(1_000));
             let (control, first) = tokio::join!(ask(used), ask(unused));
             assert!(matches!(control, Attempt::Answered(_)), "{control:?}");
-            assert!(matches!(first, Attempt::Answered(_)), "known bug follower_unaware_of_itself");
+            assert!(matches!(first, Attempt::Answered(_)), "{first:?}");
         },
     );
 }
