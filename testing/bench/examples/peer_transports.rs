@@ -102,6 +102,8 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         memory_bytes: None,
         lease: None,
         zone: None,
+        machine: None,
+        place: None,
         unknown: Default::default(),
     };
     let peers = calling.block_on(async {

@@ -15,36 +15,23 @@ use std::time::Duration;
 
 use freshet_host::{Instant, planted};
 
-use crate::Incarnation;
-
 const READS_PER_LEASE: u32 = 5;
 const MAX_PERIOD: Duration = Duration::from_secs(1);
 /// Under lease 0 an idle process reads only to follow membership.
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
 /// Between reads that someone waits for. With the bucket's time limit it bounds those in flight.
 const MIN_SPACING: Duration = Duration::from_millis(10);
+/// A store serves only a few thousand reads of one key a second. With this much between one process's
+/// reads for each member, all of them together make 2,000 at most.
+const SPACING_PER_MEMBER: Duration = Duration::from_micros(500);
+/// A read that someone still waits for is repeated, since the quickest of several comes much sooner.
+/// Likewise, a cluster makes 500 of those a second at most.
+const REPEAT_SPACING_PER_MEMBER: Duration = Duration::from_millis(2);
 /// We are cut off once this many periods, and at least `MIN_CUT_OFF`, have passed with no reply.
 const CUT_OFF_PERIODS: u32 = 4;
 const MIN_CUT_OFF: Duration = Duration::from_millis(800);
 /// While other bytes arrive from the bucket, the link is full and not cut, and replies get this much longer.
 const FULL_LINK_ALLOWANCE: Duration = Duration::from_secs(8);
-
-/// A roster read sent one lease before `expires` showed `incarnation`.
-#[derive(Clone, Copy)]
-pub(crate) struct Proof {
-    pub(crate) incarnation: Incarnation,
-    pub(crate) expires: Instant,
-}
-
-impl Proof {
-    /// Strictly before, so that under lease 0 a clock that stands still proves nothing.
-    pub(crate) fn covers(&self, incarnation: Incarnation, asked: Instant) -> bool {
-        if planted("proof-at-expiry") && asked == self.expires {
-            return self.incarnation == incarnation;
-        }
-        self.incarnation == incarnation && asked < self.expires
-    }
-}
 
 /// How well this process reaches the bucket.
 #[derive(Clone, Copy, Default)]
@@ -60,7 +47,11 @@ pub(crate) struct Reach {
 pub(crate) struct Lease {
     trusted: Duration,
     period: Duration,
+    members: u32,
     last_sent: Instant,
+    last_sent_with_floor: Option<Instant>,
+    /// Whether a proof is wanted that no read so far can give.
+    lacks_read: bool,
     silent_since: Instant,
     /// When other bytes were last seen to arrive.
     receiving_at: Instant,
@@ -82,7 +73,10 @@ impl Lease {
         Self {
             trusted,
             period,
+            members: 0,
             last_sent: now,
+            lacks_read: false,
+            last_sent_with_floor: None,
             silent_since: now,
             receiving_at: now,
             answered: Instant::default(),
@@ -92,16 +86,16 @@ impl Lease {
         }
     }
 
-    pub(crate) fn trusted(&self) -> Duration {
-        self.trusted
-    }
-
     pub(crate) fn next_read(&self) -> Instant {
         let silence = self.last_sent - self.silent_since;
         let spacing = if silence > self.cut_off_after() {
             self.period // Hurrying would only pile up connections.
-        } else if self.wanted || self.waiting > 0 {
+        } else if self.wanted {
             MIN_SPACING
+        } else if self.lacks_read {
+            self.spacing(SPACING_PER_MEMBER)
+        } else if self.waiting > 0 {
+            self.spacing(REPEAT_SPACING_PER_MEMBER)
         } else if silence > self.period * 2 {
             MIN_SPACING.max(self.period / 4) // Reads are failing: try to save the lease.
         } else {
@@ -110,9 +104,27 @@ impl Lease {
         self.last_sent + spacing
     }
 
-    pub(crate) fn on_send(&mut self, now: Instant) {
+    pub(super) fn on_members(&mut self, members: usize) {
+        self.members = members as u32;
+    }
+
+    fn spacing(&self, per_member: Duration) -> Duration {
+        (per_member * self.members).clamp(MIN_SPACING, self.period)
+    }
+
+    /// Asks for one read whose proof covers `asked`. Says whether that brings the next read forward.
+    pub(crate) fn want_proof_at(&mut self, asked: Instant) -> bool {
+        let is_sent = self.last_sent_with_floor.is_some_and(|sent| self.covers(sent, asked));
+        !is_sent && !std::mem::replace(&mut self.lacks_read, true)
+    }
+
+    /// A read is being sent. Says whether the roster's floor must be read beside it.
+    pub(crate) fn on_send(&mut self, has_lapsed: bool, now: Instant) -> bool {
+        let needs_floor = self.lacks_read || self.waiting > 0 || has_lapsed;
         self.last_sent = now;
-        self.wanted = false;
+        self.last_sent_with_floor = needs_floor.then_some(now).or(self.last_sent_with_floor);
+        (self.wanted, self.lacks_read) = (false, false);
+        needs_floor
     }
 
     /// A read sent at `sent` brought a sound roster.
@@ -141,15 +153,20 @@ impl Lease {
         self.silent_since = now.min(self.silent_since + stall);
     }
 
-    /// What a read sent at `sent` proves, if it showed `incarnation`.
-    pub(crate) fn proof(&self, incarnation: Incarnation, sent: Instant) -> Proof {
-        Proof { incarnation, expires: sent + self.trusted }
+    /// Whether a read that was `sent` then proves anything for the time `asked`. It must be strictly
+    /// before the lease's end, so that under lease 0 a clock that stands still proves nothing.
+    pub(super) fn covers(&self, sent: Instant, asked: Instant) -> bool {
+        if planted("proof-at-expiry") && asked == sent + self.trusted {
+            return true;
+        }
+        asked < sent + self.trusted
     }
 
-    /// Whether a query would be answered without unusual delay.
-    pub(crate) fn is_current(&self, proof: Proof, now: Instant) -> bool {
+    /// Whether a query would be answered without unusual delay, if the last proof was `sent` then.
+    pub(super) fn is_current(&self, sent: Instant, now: Instant) -> bool {
         let is_renewed_ahead = self.trusted >= MIN_CUT_OFF;
-        now < proof.expires || !is_renewed_ahead && now - self.silent_since <= self.cut_off_after()
+        now < sent + self.trusted
+            || !is_renewed_ahead && now - self.silent_since <= self.cut_off_after()
     }
 
     /// Whether replies are overdue, and none has come for `time`. Other bytes are no excuse, since they

@@ -1,3 +1,318 @@
 //! How a node knows that it has not been replaced, and so may answer.
+//!
+//! A node that is paused or cut off can be evicted without hearing of it, and would then answer without
+//! its successor's writes. So each request draws a [`Ticket`], and is answered only once a *proof* covers
+//! that. There are two kinds, and all the requests that are waiting share them.
+//!
+//! - **A roll call.** The roster names a few other processes as the node's *sponsors*. A quorum of them,
+//!   called after the ticket was drawn, say that they know of no eviction. Nobody claims an evicted node's
+//!   namespaces until it is [fenced](fencing), which means that no such quorum is left.
+//! - **A read of the roster** that shows the node, and was sent after the ticket was drawn, or at most one
+//!   [lease] before. It needs a *clearance* beside it, in case an older roster was put back.
+//!
+//! Only a lease trusts a clock. Elsewhere, time merely withholds a proof or chooses whom to ask.
+//!
+//! [`Freshness`] holds the whole rule, and does no I/O. It is told of evidence, and says what is covered
+//! and what to ask next.
 
+pub(crate) mod choice;
+pub(crate) mod evidence;
+pub(crate) mod fencing;
 pub(crate) mod lease;
+mod roll_call;
+mod tally;
+
+use std::time::Duration;
+
+use freshet_format::Unknown;
+use freshet_host::{Instant, planted};
+
+use self::fencing::Fencing;
+use self::lease::Lease;
+use self::roll_call::RollCalls;
+pub(crate) use self::roll_call::SponsorCall;
+use self::tally::Tally;
+use crate::roster::Change;
+use crate::{FORMAT_5, Incarnation, RosterVersion, Sponsorship, View};
+
+/// With two, any two processes may vanish together and hold up no write.
+const QUORUM: usize = 2;
+/// A process neither gives nor counts a yes unless a read of the roster this recent has shown it. So
+/// whatever keeps the roster from proving anything, such as an outage, soon stops roll calls too.
+const MAX_ROSTER_AGE: Duration = Duration::from_secs(1);
+/// The roster is read too for a request that has waited this long for sponsors.
+const ROSTER_AFTER: Duration = Duration::from_millis(25);
+/// A node that has drawn no ticket for this long gives its sponsors up, so that its loss needs no fence.
+const IDLE_AFTER: Duration = Duration::from_mins(5);
+
+/// A moment. A proof that covers it shows that the node had not been replaced by then.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    number: u64,
+    pub(crate) drawn: Instant,
+}
+
+/// What a ticket needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    Nothing,
+    RollCall,
+    /// A roll call may still come first.
+    RosterRead,
+}
+
+pub(crate) struct Freshness {
+    me: Option<Incarnation>,
+    /// When the latest read was sent that showed `me`, and the latest that gave it a clearance.
+    shown: Option<Instant>,
+    cleared: Option<Instant>,
+    blind_spots: u64,
+    /// When this process last woke from a pause that it knows of.
+    woke: Instant,
+    /// This process is leaving, and may have said that it has ended.
+    has_ended: bool,
+    wanted_sponsors: usize,
+    last_request: Instant,
+    tally: Tally,
+    roll_calls: RollCalls,
+    /// When to read the roster.
+    pub(crate) lease: Lease,
+    pub(crate) fencing: Fencing,
+}
+
+/// Evidence.
+impl Freshness {
+    pub(crate) fn new(lease: Duration, wanted_sponsors: usize, now: Instant) -> Self {
+        Self {
+            me: None,
+            shown: None,
+            cleared: None,
+            blind_spots: 0,
+            woke: Instant::default(),
+            has_ended: false,
+            wanted_sponsors,
+            last_request: now,
+            tally: Tally::default(),
+            roll_calls: RollCalls::default(),
+            lease: Lease::new(lease, now),
+            fencing: Fencing::default(),
+        }
+    }
+
+    /// A newer roster, which the bucket held after `sent`.
+    pub(crate) fn on_view(&mut self, view: &View, sent: Instant, now: Instant) {
+        if self.me != view.me {
+            // A new incarnation has owned nothing, so it has no successor, and needs no clearance yet.
+            (self.me, self.shown, self.cleared) = (view.me, None, Some(sent));
+            self.tally = Tally::default();
+        }
+        if let Some(record) = view.me.and_then(|me| view.roster.sponsorship(me)) {
+            self.tally.on_record(&view.roster, record);
+        }
+        self.lease.on_members(view.roster.members.len());
+        self.fencing.on_view(view, now);
+    }
+
+    /// A sound read of the roster, which was `sent` then, showed our present incarnation.
+    pub(crate) fn on_shown(&mut self, sent: Instant) {
+        self.shown = self.shown.max(Some(sent));
+    }
+
+    /// When a read was `sent`, no successor had acknowledged anything under a roster that we lack.
+    pub(crate) fn on_clearance(&mut self, sent: Instant) {
+        self.cleared = self.cleared.max(Some(sent));
+    }
+
+    /// The roster or the store may not be the real one, so earlier reads prove nothing any more.
+    pub(crate) fn on_doubt(&mut self) {
+        self.shown = None;
+    }
+
+    /// See [`crate::Cluster::blind_spots`].
+    pub(crate) fn on_blind_spot(&mut self) {
+        self.blind_spots += 1;
+    }
+
+    /// The roster's floor has reached `version`.
+    pub(crate) fn on_floor(&mut self, version: RosterVersion) {
+        self.tally.on_floor(version);
+    }
+
+    /// This process did not run for `stall`.
+    pub(crate) fn on_stall(&mut self, stall: Duration, now: Instant) {
+        self.lease.on_stall(stall, now);
+        if planted("stall-extends-lease") {
+            self.shown = self.shown.map(|sent| sent + stall);
+        }
+    }
+
+    pub(crate) fn on_pause(&mut self, ended: Instant) {
+        self.woke = ended;
+    }
+
+    /// Call it before this process says that it has ended. It gives and counts no yes from now on.
+    pub(crate) fn on_leaving(&mut self) {
+        self.has_ended = true;
+    }
+
+    /// Takes in how a call ended, and says whether that covers more tickets.
+    pub(crate) fn on_reply(&mut self, mut call: SponsorCall, is_yes: bool, now: Instant) -> bool {
+        let passed = self.tally.passed();
+        if planted("join-roll-call-under-way") {
+            call.ticket = self.roll_calls.last_drawn();
+        }
+        if is_yes && self.me == Some(call.node) && self.is_fit(now) {
+            self.tally.on_yes(call.sponsor, call.ticket);
+        }
+        self.roll_calls.on_end(call, is_yes, &self.tally, now);
+        self.tally.passed() > passed
+    }
+}
+
+/// What is covered.
+impl Freshness {
+    /// Marks this moment, and says what must be started for its proof.
+    pub(crate) fn draw(&mut self, now: Instant) -> (Ticket, Need) {
+        self.last_request = now;
+        let ticket = Ticket { number: self.roll_calls.draw(now), drawn: now };
+        if self.me.is_some_and(|me| self.is_listed(me, now)) {
+            return (ticket, Need::Nothing);
+        }
+        if self.can_call(now) {
+            return (ticket, Need::RollCall);
+        }
+        (ticket, if self.lease.want_proof_at(now) { Need::RosterRead } else { Need::Nothing })
+    }
+
+    /// What `ticket` still needs, for a request that has had nothing else to wait for `since` then.
+    pub(crate) fn poll(
+        &mut self,
+        me: Incarnation,
+        ticket: Ticket,
+        since: Instant,
+        now: Instant,
+    ) -> Need {
+        if self.covers(me, ticket) {
+            return Need::Nothing;
+        }
+        self.roll_calls.on_wait(ticket.number, now);
+        let is_prompt = self.me == Some(me) && self.can_call(now) && now < since + ROSTER_AFTER;
+        if is_prompt { Need::RollCall } else { Need::RosterRead }
+    }
+
+    /// Whether nobody had claimed a namespace from `me` when `ticket` was drawn.
+    pub(crate) fn covers(&self, me: Incarnation, ticket: Ticket) -> bool {
+        let has_quorum = self.me == Some(me) && ticket.number <= self.tally.passed();
+        has_quorum || self.is_listed(me, ticket.drawn)
+    }
+
+    /// Whether `me` was in the latest roster less than one lease before `asked`, or later.
+    pub(crate) fn is_listed(&self, me: Incarnation, asked: Instant) -> bool {
+        let covers = |sent: Option<Instant>| sent.is_some_and(|it| self.lease.covers(it, asked));
+        let mut is_cleared = covers(self.cleared);
+        // It would hide a fault in the proof.
+        if planted("lease-from-reply")
+            || planted("stall-extends-lease")
+            || planted("proof-at-expiry")
+        {
+            is_cleared = true;
+        }
+        self.me == Some(me) && is_cleared && covers(self.shown)
+    }
+
+    /// Our answer to a roll call by `node`. We need not know that we are its sponsor.
+    pub(crate) fn says_yes(&self, view: &View, node: Incarnation, now: Instant) -> bool {
+        if planted("sponsor-always-says-yes") {
+            return true;
+        }
+        self.is_fit(now) && !self.fencing.knows_of_eviction(view, node)
+    }
+
+    /// Whether a query would be answered without unusual delay.
+    pub(crate) fn is_ready(&self, now: Instant) -> bool {
+        self.shown.is_some_and(|sent| self.lease.is_current(sent, now))
+    }
+
+    pub(crate) fn blind_spots(&self) -> u64 {
+        self.blind_spots
+    }
+
+    /// How many sponsors count.
+    pub(crate) fn sponsors(&self) -> usize {
+        self.tally.sponsors().len()
+    }
+
+    pub(crate) fn has_quorum_of_sponsors(&self) -> bool {
+        self.sponsors() >= self.tally.quorum()
+    }
+
+    fn can_call(&self, now: Instant) -> bool {
+        self.has_quorum_of_sponsors() && self.is_fit(now)
+    }
+
+    fn is_fit(&self, now: Instant) -> bool {
+        let is_recent = |sent| sent >= self.woke && now - sent < MAX_ROSTER_AGE;
+        if planted("yes-after-ending") {
+            return self.shown.is_some_and(is_recent);
+        }
+        !self.has_ended && self.shown.is_some_and(is_recent)
+    }
+}
+
+/// What to ask next.
+impl Freshness {
+    /// A call to send now, whose end goes to [`Self::on_reply`]. Ask again until there is none.
+    pub(crate) fn next_call(&mut self, now: Instant) -> Option<SponsorCall> {
+        let me = self.me.filter(|_| self.can_call(now))?;
+        self.roll_calls.next(me, &self.tally, now)
+    }
+
+    /// Whether time alone may change what [`Self::next_call`] or [`Self::poll`] says.
+    pub(crate) fn is_calling(&self, now: Instant) -> bool {
+        self.roll_calls.is_busy(&self.tally, now)
+    }
+
+    /// The version that the roster's floor must reach before new sponsors count.
+    pub(crate) fn awaited_floor(&self) -> Option<RosterVersion> {
+        self.tally.awaited_floor()
+    }
+
+    /// How many sponsors this node should have.
+    pub(crate) fn wanted_sponsors(&self, now: Instant) -> usize {
+        if now < self.last_request + IDLE_AFTER { self.wanted_sponsors } else { 0 }
+    }
+
+    /// What the roster should say of sponsors. From here on, these changes count as sent.
+    pub(crate) fn propose(&mut self, view: &View, now: Instant) -> Vec<Change> {
+        let roster = &view.roster;
+        if !roster.is_on(FORMAT_5) {
+            return Vec::new();
+        }
+        // A process that leaves may be chosen as a sponsor before its swap lands.
+        let has_ended = |it: &&Incarnation| match view.me == Some(**it) {
+            true => self.has_ended,
+            false => roster.is_in_sponsorship(**it),
+        };
+        let ends = view.own_incarnations.iter().filter(has_ended).copied().map(Change::Ended);
+        let mut changes = Vec::from_iter(ends.chain(self.fencing.wanted_changes(roster)));
+        if let Some(record) = self.better_sponsorship(view, now) {
+            self.tally.on_proposal(&record);
+            changes.push(Change::Sponsor(record));
+        }
+        changes
+    }
+
+    fn better_sponsorship(&self, view: &View, now: Instant) -> Option<Sponsorship> {
+        let node = view.me.filter(|_| self.wanted_sponsors > 0 && !self.has_ended)?;
+        let present = view.roster.sponsorship(node);
+        let sponsors = choice::choose(&view.roster, view.member(node)?, self.wanted_sponsors(now));
+        let is_change = sponsors != present.map_or(&[][..], |it| &it.sponsors);
+        (is_change || self.tally.needs_new_revision()).then(|| Sponsorship {
+            node,
+            revision: present.map_or(0, |it| it.revision).saturating_add(1),
+            quorum: sponsors.len().clamp(1, QUORUM),
+            sponsors,
+            unknown: Unknown::NONE,
+        })
+    }
+}

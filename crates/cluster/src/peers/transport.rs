@@ -2,6 +2,8 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_host::Host;
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Member, Secret};
@@ -76,6 +78,11 @@ pub trait Transport: Send + Sync + 'static {
         service: Service,
         body: Bytes,
     ) -> Result<Bytes, CallError>;
+
+    /// Runs a task that makes many small calls, on the threads where those cost least.
+    fn spawn_near_links(&self, host: &Host, task: BoxFuture<'static, ()>) {
+        host.detach(task);
+    }
 }
 
 /// The called side.

@@ -1,4 +1,4 @@
-//! Reads the roster on the lease's schedule, and lets queries wait for a proof.
+//! Reads the roster on the lease's schedule.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -6,28 +6,28 @@ use std::sync::Arc;
 use freshet_host::Instant;
 
 use super::roster_floor;
-use super::state::{Shared, Trust};
-use crate::{Incarnation, NoProof, ROSTER_KEY, Roster, Standing};
+use super::state::{Shared, State, Trust};
+use crate::{ROSTER_KEY, Roster};
 
 pub(super) async fn run(shared: Arc<Shared>) {
     loop {
         let due = {
             let (mut state, now) = shared.lock();
-            if now >= state.lease.next_read() {
-                state.lease.on_send(now);
-                let has_lapsed = !shared.trusted_lease.is_zero() && leased(&shared, now).is_none();
-                let needs_floor = state.lease.waiting > 0 || has_lapsed;
+            if now >= state.freshness.lease.next_read() {
+                let has_lapsed =
+                    !shared.trusted_lease.is_zero() && !is_leased(&shared, &state, now);
+                let needs_floor = state.freshness.lease.on_send(has_lapsed, now);
                 shared.host.detach(renew(shared.clone(), now, needs_floor));
             }
-            state.lease.next_read()
+            state.freshness.lease.next_read()
         };
         let _ = shared.host.until(due, shared.reader_wanted.notified()).await;
     }
 }
 
-/// Our incarnation, if a lease is in force for it at `now`.
-fn leased(shared: &Shared, now: Instant) -> Option<Incarnation> {
-    shared.view.load().me.filter(|me| shared.is_proved(*me, now))
+/// Whether a lease is in force at `now`.
+fn is_leased(shared: &Shared, state: &State, now: Instant) -> bool {
+    shared.view.load().me.is_some_and(|me| state.freshness.is_listed(me, now))
 }
 
 /// Renews the proof, and its [clearance](roster_floor).
@@ -40,9 +40,9 @@ async fn renew(shared: Arc<Shared>, sent: Instant, needs_floor: bool) {
             roster_floor::replace(&shared).await;
         }
     } else if read(&shared).await {
-        let (state, now) = shared.lock();
-        if let Some(me) = leased(&shared, now) {
-            shared.clear(&state, me, sent);
+        let (mut state, now) = shared.lock();
+        if is_leased(&shared, &state, now) {
+            shared.clear(&mut state, sent);
         }
     }
 }
@@ -108,7 +108,7 @@ fn distrust(shared: &Shared, reason: &str) -> bool {
         state.trust = Trust::InDoubt;
     }
     // It may rest on an earlier read of this same roster.
-    shared.proof.store(None);
+    state.freshness.on_doubt();
     drop(state);
     report(reason);
     false
@@ -117,43 +117,4 @@ fn distrust(shared: &Shared, reason: &str) -> bool {
 pub(super) fn report(reason: &str) {
     metrics::counter!("freshet_roster_distrusted_total").increment(1);
     tracing::error!(reason, "the roster cannot be trusted");
-}
-
-/// Hurries the reader for as long as it lives.
-struct Waiting<'a>(&'a Shared);
-
-impl<'a> Waiting<'a> {
-    fn begin(shared: &'a Shared) -> Self {
-        let (mut state, _) = shared.lock();
-        state.lease.waiting += 1;
-        if state.lease.waiting == 1 {
-            shared.reader_wanted.notify_one();
-        }
-        Self(shared)
-    }
-}
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        self.0.lock().0.lease.waiting -= 1;
-    }
-}
-
-pub(super) async fn wait_for_proof(
-    shared: &Shared,
-    incarnation: Incarnation,
-    asked: Instant,
-) -> Result<(), NoProof> {
-    metrics::counter!("freshet_proof_waits_total").increment(1);
-    let _waiting = Waiting::begin(shared);
-    loop {
-        let answered = shared.answered.notified();
-        if shared.is_proved(incarnation, asked) {
-            return Ok(());
-        }
-        if let Standing::Evicted { .. } = shared.view.load().standing(incarnation) {
-            return Err(NoProof::Evicted);
-        }
-        answered.await;
-    }
 }

@@ -63,7 +63,7 @@ pub(super) async fn read(shared: &Shared, sent: Instant) -> Result<bool, Unreach
         state.floor_origin.replace(floor.origin).is_none_or(|known| known == floor.origin)
     });
     if !is_same {
-        shared.note_blind_spot();
+        state.freshness.on_blind_spot();
     }
     match floor {
         Some(RosterFloor { version, .. }) if version > view.roster.version => {
@@ -72,7 +72,7 @@ pub(super) async fn read(shared: &Shared, sent: Instant) -> Result<bool, Unreach
         }
         _ => {
             state.floor = floor.as_ref().map_or(state.floor, |it| it.version.max(state.floor));
-            view.me.into_iter().for_each(|me| shared.clear(&state, me, sent));
+            shared.clear(&mut state, sent);
         }
     }
     Ok(floor.is_none())

@@ -6,6 +6,7 @@
 
 pub(crate) mod features;
 pub(crate) mod placement;
+pub(crate) mod sponsorship;
 pub(crate) mod view;
 
 use std::collections::BTreeSet;
@@ -87,6 +88,12 @@ pub struct Member {
     /// The group of machines that may fail together with it, if the operator named one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
+    /// Names the machine that it runs on, if it can tell. Sponsors are spread over machines.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<String>,
+    /// Whatever another process's [`Evidence`](crate::Evidence) needs to tell that this one has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub place: Option<String>,
     /// The names of the features that it has. Those that are on are left out: every member has them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub features: BTreeSet<String>,
@@ -96,6 +103,22 @@ pub struct Member {
     /// The lease that it trusts. A member of an older build does not say, and may trust the roster's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease: Option<Duration>,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
+}
+
+/// One node's sponsors. Only that node adds to them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sponsorship {
+    /// Whose they are.
+    pub node: Incarnation,
+    /// Raised by each choice of sponsors, so that a delayed one cannot undo a newer.
+    pub revision: u64,
+    /// How many must say yes. At least one.
+    pub quorum: usize,
+    /// Those that may still say yes.
+    pub sponsors: Vec<Incarnation>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -142,6 +165,12 @@ pub struct Roster {
     /// Whether a build without [`CORRECTIONS`] created the cluster. Its namespaces may have no floor.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_upgraded: bool,
+    /// The sponsors of members, and of evicted nodes that are not known to be fenced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sponsorships: Vec<Sponsorship>,
+    /// The evicted processes that those still name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_members: Vec<Member>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -173,6 +202,12 @@ pub(crate) enum Change {
     /// Lowers the roster's lease to what the members of the version `seen` need. Its author has known
     /// that version for a quarantine. That says nothing of a later one, so only that one is changed.
     ShortenLease { seen: RosterVersion, lease: Duration },
+    /// Sets the sponsors of the member that asks for it, if this is its record's next revision.
+    Sponsor(Sponsorship),
+    /// No yes of `sponsor` will count for the evicted `node` again.
+    Strike { node: Incarnation, sponsor: Incarnation },
+    /// This incarnation will never again give a yes, or count one. It is evicted, or leaves by the same swap.
+    Ended(Incarnation),
 }
 
 impl Roster {
@@ -191,6 +226,8 @@ impl Roster {
             nonce: 0,
             features: BTreeSet::new(),
             was_upgraded: false,
+            sponsorships: Vec::new(),
+            former_members: Vec::new(),
             unknown: Unknown::NONE,
         }
     }
@@ -214,6 +251,8 @@ impl Roster {
             location,
             members,
             has_lost_nodes,
+            sponsorships: Vec::new(),
+            former_members: Vec::new(),
             last_writer: 0,
             nonce,
             ..self.clone()
@@ -258,7 +297,11 @@ impl Roster {
         let version = RosterVersion(self.version.0.checked_add(1)?);
         let mut next = Self { version, last_writer, nonce, ..self.clone() };
         changes.iter().for_each(|change| next.apply(change));
-        (next.members != self.members || next.lease != self.lease).then_some(next)
+        next.forget_fenced();
+        let is_same = next.members == self.members
+            && next.lease == self.lease
+            && next.sponsorships == self.sponsorships;
+        (!is_same).then_some(next)
     }
 
     fn apply(&mut self, change: &Change) {
@@ -283,6 +326,9 @@ impl Roster {
                     self.apply(&Change::Weigh { member, weight: 0 });
                 }
             }
+            Change::Sponsor(ref record) => self.set_sponsors(record),
+            Change::Strike { node, sponsor } => self.strike(node, sponsor),
+            Change::Ended(process) => self.record_end(process),
             Change::ShortenLease { seen, lease } => {
                 if seen.0.checked_add(1) == Some(self.version.0) {
                     self.lease = lease.max(self.longest_lease_of_members());
@@ -313,6 +359,7 @@ impl Roster {
     fn remove(&mut self, is_out: impl Fn(&Member) -> bool) {
         for member in self.members.extract_if(.., |member| is_out(member)) {
             self.has_lost_nodes |= member.role == Role::Node;
+            self.former_members.push(member);
         }
     }
 }
@@ -333,6 +380,8 @@ pub(crate) mod tests {
             role: Role::Node,
             weight: 1,
             zone: None,
+            machine: None,
+            place: None,
             features: BTreeSet::new(),
             memory_bytes: None,
             lease: None,

@@ -211,7 +211,11 @@ impl Tenure {
         if planted("no-proof") {
             return Ok(());
         }
-        self.context.cluster.prove(self.incarnation, deadline).await.map_err(unavailable)?;
+        let cluster = &self.context.cluster;
+        cluster
+            .redeem(cluster.draw_ticket(), self.incarnation, deadline)
+            .await
+            .map_err(unavailable)?;
         if self.head_check.is_due(&self.context) {
             Box::pin(self.check_head(deadline)).await?;
         }

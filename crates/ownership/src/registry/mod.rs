@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshet_cluster::Incarnation;
+use freshet_cluster::{Incarnation, Standing};
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
@@ -372,6 +372,10 @@ impl Registry {
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;
+        // Before the swap, which forgets that owner, and before any of its log is read.
+        if let Some((owner, Standing::Evicted { .. })) = facts.owner {
+            self.fence(owner).await?;
+        }
         if head.name.is_some() && head.stored.is_none() {
             Box::pin(self.check_without_floor(name, head)).await?;
         }
@@ -393,6 +397,13 @@ impl Registry {
         let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
         let inherited = self.followed.read().assignment(name).cloned();
         Ok(Arc::new(Owned::new(owner, inherited)))
+    }
+
+    async fn fence(&self, owner: Incarnation) -> Result<(), Error> {
+        if planted("claim-without-fence") {
+            return Ok(());
+        }
+        Box::pin(self.context.cluster.fence(owner)).await.map_err(unavailable)
     }
 
     /// If the head shows a handover to this node, the last owner may still be answering. So this

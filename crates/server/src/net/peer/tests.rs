@@ -90,6 +90,8 @@ impl Fixture {
             role: Role::Node,
             weight: 1,
             zone: None,
+            machine: None,
+            place: None,
             features: Default::default(),
             memory_bytes: None,
             lease: None,

@@ -1,0 +1,117 @@
+//! Lets requests wait until [`crate::freshness`] covers them, and wakes the tasks that get the evidence.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+use super::state::Shared;
+use crate::freshness::{Freshness, Need};
+use crate::{Incarnation, NoProof, Standing, Ticket};
+
+/// How often a request that waits for the bucket looks whether that has an outage.
+pub(super) const OUTAGE_CHECK: Duration = Duration::from_millis(500);
+
+/// See [`crate::Cluster::draw_ticket`].
+pub(super) fn draw(shared: &Shared) -> Ticket {
+    let (ticket, need) = {
+        let (mut state, now) = shared.lock();
+        state.freshness.draw(now)
+    };
+    match need {
+        Need::Nothing => {}
+        Need::RollCall => shared.roll_call_wanted.notify_one(),
+        Need::RosterRead => shared.reader_wanted.notify_one(),
+    }
+    ticket
+}
+
+/// See [`crate::Cluster::redeem`].
+pub(super) async fn redeem(
+    shared: &Shared,
+    ticket: Ticket,
+    me: Incarnation,
+    deadline: Instant,
+) -> Result<(), NoProof> {
+    let mut since = None;
+    loop {
+        let called = shared.roll_called.notified();
+        let need = {
+            let (mut state, now) = shared.lock();
+            state.freshness.poll(me, ticket, *since.get_or_insert(now), now)
+        };
+        match need {
+            Need::Nothing => return Ok(()),
+            Need::RollCall => shared.roll_call_wanted.notify_one(),
+            Need::RosterRead => break,
+        }
+        called.await;
+    }
+    let is_covered = |freshness: &Freshness| freshness.covers(me, ticket);
+    Box::pin(read_until(shared, ticket.drawn, me, deadline, is_covered)).await
+}
+
+/// Waits for a read of the roster that shows `me`, and whose lease has not run out at the time `asked`.
+pub(super) async fn by_roster(
+    shared: &Shared,
+    asked: Instant,
+    me: Incarnation,
+    deadline: Instant,
+) -> Result<(), NoProof> {
+    read_until(shared, asked, me, deadline, |freshness| freshness.is_listed(me, asked)).await
+}
+
+async fn read_until(
+    shared: &Shared,
+    asked: Instant,
+    me: Incarnation,
+    deadline: Instant,
+    is_covered: impl Fn(&Freshness) -> bool,
+) -> Result<(), NoProof> {
+    let is_covered = || is_covered(&shared.lock().0.freshness);
+    if is_covered() {
+        return Ok(());
+    }
+    let proof = async {
+        metrics::counter!("freshet_proof_waits_total").increment(1);
+        let _waiting = Waiting::begin(shared, asked);
+        loop {
+            let answered = shared.answered.notified();
+            if is_covered() {
+                return Ok(());
+            }
+            if let Standing::Evicted { .. } = shared.view.load().standing(me) {
+                return Err(NoProof::Evicted);
+            }
+            answered.await;
+        }
+    };
+    let (host, mut proof) = (&shared.host, std::pin::pin!(proof));
+    while !shared.is_in_outage() {
+        match host.until(deadline.min(host.now() + OUTAGE_CHECK), &mut proof).await {
+            Ok(result) => return result,
+            Err(_) if host.now() >= deadline => break,
+            Err(_) => {}
+        }
+    }
+    Err(NoProof::TimedOut)
+}
+
+/// Has reads that prove nothing repeated, for as long as it lives.
+struct Waiting<'a>(&'a Shared);
+
+impl<'a> Waiting<'a> {
+    fn begin(shared: &'a Shared, asked: Instant) -> Self {
+        let lease = &mut shared.lock().0.freshness.lease;
+        lease.waiting += 1;
+        if lease.want_proof_at(asked) || lease.waiting == 1 {
+            shared.reader_wanted.notify_one();
+        }
+        Self(shared)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().0.freshness.lease.waiting -= 1;
+    }
+}

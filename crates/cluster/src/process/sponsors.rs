@@ -1,0 +1,132 @@
+//! Sends and answers the calls between nodes and their sponsors. [`crate::freshness`] decides them all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_host::Task;
+use futures::future::{Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+
+use super::messages::{Reply, Request};
+use super::roster_floor;
+use super::state::Shared;
+use super::watcher::ask;
+use crate::freshness::SponsorCall;
+use crate::{Evidence, Incarnation, Unfenced};
+
+const CALL_LIMIT: Duration = Duration::from_secs(1);
+/// How often a late sponsor is looked for, if no new request prompts that. Waiting requests have no
+/// timers of their own, and look at the time as often.
+const TICK: Duration = Duration::from_millis(10);
+/// Between looks for evidence, and at whether this node has become idle or busy.
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Starts the task that makes this node's roll calls.
+pub(super) fn start_calling(shared: &Arc<Shared>) -> Task<()> {
+    let (task, handle) = keep_calling(shared.clone()).remote_handle();
+    shared.transport.spawn_near_links(&shared.host, task.boxed());
+    handle
+}
+
+async fn keep_calling(shared: Arc<Shared>) {
+    let sent = metrics::counter!("freshet_sponsor_calls_total");
+    let (mut calls, mut tick) = (FuturesUnordered::new(), std::pin::pin!(Fuse::terminated()));
+    loop {
+        let is_calling = {
+            let (mut state, now) = shared.lock();
+            while let Some(call) = state.freshness.next_call(now) {
+                sent.increment(1);
+                calls.push(send(&shared, call));
+            }
+            state.freshness.is_calling(now)
+        };
+        if is_calling && tick.is_terminated() {
+            tick.set(shared.host.sleep(TICK).fuse());
+        }
+        tokio::select! {
+            biased;
+            () = &mut tick, if !tick.is_terminated() => shared.roll_called.notify_waiters(),
+            Some(()) = calls.next() => {}
+            () = shared.roll_call_wanted.notified() => {}
+        }
+    }
+}
+
+async fn send(shared: &Shared, call: SponsorCall) {
+    let reply = ask(shared, call.sponsor, &Request::RollCall(call.node), CALL_LIMIT).await;
+    let (mut state, now) = shared.lock();
+    if state.freshness.on_reply(call, reply == Some(Reply::Accepted), now) {
+        drop(state);
+        shared.roll_called.notify_waiters();
+        shared.answered.notify_waiters();
+    }
+}
+
+/// See [`crate::Cluster::fence`].
+pub(super) async fn fence(shared: &Shared, node: Incarnation) -> Result<(), Unfenced> {
+    let words_wanted = || {
+        let (state, _) = shared.lock();
+        state.freshness.fencing.words_wanted(&shared.view.load().roster, node)
+    };
+    let collect_word = |sponsor| async move {
+        if ask(shared, sponsor, &Request::Disown(node), CALL_LIMIT).await == Some(Reply::Accepted) {
+            shared.lock().0.freshness.fencing.on_word(node, sponsor);
+        }
+    };
+    let mut calls =
+        FuturesUnordered::from_iter(words_wanted().into_iter().flatten().map(collect_word));
+    let mut views = shared.views.subscribe();
+    while words_wanted().is_some() {
+        if calls.is_empty() {
+            let name = shared.view.load().roster.former_member(node).map(|it| it.name.clone());
+            return Err(Unfenced { name: name.unwrap_or_default() });
+        }
+        tokio::select! {
+            biased;
+            _ = calls.next() => {}
+            _ = views.changed() => {}
+        }
+    }
+    Ok(())
+}
+
+/// Has new sponsors counted, idle ones given up, and `evidence` recorded.
+pub(super) async fn keep_up(shared: Arc<Shared>, evidence: Option<Arc<dyn Evidence>>) {
+    let (mut views, mut last_wanted) = (shared.views.subscribe(), 0);
+    loop {
+        views.mark_unchanged();
+        evidence.iter().for_each(|it| look_for_evidence(&shared, &**it));
+        let awaited = shared.lock().0.freshness.awaited_floor();
+        if let Some(version) = awaited
+            && roster_floor::raise(&shared, version).await.is_ok()
+        {
+            shared.lock().0.freshness.on_floor(version);
+            shared.roll_call_wanted.notify_one();
+        }
+        let (counted, wanted) = {
+            let (state, now) = shared.lock();
+            (state.freshness.sponsors(), state.freshness.wanted_sponsors(now))
+        };
+        if std::mem::replace(&mut last_wanted, wanted) != wanted {
+            shared.write_wanted.notify_one();
+        }
+        metrics::gauge!("freshet_sponsors").set(counted as f64);
+        let unfenced = shared.view.load().roster.unfenced().count();
+        metrics::gauge!("freshet_unfenced_nodes").set(unfenced as f64);
+        let _ = shared.host.timeout(UPKEEP_INTERVAL, views.changed()).await;
+    }
+}
+
+fn look_for_evidence(shared: &Shared, evidence: &dyn Evidence) {
+    let roster = &shared.view.load_full().roster;
+    let wanted = {
+        let (state, now) = shared.lock();
+        state.freshness.fencing.evidence_wanted(roster, now)
+    };
+    for (node, missing) in wanted.into_iter().filter(|(_, it)| evidence.has_ended(it)) {
+        tracing::info!(process = missing.member.name, "an evicted process is known to have ended");
+        shared.lock().0.freshness.fencing.on_evidence(roster, node, missing.member.incarnation);
+        shared.write_wanted.notify_one();
+    }
+}
