@@ -15,7 +15,7 @@ use crate::{Incarnation, Member, Roster, Sponsorship, Standing, View};
 
 /// Evidence counts only this long after the eviction was seen. By then any process whose clock runs has
 /// stopped saying yes, so wrong evidence does harm only if a node and a quorum were frozen with their clocks.
-const EVIDENCE_DELAY: Duration = Duration::from_secs(4);
+pub(crate) const EVIDENCE_DELAY: Duration = Duration::from_secs(4);
 const _: () = assert!(EVIDENCE_DELAY.as_millis() > 2 * super::MAX_ROSTER_AGE.as_millis());
 
 /// Each entry lasts only until the roster says the same.

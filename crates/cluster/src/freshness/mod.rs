@@ -19,6 +19,7 @@ pub(crate) mod choice;
 pub(crate) mod evidence;
 pub(crate) mod fencing;
 pub(crate) mod lease;
+pub(crate) mod operator;
 mod roll_call;
 mod tally;
 

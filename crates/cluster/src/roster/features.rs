@@ -85,14 +85,26 @@ pub async fn read_roster(bucket: &Bucket) -> Result<(Roster, Tag), FeatureError>
 
 /// Turns `feature` on for good, if every member has it.
 pub async fn turn_on(host: &Host, bucket: &Bucket, feature: Feature) -> Result<(), FeatureError> {
+    let change = |roster: &Roster| {
+        (!roster.is_on(feature)).then(|| roster.with_feature(feature, host.random())).transpose()
+    };
+    change_roster(host, bucket, change).await
+}
+
+/// Swaps in what `change` makes of the roster, for a program that is not a member. `change` gives
+/// `None` if nothing is left to do.
+pub(crate) async fn change_roster(
+    host: &Host,
+    bucket: &Bucket,
+    change: impl Fn(&Roster) -> Result<Option<Roster>, FeatureError>,
+) -> Result<(), FeatureError> {
     for _ in 0..MAX_ATTEMPTS {
         let (roster, tag) = read_roster(bucket).await?;
-        if roster.is_on(feature) {
-            return Ok(());
-        }
-        let next = envelope::encode(&roster.with_feature(feature, host.random())?);
-        // A swap in doubt needs no settling: the next read shows whether the feature is on.
-        if let Swapped::Saved(_) = bucket.swap(ROSTER_KEY, Some(&tag), next).await {
+        let Some(next) = change(&roster)? else { return Ok(()) };
+        // A swap in doubt needs no settling: the next read shows whether it landed.
+        if let Swapped::Saved(_) =
+            bucket.swap(ROSTER_KEY, Some(&tag), envelope::encode(&next)).await
+        {
             return Ok(());
         }
         host.sleep(host.jitter(RETRY_PAUSE)).await;

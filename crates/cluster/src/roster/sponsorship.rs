@@ -70,7 +70,7 @@ impl Roster {
     }
 
     /// Drops the records of fenced nodes, and the former members that no record names any more.
-    pub(super) fn forget_fenced(&mut self) {
+    pub fn forget_fenced(&mut self) {
         let mut records = std::mem::take(&mut self.sponsorships);
         if planted("strike-evicted-sponsor") {
             records.iter_mut().for_each(|it| it.sponsors.retain(|it| self.member(*it).is_some()));
