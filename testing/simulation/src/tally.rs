@@ -13,6 +13,11 @@ use crate::world::{Phase, Step};
 const MARKS: &[&str] = &[
     "backups",
     "duplicates answered",
+    "ends presumed",
+    "ends shown by evidence",
+    "fences by an operator",
+    "owners frozen with sponsors",
+    "freshet_sponsor_calls_total",
     "follow-ups true",
     "late duplicates answered",
     "late seals under a follower",

@@ -9,6 +9,7 @@ mod links;
 pub(crate) mod long;
 mod moves;
 mod pauses;
+mod sponsors;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use tokio::time::sleep;
 use self::ambush::Blow;
 use crate::fleet::Fleet;
 use crate::workload::Workload;
-use crate::world::{Delays, Obstruction, Phase, Place, Step, World, ms};
+use crate::world::{Delays, Obstruction, Pause, Phase, Place, Step, World, ms};
 
 const LONGEST_FAULT: Duration = ms(12_000);
 const MAX_PROCESSES: usize = 9;
@@ -65,6 +66,10 @@ pub(crate) enum Fault {
     PauseWithWrite,
     /// An owner without a lease is frozen in the instant of a roster read, and replaced.
     FreezeAtRead,
+    /// An owner and some of its sponsors are cut off and frozen together.
+    Maroon,
+    /// They end and leave no evidence, so an operator must fence them.
+    Vanish,
     /// An old owner does not hear how its handover ended, while its successor takes a write.
     StallHandover,
     /// A follower hears nothing from the owner. This and the next three need a plan with followers.
@@ -172,6 +177,8 @@ impl Strike {
             Fault::Detour => self.at_owner().force_detour().await,
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
             Fault::FreezeAtRead => self.at_owner().freeze_at_read().await,
+            Fault::Maroon => self.at_owner().maroon().await,
+            Fault::Vanish => self.at_owner().vanish().await,
             Fault::StallHandover => self.stall_handover().await,
             Fault::Deafen | Fault::Strand | Fault::DeafenIntoAmbush | Fault::Mislead => {
                 self.strike_follower(fault).await
@@ -245,6 +252,8 @@ impl Strike {
             | Fault::Mislead
             | Fault::Detour
             | Fault::FreezeAtRead
+            | Fault::Maroon
+            | Fault::Vanish
             | Fault::StallHandover
             | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")
@@ -272,10 +281,14 @@ impl Strike {
     }
 
     async fn pause(&self, victim: usize) {
-        let Some(computer) = self.fleet.computer(victim) else { return };
-        let _pause =
-            if self.fleet.trusts_clock(victim) { computer.pause() } else { computer.freeze() };
+        let Some(_pause) = self.suspend(victim) else { return };
         self.linger().await;
+    }
+
+    /// Stops its clock too, unless it may rely on that.
+    fn suspend(&self, victim: usize) -> Option<Pause> {
+        let computer = self.fleet.computer(victim)?;
+        Some(if self.fleet.trusts_clock(victim) { computer.pause() } else { computer.freeze() })
     }
 
     async fn cut(&self, one: Place, other: Place) {

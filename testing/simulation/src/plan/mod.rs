@@ -15,7 +15,7 @@ pub(crate) use self::setup::Setup;
 use crate::faults::Fault;
 use crate::reference::Shape;
 use crate::workload::Action;
-use crate::world::{Delays, Dice, Step, Temper, Weather, ms};
+use crate::world::{Delays, Dice, Step, Temper, Weather, default_sponsors, ms};
 
 /// More than an ordinary row counts for in the backlog.
 const MAX_ROW_BYTES: u64 = 200;
@@ -31,13 +31,17 @@ pub struct Plan {
     pub indexer_memory_bytes: u64,
     /// The lease of the process that creates the cluster, and in many runs of every other.
     pub lease: Duration,
+    /// How many sponsors a node without a lease takes.
+    pub sponsors: usize,
+    /// Whether evicted processes are soon taken for dead. No clock may then stand still.
+    pub presumes_death: bool,
     /// Every node's settings.
     pub settings: Settings,
     /// Every node's memory cache.
     pub cache_bytes: u64,
     /// Whether nodes have a cache disk.
     pub has_disks: bool,
-    /// What a process may be started with, in place of the five fields above.
+    /// What a process may be started with, in place of the settings above.
     pub(crate) other_setups: Vec<Setup>,
     /// Every machine's temper, but for its clock.
     pub temper: Temper,
@@ -84,13 +88,16 @@ pub struct Plan {
 
 impl Default for Plan {
     /// Three nodes and an indexer, with a lease of a second and otherwise the default settings, the
-    /// reference bucket and no faults.
+    /// reference bucket and no faults. Under [`default_sponsors`], those take the place of the lease.
     fn default() -> Self {
+        let sponsors = default_sponsors();
         Self {
             nodes: 3,
             indexers: 1,
             indexer_memory_bytes: 1 << 30,
-            lease: ms(1_000),
+            lease: if sponsors.is_some() { Duration::ZERO } else { ms(1_000) },
+            sponsors: sponsors.unwrap_or(0),
+            presumes_death: false,
             settings: Settings::default(),
             cache_bytes: 64 << 20,
             has_disks: true,
@@ -131,9 +138,16 @@ impl Plan {
         let leases =
             if plan.lease.is_zero() { "runs without a lease" } else { "runs with a lease" };
         metrics::counter!(leases).increment(1);
+        if plan.has_sponsors() {
+            metrics::counter!("runs with sponsors").increment(1);
+        }
         let count = dice.pick(&[0, 0, 1, 3]);
         let other_setups = (0..count).map(|_| plan.setup().varied(dice)).collect();
         Self { other_setups, ..plan }
+    }
+
+    fn has_sponsors(&self) -> bool {
+        self.sponsors > 0 && self.lease.is_zero()
     }
 
     /// Whether a batch that touches every row fits the backlog. One that does not gets a 413, as
@@ -149,7 +163,7 @@ impl Plan {
     }
 
     fn draw_without_theme(dice: &Dice) -> Self {
-        let Setup { lease, settings, cache_bytes, has_disk, indexer_memory_bytes } =
+        let Setup { lease, sponsors, settings, cache_bytes, has_disk, indexer_memory_bytes } =
             Setup::draw(dice);
         let weather = draw_weather(dice);
         let mut actions = vec![Action::Upsert; 3];
@@ -161,6 +175,8 @@ impl Plan {
             nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
             indexers: dice.pick(&[1, 1, 2]),
             lease,
+            sponsors,
+            presumes_death: sponsors > 0 && dice.chance(0.15),
             settings,
             cache_bytes,
             has_disks: has_disk,

@@ -17,6 +17,7 @@ const VARIATION_CHANCE: f64 = 0.35;
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
     pub(crate) lease: Duration,
+    pub(crate) sponsors: usize,
     pub(crate) settings: Settings,
     pub(crate) cache_bytes: u64,
     pub(crate) has_disk: bool,
@@ -27,6 +28,7 @@ impl Setup {
     pub(super) fn draw(dice: &Dice) -> Self {
         Self {
             lease: draw_lease(dice, &[300, 1_000, 1_000, 1_000, 3_000]),
+            sponsors: dice.pick(&[0, 0, 0, 2, 3, 3, 3, 3]),
             settings: draw_settings(dice),
             cache_bytes: dice.pick(&[1, 4 << 10, 4 << 10, 64 << 10, 64 << 20, 64 << 20, 64 << 20]),
             has_disk: dice.chance(0.7),
@@ -49,6 +51,7 @@ impl Setup {
             &mut self.lease,
             dice.pick(&[Duration::ZERO, other.lease.min(longest), longest]),
         );
+        vary(dice, &mut self.sponsors, other.sponsors);
         vary(dice, &mut self.cache_bytes, other.cache_bytes);
         vary(dice, &mut self.has_disk, other.has_disk);
         vary(dice, &mut self.indexer_memory_bytes, other.indexer_memory_bytes);
@@ -73,6 +76,7 @@ impl Plan {
     pub(crate) fn setup(&self) -> Setup {
         Setup {
             lease: self.lease,
+            sponsors: self.sponsors,
             settings: self.settings.clone(),
             cache_bytes: self.cache_bytes,
             has_disk: self.has_disks,

@@ -14,11 +14,12 @@ use crate::world::{Dice, Step, Weather, ms};
 type Theme = fn(Plan, &Dice) -> Plan;
 
 /// Runs with no theme count twice, since only they mix many kinds of fault.
-const THEMES: [(&str, Theme); 11] = [
+const THEMES: [(&str, Theme); 12] = [
     ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
     ("takeovers", takeovers),
+    ("sponsors", sponsors),
     ("lifecycles", lifecycles),
     ("indexing", indexing),
     ("merging", merging),
@@ -38,6 +39,9 @@ pub(super) fn apply_any(plan: Plan, dice: &Dice) -> Plan {
     if plan.follow_gap.is_some() && dice.chance(0.5) {
         plan.faults.push(dice.pick(&[Fault::Deafen, Fault::Strand, Fault::Mislead]));
         plan.targets.push(dice.pick(&[Step::Question, Step::Feed]));
+    }
+    if plan.has_sponsors() && dice.chance(0.3) {
+        plan.faults.push(dice.pick(&[Fault::Maroon, Fault::Maroon, Fault::Vanish]));
     }
     plan
 }
@@ -116,6 +120,22 @@ fn takeovers(plan: Plan, dice: &Dice) -> Plan {
         plan.faults.extend([Fault::FreezeAtRead; 2]);
     }
     Plan { lease, clock_rates: vec![0.9, 1.1], ..plan }
+}
+
+/// Owners that are lost together with their sponsors, while those keep changing.
+fn sponsors(plan: Plan, dice: &Dice) -> Plan {
+    let steps = [Step::RosterRead, Step::RosterSwap, Step::Pulse, Step::Claim, Step::Handover];
+    let mut plan = aimed_at(&steps, plan, dice);
+    plan.faults.extend([Fault::Maroon; 6]);
+    plan.faults.extend(some_of(&[Fault::Vanish, Fault::Stop, Fault::WrongEviction], dice));
+    Plan {
+        lease: ms(0),
+        sponsors: dice.pick(&[2, 3, 3, 3]),
+        nodes: dice.pick(&[3, 4, 5]),
+        max_faults_at_once: dice.pick(&[1, 1, 2]),
+        move_gap: dice.chance(0.2).then_some(ms(2_000)),
+        ..plan
+    }
 }
 
 /// Namespaces that are created, deleted and copied all the time, and requests that are resent.

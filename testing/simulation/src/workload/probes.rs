@@ -71,12 +71,17 @@ impl Workload {
         }
     }
 
+    /// Reads through `node`, without waiting for the answer.
+    pub(crate) fn ask_soon(self: &Arc<Self>, node: usize, namespace: &str) {
+        let (this, namespace) = (self.clone(), namespace.to_owned());
+        self.follow_ups.lock().spawn(async move { this.read(node, &namespace).await });
+    }
+
     /// A change to `namespace` has just been acknowledged: asks those who should know of it.
     pub(super) fn follow_up(self: &Arc<Self>, namespace: &str) {
         for node in self.client.fleet.followers(namespace) {
             if self.dice().chance(self.plan().probe_chance / 2.0) {
-                let (this, namespace) = (self.clone(), namespace.to_owned());
-                self.follow_ups.lock().spawn(async move { this.read(node, &namespace).await });
+                self.ask_soon(node, namespace);
             }
         }
         let holders = self.client.fleet.holders(namespace);

@@ -14,6 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Sleep;
 use tracing::Span;
 
+use super::evidence::Fate;
 use super::{World, ms};
 
 /// A process that is polled this often while no time passes is spinning.
@@ -49,6 +50,8 @@ pub struct Computer {
     this: Weak<Self>,
     world: Arc<World>,
     span: Span,
+    /// Names it in the roster.
+    pub(super) place: String,
     /// Different on every machine, so that instants compared across processes show up as bugs.
     uptime_at_start: Duration,
     temper: Temper,
@@ -94,6 +97,7 @@ impl Computer {
             this: this.clone(),
             world: world.clone(),
             span: tracing::error_span!(parent: None, "on", name),
+            place: world.fates.add(),
             uptime_at_start: world.dice.millis(1..=1_000_000),
             temper,
             state: Mutex::default(),
@@ -107,10 +111,17 @@ impl Computer {
 
     /// Ends every task, as `kill -9` does. Requests already sent may still arrive.
     pub fn kill(&self) {
+        self.world.fates.set(&self.place, Fate::Ended);
         let mut state = self.state.lock();
         state.is_dead = true;
         state.parked.clear();
         std::mem::take(&mut state.tasks).values().for_each(AbortHandle::abort);
+    }
+
+    /// As [`Self::kill`], but it leaves no evidence.
+    pub fn vanish(&self) {
+        self.kill();
+        self.world.fates.set(&self.place, Fate::Vanished);
     }
 
     /// Stops every task, as SIGSTOP does. The clock runs on.

@@ -6,6 +6,7 @@
 mod bandwidth;
 mod dice;
 mod disk;
+mod evidence;
 mod machine;
 mod network;
 mod steps;
@@ -22,6 +23,8 @@ use tokio::runtime::{Builder, RngSeed};
 
 pub use dice::Dice;
 pub use disk::CacheDisk;
+pub(crate) use evidence::PresumedDead;
+pub use evidence::default_sponsors;
 pub use machine::{Computer, Pause, Temper};
 pub(crate) use network::Delays;
 pub use network::{Cut, Network, Place};
@@ -46,6 +49,7 @@ pub struct World {
     pub network: Network,
     /// The bucket.
     pub storage: Storage,
+    fates: Arc<evidence::Fates>,
     hazards: steps::Hazards,
     links: bandwidth::Links,
     began: tokio::time::Instant,
@@ -95,6 +99,7 @@ pub fn run<T>(seed: u64, story: impl AsyncFnOnce(Arc<World>) -> T) -> Result<T, 
             dice: Dice::new(seed),
             network: Network::default(),
             storage: Storage::default(),
+            fates: Default::default(),
             hazards: Default::default(),
             links: Default::default(),
             began: tokio::time::Instant::now(),

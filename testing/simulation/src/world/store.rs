@@ -309,7 +309,9 @@ impl World {
     /// Evicts the process at `address` for no reason, as a failure detector is allowed to.
     pub fn evict(&self, address: usize) {
         let Some(mut roster) = self.storage.roster() else { return };
-        roster.members.retain(|member: &Member| member.address != address.to_string());
+        let is_there = |member: &mut Member| member.address == address.to_string();
+        roster.former_members.extend(roster.members.extract_if(.., is_there));
+        roster.forget_fenced();
         roster.version.0 += 1;
         roster.has_lost_nodes = true;
         roster.nonce = self.dice.bits();

@@ -1,0 +1,97 @@
+//! Faults that strike an owner together with its sponsors.
+//!
+//! A node that is struck alone is fenced at once by its sponsors' word, so no other fault shows
+//! whether a successor waits for the fence.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::Strike;
+use crate::world::{Cut, Place, ms};
+
+/// Every other fault has ended by then, and the vanished have been evicted.
+const OPERATORS_PATIENCE: Duration = ms(120_000);
+/// A process stays fit to answer for this long after its last read of the roster, by its own clock.
+const FIT_FOR: Duration = ms(1_000);
+
+impl Strike {
+    /// The owner and some of its sponsors lose the bucket, and are frozen while the others try to replace
+    /// it. They wake still cut off, believing that no time has passed, and clients ask them at once.
+    pub(super) async fn maroon(&self) {
+        let (world, dice) = (self.world(), &self.world().dice);
+        let group = self.with_some_sponsors();
+        let cuts = self.cut_off(&group);
+        self.evict_victim();
+        group[1..].iter().filter(|_| dice.chance(0.3)).for_each(|it| world.evict(*it));
+        self.probed(async {
+            // Meanwhile a claimant may get the word of a sponsor that it still reaches.
+            sleep(dice.pick(&[Duration::ZERO, dice.millis(0..=600)])).await;
+            self.freeze_and_ask(&group).await;
+            // Not after the probe, which may be waiting for them to return.
+            drop(cuts);
+        })
+        .await;
+    }
+
+    async fn freeze_and_ask(&self, group: &[usize]) {
+        let dice = &self.world().dice;
+        let frozen = Vec::from_iter(group.iter().filter_map(|it| self.suspend(*it)));
+        metrics::counter!("owners frozen with sponsors").increment((frozen.len() > 1).into());
+        sleep(dice.millis(1_000..=7_000)).await;
+        drop(frozen);
+        let ask = async |_| {
+            sleep(dice.span(FIT_FOR)).await;
+            self.workload.ask_soon(self.victim, &self.namespace);
+        };
+        join_all((0..4).map(ask)).await;
+        sleep(dice.span(FIT_FOR)).await;
+    }
+
+    /// They end and leave no evidence, as when machines lose power and others take their places.
+    pub(super) async fn vanish(&self) {
+        let group = self.with_some_sponsors();
+        group.iter().for_each(|it| self.fleet.vanish(*it));
+        self.probed(async {
+            self.crash(&group).await;
+            self.call_operator().await;
+        })
+        .await;
+    }
+
+    async fn call_operator(&self) {
+        let world = self.world();
+        let give_up = world.now() + OPERATORS_PATIENCE;
+        while world.awaits_operator() {
+            assert!(world.now() < give_up, "stuck: processes that vanished are never fenced");
+            world.fence_the_vanished().await;
+            sleep(ms(500)).await;
+        }
+    }
+
+    /// The victim, and then a quorum of its sponsors, or one more or fewer.
+    fn with_some_sponsors(&self) -> Vec<usize> {
+        let (dice, nodes) = (&self.world().dice, self.fleet.node_addresses());
+        let (mut sponsors, quorum) = self.world().sponsors_of(self.victim).unwrap_or_default();
+        // Indexers come first, so that a node is left to take over.
+        sponsors.sort_by_cached_key(|it| (nodes.contains(it), dice.bits()));
+        sponsors.truncate(dice.pick(&[quorum.saturating_sub(1), quorum, quorum, quorum + 1]));
+        [vec![self.victim], sponsors].concat()
+    }
+
+    /// None of `group` reaches the bucket. Its first, and most of the rest, reach only one another.
+    fn cut_off(&self, group: &[usize]) -> Vec<[Cut; 2]> {
+        let (world, mut cuts) = (self.world(), Vec::new());
+        for &inside in group {
+            cuts.push(world.sever(Place::Process(inside), Place::Bucket));
+            if inside == group[0] || world.dice.chance(0.6) {
+                let outside = self.fleet.addresses().filter(|it| !group.contains(it));
+                cuts.extend(
+                    outside.map(|it| world.sever(Place::Process(inside), Place::Process(it))),
+                );
+            }
+        }
+        cuts
+    }
+}
