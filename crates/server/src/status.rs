@@ -83,7 +83,7 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
     let reports = join_all(view.roster.members.iter().map(ask)).await;
     let (mut nodes, mut indexers, mut namespaces) = (Vec::new(), Vec::new(), Vec::new());
     for (member, report) in view.roster.members.iter().zip(&reports) {
-        let line = describe_member(member, report.as_ref().map(|report| &report.load));
+        let line = describe_member(&view, member, report.as_ref().map(|report| &report.load));
         if member.role == Role::Node {
             nodes.push(line)
         } else {
@@ -92,23 +92,29 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
         let owned = report.iter().flat_map(|report| &report.namespaces);
         namespaces.extend(owned.map(|status| describe_namespace(member, status, &view)));
     }
+    let unfenced = view.roster.unfenced().filter_map(|it| view.roster.former_member(it.node));
     let status = json!({
         "roster_version": view.roster.version.0,
         "lease_ms": view.roster.lease.as_millis() as u64,
         "nodes": nodes,
         "indexers": indexers,
+        "unfenced": Vec::from_iter(unfenced.map(|it| describe_member(&view, it, None))),
         "namespaces": namespaces,
     });
     status.to_string().into_bytes()
 }
 
-fn describe_member(member: &Member, load: Option<&Load>) -> Value {
+fn describe_member(view: &View, member: &Member, load: Option<&Load>) -> Value {
     let mut line = json!({"name": member.name, "address": member.address, "weight": member.weight});
     if let Some(zone) = &member.zone {
         line["zone"] = zone.as_str().into();
     }
     if let Some(lease) = member.lease {
         line["lease_ms"] = (lease.as_millis() as u64).into();
+    }
+    if let Some(record) = view.roster.sponsorship(member.incarnation) {
+        let find = |it: &_| view.member(*it).or(view.roster.former_member(*it));
+        line["sponsors"] = record.sponsors.iter().filter_map(find).map(|it| &*it.name).collect();
     }
     if let Some(load) = load {
         line["load"] = json!(load.traffic);

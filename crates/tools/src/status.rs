@@ -36,6 +36,7 @@ const NODE_COLUMNS: &[Column] = &[
     ("BACKLOG", |node| size(&node["load"]["backlog_bytes"])),
     ("QUERIES", |node| traffic(&node["load"]["queries"])),
     ("WRITES", |node| traffic(&node["load"]["writes"])),
+    ("SPONSORS", |node| names(&node["sponsors"])),
     ("LEASE", |node| node["lease_ms"].as_u64().map_or("-".into(), |it| format!("{it} ms"))),
 ];
 
@@ -52,7 +53,7 @@ const NAMESPACE_COLUMNS: &[Column] = &[
     ("RECALL", |line| lowest_recall(&line["recall"])),
 ];
 
-/// Prints the status. It is an error if some node is not ready.
+/// Prints the status. It is an error if some node is not ready, or is lost and not fenced.
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.connection.run(async |remote| {
         let status: Value = serde_json::from_slice(&accepted(remote.get("/admin/status").await?)?)?;
@@ -65,6 +66,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let nodes = lines(&status["nodes"]);
         let unready = nodes.iter().filter(|node| node["load"]["ready"] != true).count();
         ensure!(unready == 0, "{unready} of {} nodes are not ready", nodes.len());
+        let unfenced = lines(&status["unfenced"]).len();
+        ensure!(unfenced == 0, "{unfenced} lost nodes are not fenced");
         Ok(())
     })
 }
@@ -78,6 +81,7 @@ fn render(status: &Value, most_namespaces: usize) -> String {
     });
     namespaces.truncate(most_namespaces);
     let mut parts = vec![table(NODE_COLUMNS, &nodes)];
+    parts.extend(lines(&status["unfenced"]).iter().map(|node| advice(&text(&node["name"]))));
     parts.push(match indexers[..] {
         [] => "There is no indexer: backlogs grow until writes are refused.\n".into(),
         _ => table(INDEXER_COLUMNS, &indexers),
@@ -88,6 +92,13 @@ fn render(status: &Value, most_namespaces: usize) -> String {
     let open: u64 = nodes.iter().filter_map(|node| node["load"]["open_namespaces"].as_u64()).sum();
     parts.push(format!("{} of {open} open namespaces shown.\n", namespaces.len()));
     parts.join("\n")
+}
+
+fn advice(unfenced: &str) -> String {
+    format!(
+        "{unfenced} is lost and not fenced, so its namespaces take no writes.\n\
+         Once you know that its process has ended, run: freshet fence {unfenced}\n"
+    )
 }
 
 fn table(columns: &[Column], lines: &[&Value]) -> String {
@@ -116,6 +127,11 @@ fn state(node: &Value) -> &'static str {
 /// With control characters escaped, so that no name can command the terminal.
 fn text(value: &Value) -> String {
     value.as_str().unwrap_or("-").escape_debug().to_string()
+}
+
+fn names(list: &Value) -> String {
+    let names = Vec::from_iter(lines(list).into_iter().map(text));
+    if names.is_empty() { "-".into() } else { names.join(",") }
 }
 
 fn count(value: &Value) -> String {

@@ -72,6 +72,18 @@ scenario("nodes, namespaces and latency follow the cluster", async (page) => {
   assert.match(await page.getAttribute("#queries-chart path.p99_ms", "d"), /^M[\d.]+ [\d.]+/);
 });
 
+scenario("a node that is not fenced is shown with the command that fences it", async (page) => {
+  await page.route("**/admin/status", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), unfenced: [{ name: "node-7" }] } });
+  });
+  await signIn(page);
+  await page.locator("#health.bad").getByText("1 not fenced").waitFor();
+  assert.equal(await page.textContent("#unfenced code"), "freshet fence node-7");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.waitForSelector("#unfenced code", { state: "detached" });
+});
+
 scenario("a query shows its rows, its aggregates or its error", async (page) => {
   await browse(page, "leases");
   await page.getByRole("button", { name: "Find similar" }).nth(1).click();

@@ -29,7 +29,7 @@ async function watch(key) {
 function signOut(reason) {
   session++;
   [apiKey, samples] = ["", []];
-  for (const id of ["totals", "nodes", "indexers", "namespaces", "outcome", "results"]) byId(id).replaceChildren();
+  for (const id of ["totals", "nodes", "unfenced", "indexers", "namespaces", "outcome", "results"]) byId(id).replaceChildren();
   byId("query").reset();
   byId("sign-in-error").textContent = reason;
   showConsole(false);
@@ -46,14 +46,16 @@ function showHealth(good, text) {
   Object.assign(byId("health"), { hidden: false, className: good ? "good" : "bad", textContent: text });
 }
 
-function showStatus({ nodes, indexers, namespaces }) {
+function showStatus({ nodes, indexers, namespaces, unfenced = [] }) {
   const now = performance.now();
   const loads = nodes.map((node) => node.load).filter(Boolean);
   samples = samples.filter(({ at }) => now - at < HISTORY_MS).map((sample) => ({ ...sample, namespaces: [] }));
   samples.push({ at: now, nodes, loads, namespaces });
   const ready = loads.filter((load) => load.ready).length;
   showConsole(true);
-  showHealth(ready === nodes.length, `${ready} of ${nodes.length} nodes ready`);
+  const lost = unfenced.length ? `, ${unfenced.length} not fenced` : "";
+  showHealth(ready === nodes.length && !lost, `${ready} of ${nodes.length} nodes ready${lost}`);
+  byId("unfenced").replaceChildren(...unfenced.map(adviseFencing));
   byId("indexers").className = indexers.length ? "" : "bad";
   byId("indexers").textContent = indexers.length
     ? `Indexers: ${indexers.map((indexer) => indexer.name).join(", ")}`
@@ -62,6 +64,12 @@ function showStatus({ nodes, indexers, namespaces }) {
   showNodes(nodes);
   showNamespaces();
   for (const kind of ["queries", "writes"]) showLatency(kind);
+}
+
+/** @param {{name: string}} node */
+function adviseFencing({ name }) {
+  const advice = `${name} is lost and not fenced, so its namespaces take no writes. Once you know that its process has ended, run `;
+  return element("p", { className: "error" }, advice, element("code", {}, `freshet fence ${name}`));
 }
 
 const failures = (load) => load.queries.failed_per_second + load.writes.failed_per_second;
