@@ -47,7 +47,7 @@ struct NodeFlags {
     /// Unindexed bytes in a namespace beyond which writes are refused.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     backlog_limit: Option<u64>,
-    /// How long one read of the roster vouches for a node. By default each query waits for a new one.
+    /// How long one read of the roster vouches for a node. By default nodes ask their sponsors instead.
     // Off as on a node, whose flag says what a lease gains and when it is safe. See
     // journal/bugs/frozen_clock.md.
     #[arg(long, value_name = "DURATION", value_parser = units::lease)]
@@ -117,6 +117,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         port: arguments.port,
         latency: arguments.latency,
         api_key: arguments.api_key,
+        has_exclusive_names: true,
         node_flags: arguments.node.into_arguments(arguments.nodes.into(), memory_bytes()),
         indexer_flags: arguments.indexer_flag,
         ..Options::new(std::env::current_exe()?, arguments.data)
@@ -127,7 +128,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let cluster = tokio::select! {
             biased;
             () = &mut told_to_stop => return Ok(()),
-            cluster = LocalCluster::start(options) => cluster?,
+            cluster = start(options) => cluster?,
         };
         greet(&cluster)?;
         let processes = cluster.processes();
@@ -142,6 +143,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         Ok(())
     })
+}
+
+/// An older build's folder has the newer features off. No process of that build is left to need that.
+async fn start(options: Options) -> Result<LocalCluster> {
+    let cluster = LocalCluster::start(options).await?;
+    let features = freshet_storage::features::ALL.iter();
+    futures::future::try_join_all(features.map(|it| cluster.enable_feature(it.name))).await?;
+    Ok(cluster)
 }
 
 async fn keep_running(cluster: &LocalCluster, process: &Process) {

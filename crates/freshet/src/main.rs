@@ -11,6 +11,7 @@ mod doctor;
 #[cfg(feature = "dev")]
 mod emulator;
 mod features;
+mod fence;
 mod key;
 mod process;
 mod serve;
@@ -54,6 +55,8 @@ enum Command {
     Export(freshet_tools::export::Arguments),
     /// Show a cluster's nodes and open namespaces.
     Status(freshet_tools::status::Arguments),
+    /// Declare that a lost node has ended, so that others may take over its namespaces.
+    Fence(fence::Arguments),
     /// Check namespaces' objects in the bucket, without disturbing their owners.
     Verify(verify::Arguments),
     /// Test whether a store is safe to keep a cluster in, and measure its latency.
@@ -88,6 +91,7 @@ fn main() -> anyhow::Result<()> {
         Command::Import(arguments) => freshet_tools::import::run(arguments),
         Command::Export(arguments) => freshet_tools::export::run(arguments),
         Command::Status(arguments) => freshet_tools::status::run(arguments),
+        Command::Fence(arguments) => fence::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Doctor(arguments) => doctor::run(arguments),
         Command::Adopt(arguments) => adopt::run(arguments),

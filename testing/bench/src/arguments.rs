@@ -155,7 +155,7 @@ pub struct ClusterArguments {
     /// The same for the disk cache.
     #[arg(long, value_name = "SHARE")]
     pub disk_share: Option<f64>,
-    /// Further arguments for each local node, such as "--lease 0".
+    /// Further arguments for each local node, such as "--sponsors 0".
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     pub node_flags: String,
     /// Further arguments for each local indexer.

@@ -6,9 +6,6 @@ use crate::data::filter::Filters;
 use crate::data::layout;
 use crate::load::{Popularity, Ranking, Stream, Work};
 
-/// The scenarios' targets are for the speed that a lease buys. `--node-flags "--lease 0"` overrides it.
-pub const LEASE: &str = "--lease=1s";
-
 /// Of the rows written under load, the rest being inserts.
 pub const MIX: Mix = Mix { overwrites: 0.3, deletes: 0.1 };
 

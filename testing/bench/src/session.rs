@@ -23,7 +23,7 @@ use crate::load::bulk::Bulk;
 use crate::load::observations::Observations;
 use crate::load::{Ranking, Running, Stream};
 use crate::meter::Reading;
-use crate::plan::{LEASE, Plan};
+use crate::plan::Plan;
 use crate::report::{Report, Run};
 use crate::saved::{Corpus, Saved};
 use crate::target::Target;
@@ -115,8 +115,9 @@ impl Session {
             nodes: self.plan.nodes,
             indexers: self.plan.indexers,
             latency: wanted.latency,
-            node_flags: words(&format!("{LEASE} {} {}", self.plan.node_flags, wanted.node_flags)),
+            node_flags: words(&format!("{} {}", self.plan.node_flags, wanted.node_flags)),
             indexer_flags: words(&wanted.indexer_flags),
+            has_exclusive_names: true,
             ..Options::new(binary, directory)
         };
         eprintln!("starting {} nodes in {}", options.nodes, directory.display());

@@ -51,6 +51,8 @@ pub struct Options {
     pub latency: Latency,
     /// Replaces the key that is made up on the first run and kept in `data`.
     pub api_key: Option<String>,
+    /// Whether nodes get `--exclusive-name`, and so take sponsors. The promise always holds here.
+    pub has_exclusive_names: bool,
     /// Further arguments for every `freshet node`.
     pub node_flags: Vec<String>,
     /// Further arguments for every `freshet indexer`.
@@ -111,6 +113,7 @@ impl Options {
             port: 0,
             latency: Latency::NONE,
             api_key: None,
+            has_exclusive_names: false,
             node_flags: Vec::new(),
             indexer_flags: Vec::new(),
             environment: Vec::new(),
@@ -180,6 +183,13 @@ impl LocalCluster {
             try_join_all(group.iter().map(|process| process.start())).await?;
         }
         Ok(())
+    }
+
+    /// Turns a feature of the stored formats on, as an operator does after an upgrade.
+    pub async fn enable_feature(&self, name: &str) -> Result<()> {
+        let node = self.node(0);
+        let location = self.bucket_for(node.name()).location;
+        node.run_tool(&["features", "--bucket", &location, "--enable", name]).await
     }
 
     /// Stops every process in good order, the bucket last.
@@ -319,6 +329,10 @@ impl LocalCluster {
         recipe.arguments.extend(flags.iter().map(OsString::from));
         let nodes_on_machine = self.options.nodes.max(nodes.len() + 1).to_string();
         recipe.environment.push(("FRESHET_NODES_ON_MACHINE".into(), nodes_on_machine));
+        if self.options.has_exclusive_names {
+            // A variable, which a build that lacks the flag ignores.
+            recipe.environment.push(("FRESHET_EXCLUSIVE_NAME".into(), "true".into()));
+        }
         Ok(Arc::clone(nodes.push_mut(Arc::new(Process::new(recipe)))))
     }
 
@@ -329,15 +343,19 @@ impl LocalCluster {
         Ok(Arc::clone(indexers.push_mut(Arc::new(Process::new(recipe)))))
     }
 
+    fn bucket_for(&self, client_name: &str) -> ExternalBucket {
+        self.options.external_bucket.clone().unwrap_or_else(|| ExternalBucket {
+            location: format!("s3://{BUCKET_NAME}"),
+            endpoint: self.emulator.url(),
+            access_key: client_name.into(),
+            secret_key: self.bucket_secret.clone(),
+        })
+    }
+
     fn member_recipe(&self, role: &str, index: usize, port: Option<u16>) -> Result<Recipe> {
         let name = format!("{role}-{index}");
         let mut recipe = recipe(&self.options, &mut self.identity.lock(), role, &name, port)?;
-        let bucket = self.options.external_bucket.clone().unwrap_or_else(|| ExternalBucket {
-            location: format!("s3://{BUCKET_NAME}"),
-            endpoint: self.emulator.url(),
-            access_key: name.clone(),
-            secret_key: self.bucket_secret.clone(),
-        });
+        let bucket = self.bucket_for(&name);
         let flags = ["--name", &name, "--bucket", &bucket.location];
         recipe.arguments.extend(flags.map(OsString::from));
         let variables = [

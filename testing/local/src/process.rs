@@ -57,8 +57,8 @@ pub struct Process {
     /// The recipe's, until it is replaced.
     binary: Mutex<PathBuf>,
     child: Mutex<Option<Child>>,
-    /// These override the recipe's.
-    variables: Mutex<BTreeMap<String, String>>,
+    /// These override the recipe's, and those that it inherits.
+    variables: Mutex<BTreeMap<String, Option<String>>>,
 }
 
 impl Process {
@@ -103,12 +103,17 @@ impl Process {
 
     /// Sets a variable of its environment, from its next start on.
     pub fn set_variable(&self, name: &str, value: impl ToString) {
-        self.variables.lock().insert(name.to_owned(), value.to_string());
+        self.variables.lock().insert(name.to_owned(), Some(value.to_string()));
     }
 
     /// Takes back what [`set_variable`](Self::set_variable) has set, from its next start on.
     pub fn unset_variable(&self, name: &str) {
         self.variables.lock().remove(name);
+    }
+
+    /// Keeps a variable out of its environment, from its next start on.
+    pub fn hide_variable(&self, name: &str) {
+        self.variables.lock().insert(name.to_owned(), None);
     }
 
     /// Starts it unless it is alive, without waiting for it to be ready.
@@ -221,8 +226,15 @@ impl Process {
         child.as_mut().and_then(|child| is_alive(child).then(|| action(child)))
     }
 
-    fn command(&self) -> Result<Command> {
-        let log = std::fs::File::options().create(true).append(true).open(self.log())?;
+    /// Runs another subcommand of its build to the end, with its environment.
+    pub(crate) async fn run_tool(&self, arguments: &[&str]) -> Result<()> {
+        let mut command = tokio::process::Command::from(self.bare_command());
+        let output = command.args(arguments).kill_on_drop(true).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    fn bare_command(&self) -> Command {
         let mut command = Command::new(&*self.binary.lock());
         // The user's own cloud settings must not steer a local cluster to a real bucket.
         for (name, _) in std::env::vars_os() {
@@ -231,8 +243,20 @@ impl Process {
                 command.env_remove(name);
             }
         }
-        command.args(&self.recipe.arguments).envs(self.recipe.environment.iter().cloned());
-        command.envs(&*self.variables.lock());
+        command.envs(self.recipe.environment.iter().cloned());
+        for (name, value) in &*self.variables.lock() {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
+        command
+    }
+
+    fn command(&self) -> Result<Command> {
+        let log = std::fs::File::options().create(true).append(true).open(self.log())?;
+        let mut command = self.bare_command();
+        command.args(&self.recipe.arguments);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // Ctrl-C must reach only the launcher, which stops the nodes before their bucket.
         command.process_group(0);

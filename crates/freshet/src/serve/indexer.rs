@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use freshet_cluster::Role;
+use freshet_cluster::{ClusterConfig, Role};
 use freshet_namespace::Settings;
 use freshet_server::IndexerNode;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 
+use super::sponsors::SponsorArguments;
 use super::{Member, MemberArguments};
 use crate::{process, units};
 
@@ -53,6 +54,9 @@ impl IndexerArguments {
             .member
             .prepare(Role::Indexer, WEIGHT, memory_bytes, NetworkThreads::start(2)?)
             .await?;
+        // It takes no sponsors, but is one, and gives and leaves evidence.
+        let config =
+            ClusterConfig { sponsors: SponsorArguments::default().settings(None), ..config };
         let transport = Arc::new(Peers::new(host.clone(), threads));
         Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))
     }

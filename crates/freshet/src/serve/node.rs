@@ -13,6 +13,7 @@ use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
 
 use super::budget::{Budget, check_size, default_cache_bytes};
+use super::sponsors::SponsorArguments;
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
 
@@ -24,6 +25,8 @@ const CORES_FOR_A_TASK_THREAD: usize = 4;
 pub struct NodeArguments {
     #[command(flatten)]
     member: MemberArguments,
+    #[command(flatten)]
+    sponsors: SponsorArguments,
     /// A folder for the disk cache, which may be lost at any time. Without it, only memory is used.
     // The disk serves data that does not fit in memory: with memory for a tenth of it, a query's
     // p50 was 1.8 ms, before queries waited for the roster. The gain over having no disk was not
@@ -78,14 +81,6 @@ pub struct NodeArguments {
     /// This node's share of the namespaces, relative to the others'. With 0 it only routes.
     #[arg(long, env = "FRESHET_WEIGHT", default_value_t = 100)]
     weight: u32,
-    /// The group of machines that may fail together with this one, such as an availability zone.
-    /// A busy namespace has replicas in at least two.
-    // With zones, a busy namespace keeps a warm replica through the loss of one; that gain was not
-    // measured. It is off because a node cannot tell where it runs. Set it when nodes span zones.
-    // No journal entry weighs it: journal/spreading.md tells how replicas are chosen, and
-    // docs/replicas.md has the rule.
-    #[arg(long, env = "FRESHET_ZONE")]
-    zone: Option<String>,
     /// The largest request body, after decompression.
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
@@ -162,7 +157,9 @@ impl NodeArguments {
             max_body_bytes: self.max_body,
             requires_idempotency_key: self.require_idempotency_key,
         };
-        let cluster = ClusterConfig { grace: self.grace, zone: self.zone.clone(), ..config };
+        self.sponsors.advise(config.lease);
+        let sponsors = self.sponsors.settings(self.cache_dir.as_deref());
+        let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
         let node = Node::start(parts, settings).await?;

@@ -6,7 +6,7 @@ use freshet_local::{Client, LocalCluster, Options};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::fixture::{BINARY, Folder, until, until_true};
+use crate::fixture::{BINARY, Folder, gauge, until, until_true};
 use crate::table::Table;
 
 struct Dev(Child);
@@ -81,6 +81,23 @@ async fn it_restarts_a_dead_child_stops_cleanly_and_finds_its_data_again() {
     let third = description(&folder, &second).await;
     assert_eq!(third["api_key"], first["api_key"]);
     table.check(&client(&third, 1)).await;
+}
+
+#[tokio::test]
+async fn its_nodes_take_sponsors_even_in_the_folder_of_an_older_build() {
+    const OLDER_ROSTER: &[u8] = include_bytes!("../fixtures/bucket-2dae3d4/roster");
+    let folder = Folder::new();
+    let options = Options { nodes: 0, indexers: 0, ..Options::new(BINARY, folder.0.path()) };
+    let older = LocalCluster::start(options).await.unwrap();
+    let planted = older.control().send("PUT", "/_control/objects/freshet/roster", OLDER_ROSTER);
+    planted.await.unwrap().ok().unwrap();
+    older.stop().await;
+    drop(older);
+
+    let _dev = Dev::start(&folder);
+    let client = client(&description(&folder, &Value::Null).await, 0);
+    until_true("it has sponsors", async || gauge(&client, "freshet_sponsors").await == Some(2.0))
+        .await;
 }
 
 #[cfg(target_os = "linux")]

@@ -14,6 +14,7 @@ mod doctor;
 mod durability;
 mod emulator;
 mod failover;
+mod fencing;
 mod fixture;
 mod followers;
 mod freshness;

@@ -18,7 +18,6 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::bystander::{self, Bystander, Experience};
-use crate::plan::LEASE;
 use crate::{Arguments, cores};
 
 /// What the node and the indexer may each use. One that passes it is killed, as the kernel would.
@@ -109,9 +108,8 @@ impl Stage {
         let options = Options {
             nodes: 1,
             latency: cluster.latency,
-            node_flags: Vec::from_iter(
-                [LEASE].into_iter().chain(cluster.node_flags.split_whitespace()).map(String::from),
-            ),
+            node_flags: cluster.node_flags.split_whitespace().map(String::from).collect(),
+            has_exclusive_names: true,
             environment: environment.map(|(name, value)| (name.into(), value)).into(),
             ..Options::new(binary, folder.path().join("cluster"))
         };
