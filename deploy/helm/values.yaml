@@ -28,12 +28,16 @@ tls:
   # a certificate. Turn it on unless the whole network is trusted. See journal/peer-transport.md.
   secret: ""
 
-# For nodes and indexers alike: AWS_REGION, AWS_ENDPOINT, and so on. Each query waits for a read of the
-# bucket, unless you set a lease, as with `FRESHET_LEASE: 1s`. That is safe only if no clock ever stands still.
-# It took a query's p50 from about 157 ms to 1.6 ms. See journal/bugs/frozen_clock.md and journal/cost-of-corrections.md.
+# For nodes and indexers alike: AWS_REGION, AWS_ENDPOINT, and so on.
 env: {}
 # Such as `- secretRef: {name: bucket-credentials}`, where the service account gives none.
 envFrom: []
+# Such as `azure.workload.identity/use: "true"`.
+podLabels: {}
+podAnnotations: {}
+# As in a pod's spec. They can hold a private store's certificate authority, for example.
+extraVolumes: []
+extraVolumeMounts: []
 
 serviceAccount:
   # Such as `eks.amazonaws.com/role-arn`.
@@ -51,6 +55,9 @@ service:
 
 node:
   replicas: 3
+  # A StatefulSet starts a pod only when the last of that name has ended, so nodes take sponsors, and warm
+  # queries do not wait for the bucket. Never force-delete a pod whose machine may be frozen.
+  exclusiveName: true
   # Settings as in freshet.example.toml, such as `backlog-limit: 512MiB`.
   settings: {}
   cache:

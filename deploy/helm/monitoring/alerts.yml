@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found the roster missing, replaced or rolled back."
+      - alert: FreshetNodeUnfenced
+        expr: max by (job) (freshet_unfenced_nodes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A lost node may still be running, so its namespaces take no writes. See `freshet status`."
       - alert: FreshetEvictionsRepeating
         expr: sum by (job) (increase(freshet_evictions_total[30m])) > 5
         labels: {severity: warning}

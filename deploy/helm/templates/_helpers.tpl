@@ -19,24 +19,32 @@ app.kubernetes.io/component: {{ last . }}
 {{- $role := last . }}
 {{- $values := $chart.Values }}
 {{- $own := get $values $role }}
+{{- /* Before 1.35, a parallel StatefulSet ignores minReadySeconds. The pod that stops next then waits in its place. */}}
+{{- $pauseSeconds := ternary 5 35 (semverCompare ">=1.35.0-0" $chart.Capabilities.KubeVersion.Version) }}
 {{- $scheme := ternary "https" "http" (ne $values.tls.secret "") -}}
 metadata:
   labels: {{- include "freshet.selector" . | nindent 4 }}
+    {{- range $name, $value := $values.podLabels }}
+    {{ $name | quote }}: {{ $value | toString | quote }}
+    {{- end }}
+  annotations: {{ toJson $values.podAnnotations }}
 spec:
   serviceAccountName: {{ include "freshet.name" $chart }}
   # They would add variables that start with FRESHET_.
   enableServiceLinks: false
   # The pause before the signal, the two minutes that a process allows its stop by default, and a margin.
-  terminationGracePeriodSeconds: 135
+  terminationGracePeriodSeconds: {{ add $pauseSeconds 130 }}
   imagePullSecrets: {{ toJson $values.image.pullSecrets }}
   nodeSelector: {{ toJson $own.nodeSelector }}
   tolerations: {{ toJson $own.tolerations }}
   topologySpreadConstraints:
-    - topologyKey: kubernetes.io/hostname
+    {{- range $key := list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
+    - topologyKey: {{ $key }}
       maxSkew: 1
       whenUnsatisfiable: ScheduleAnyway
       labelSelector:
-        matchLabels: {{- include "freshet.selector" . | nindent 10 }}
+        matchLabels: {{- include "freshet.selector" $ | nindent 10 }}
+    {{- end }}
   securityContext:
     runAsNonRoot: true
     fsGroup: 65532
@@ -62,6 +70,9 @@ spec:
         {{- end }}
         - name: FRESHET_NAME
           valueFrom: {fieldRef: {fieldPath: metadata.name}}
+        # Kubernetes copies this label from the machine since 1.35. Without it the zone is empty, and ignored.
+        - name: FRESHET_ZONE
+          valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
         # Peers use the address, which works at once, where a new pod's DNS name would lag.
         - name: POD_IP
           valueFrom: {fieldRef: {fieldPath: status.podIP}}
@@ -88,6 +99,8 @@ spec:
           value: /etc/freshet/tls/tls.key
         {{- end }}
         {{- if eq $role "node" }}
+        - name: FRESHET_EXCLUSIVE_NAME
+          value: {{ ne (toString $own.exclusiveName) "false" | quote }}
         - name: FRESHET_CACHE_DIR
           value: /var/cache/freshet
         - name: FRESHET_CACHE_DISK
@@ -112,7 +125,7 @@ spec:
         failureThreshold: 3
       {{- if eq $role "node" }}
       # Lets the Service stop sending new connections first.
-      lifecycle: {preStop: {exec: {command: [sleep, "5"]}}}
+      lifecycle: {preStop: {exec: {command: [sleep, {{ $pauseSeconds | quote }}]}}}
       {{- end }}
       resources: {{ toJson $own.resources }}
       securityContext:
@@ -127,9 +140,15 @@ spec:
         {{- if $values.tls.secret }}
         - {name: tls, mountPath: /etc/freshet/tls, readOnly: true}
         {{- end }}
+        {{- range $values.extraVolumeMounts }}
+        - {{ toJson . }}
+        {{- end }}
   volumes:
     - {name: keys, secret: {secretName: {{ $values.keys.secret | quote }}}}
     {{- if $values.tls.secret }}
     - {name: tls, secret: {secretName: {{ $values.tls.secret | quote }}}}
+    {{- end }}
+    {{- range $values.extraVolumes }}
+    - {{ toJson . }}
     {{- end }}
 {{- end }}
