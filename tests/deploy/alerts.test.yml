@@ -94,6 +94,16 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="FreshetRecallUnderTarget"}', value: 1}
+  - name: a node stays unfenced in one cluster, and is soon fenced in another
+    interval: 30s
+    input_series:
+      - {series: 'freshet_unfenced_nodes{job="freshet",instance="a"}', values: 0x4 1x5}
+      - {series: 'freshet_unfenced_nodes{job="freshet-2",instance="b"}', values: 0x9 1}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="FreshetNodeUnfenced",job="freshet"}', value: 1}
   - name: single events
     interval: 1m
     input_series:

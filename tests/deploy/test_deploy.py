@@ -13,6 +13,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 import pytest
 import yaml
@@ -29,6 +30,7 @@ MOST = LEAST | {
     "indexer": {"settings": {"threads": 2}},
     "monitoring": {"enabled": True, "dashboard": True},
 }
+ZONE_FIELD = "metadata.labels['topology.kubernetes.io/zone']"
 SECRET = {"api-key": "the-admin-key", "metrics-key": "the-metrics-key"}
 
 
@@ -62,6 +64,47 @@ def test_only_an_install_may_create_a_cluster():
     assert may_create(LEAST)
     assert not may_create(LEAST, "--is-upgrade")
     assert not may_create(LEAST | {"createCluster": False})
+
+
+def pod(kind: str, values: object, *flags: str) -> Any:
+    manifests = run("helm", "template", CHART, *flags, "--values", "-", text=json.dumps(values))
+    [workload] = [each for each in yaml.safe_load_all(manifests) if each and each["kind"] == kind]
+    return workload["spec"]["template"]
+
+
+def variables(template: Any) -> dict[str, Any]:
+    return {each["name"]: each for each in template["spec"]["containers"][0]["env"]}
+
+
+@pytest.mark.parametrize("kind", ["StatefulSet", "Deployment"])
+def test_pods_are_spread_over_zones_and_know_their_own(kind: str) -> None:
+    template = pod(kind, LEAST)
+    assert variables(template)["FRESHET_ZONE"]["valueFrom"]["fieldRef"]["fieldPath"] == ZONE_FIELD
+    spreads = template["spec"]["topologySpreadConstraints"]
+    assert [each["topologyKey"] for each in spreads] == ["topology.kubernetes.io/zone", "kubernetes.io/hostname"]
+    assert all(each["labelSelector"]["matchLabels"] == template["metadata"]["labels"] for each in spreads)
+
+
+def test_nodes_have_exclusive_names_unless_that_is_turned_off() -> None:
+    for node, expected in [({}, "true"), ({"exclusiveName": False}, "false")]:
+        assert variables(pod("StatefulSet", LEAST | {"node": node}))["FRESHET_EXCLUSIVE_NAME"]["value"] == expected
+
+
+@pytest.mark.parametrize("kind", ["StatefulSet", "Deployment"])
+def test_pods_take_further_labels_and_volumes(kind: str) -> None:
+    volume, mount = {"name": "ca", "configMap": {"name": "ca"}}, {"name": "ca", "mountPath": "/etc/ca"}
+    label = "azure.workload.identity/use"
+    template = pod(kind, LEAST | {"podLabels": {label: True}, "extraVolumes": [volume], "extraVolumeMounts": [mount]})
+    assert template["metadata"]["labels"][label] == "true"
+    assert volume in template["spec"]["volumes"]
+    assert mount in template["spec"]["containers"][0]["volumeMounts"]
+
+
+@pytest.mark.parametrize(("version", "pause"), [("1.34.2-eks-1", 35), ("1.35.0-gke.1", 5)])
+def test_a_node_waits_before_it_stops_where_kubernetes_would_not(version: str, pause: int) -> None:
+    spec = pod("StatefulSet", LEAST, "--kube-version", version)["spec"]
+    assert spec["containers"][0]["lifecycle"]["preStop"]["exec"]["command"] == ["sleep", str(pause)]
+    assert spec["terminationGracePeriodSeconds"] > pause + 120
 
 
 def test_each_alert_fires_for_its_trouble_and_has_advice():
@@ -99,7 +142,7 @@ def process(arguments, environment=None):
 
 def environment_of(container, root):
     """As the kubelet would make it, with the volumes under `root`."""
-    fields = {"metadata.name": container["name"], "status.podIP": "127.0.0.1"}
+    fields = {"metadata.name": container["name"], "status.podIP": "127.0.0.1", ZONE_FIELD: "zone-a"}
     environment = {}
     for variable in container["env"]:
         source = variable.get("valueFrom", {})

@@ -156,5 +156,8 @@ async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluste
     unseen.provoke(&cluster, "freshet_bucket_calls_failed_total", async || {}).await;
     let list = async || drop(client.get("/v1/namespaces").await);
     unseen.provoke(&cluster, "freshet_requests_total", list).await;
+
+    let (sponsored, _) = crate::fencing::replaced_without_evidence().await;
+    unseen.provoke(&sponsored, "freshet_unfenced_nodes", async || {}).await;
     assert_eq!(unseen.0, BTreeSet::new());
 }
