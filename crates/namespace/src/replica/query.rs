@@ -1,6 +1,6 @@
 //! Answering from a snapshot: queries and metadata.
 //!
-//! A request loads one snapshot, proves it fresh, and uses it to the end. When it is warm, nothing
+//! A request loads one snapshot, and uses it to the end. When it is warm, nothing
 //! here waits for the bucket.
 
 use std::sync::Arc;
@@ -24,6 +24,7 @@ use freshet_storage::errors::not_found;
 
 /// A search that is forecast to take longer than this runs at a lower priority, on the query lane.
 const BRIEF_SEARCH: Duration = Duration::from_millis(2);
+const _: () = assert!(Search::UNFORESEEN_COST.as_nanos() > BRIEF_SEARCH.as_nanos());
 /// Planning that takes longer than this is done there too, and not within the request's task.
 const BRIEF_PLANNING: Duration = Duration::from_micros(500);
 

@@ -48,7 +48,7 @@ const TAIL_ROW_NANOS: u64 = 15;
 const FILTERED_ROWS_PER_NANO: u64 = 32;
 const TERMS_PER_PREFIX: usize = 16;
 /// For work whose cost shows only as it goes, and which should never run on an async thread.
-const UNFORESEEN_NANOS: u64 = 1_000_000;
+const UNFORESEEN_NANOS: u64 = 3_000_000;
 const TEST_NANOS: u64 = 100;
 const INTERVAL_NANOS: u64 = 100;
 
@@ -151,6 +151,9 @@ impl Search {
             _ => self.is_approximate,
         }
     }
+
+    /// The least [cost](Self::cost) of a search whose true cost cannot be foreseen.
+    pub const UNFORESEEN_COST: Duration = Duration::from_nanos(UNFORESEEN_NANOS);
 
     /// A rough forecast of the CPU time that it takes when warm, to choose a thread by.
     pub fn cost(&self) -> Duration {
