@@ -1,5 +1,6 @@
 //! One attempt at a request.
 
+use freshet_cluster::Ticket;
 use freshet_host::Instant;
 use freshet_model::Name;
 
@@ -10,6 +11,8 @@ pub struct Call {
     pub name: Name,
     /// When this process received the request.
     pub arrived: Instant,
+    /// For a query whose proof was begun when it came. It serves however often the query is restarted.
+    pub ticket: Option<Ticket>,
     /// When to stop waiting.
     pub deadline: Instant,
     /// Placement chose this node, so it may claim a namespace that has no owner.

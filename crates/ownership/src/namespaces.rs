@@ -198,6 +198,13 @@ impl Namespaces {
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
         self.registry.context.cluster.check_no_outage()?;
+        if let Some(follower) = self.registry.stand_in(&call.name) {
+            match follower.query(call.deadline, request).await {
+                // Only an owner can answer, and the claim will say why there is none.
+                Err(Failure::Elsewhere(_) | Failure::Error(Error::SnapshotLost)) => {}
+                answer => return answer,
+            }
+        }
         let answer = async {
             let intent = Intent { purpose: Purpose::Query, ..Intent::existing(call.may_claim) };
             let owned = self.registry.open(&call.name, intent, call.deadline).await?;
@@ -451,6 +458,9 @@ impl Namespaces {
             }
             Message::ConfirmAll { names, trusts_clocks } => {
                 return Ok(follower_rpc::confirm_all(registry, &names, trusts_clocks).await);
+            }
+            Message::StillWaiting(name, token) => {
+                handover::still_waiting(registry, &name, token).await?
             }
             Message::Measure => return larger_node::measure(registry),
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,

@@ -53,6 +53,8 @@ pub(crate) enum Message {
     Measure,
     /// As `Confirm`, for those of these namespaces that you can answer for without delay.
     ConfirmAll { names: Vec<Name>, trusts_clocks: bool },
+    /// Succeed only if you are still waiting for the handover with this token, and have not been replaced.
+    StillWaiting(Name, u64),
 }
 
 #[derive(Serialize, Deserialize)]

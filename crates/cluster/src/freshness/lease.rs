@@ -112,10 +112,10 @@ impl Lease {
         (per_member * self.members).clamp(MIN_SPACING, self.period)
     }
 
-    /// Asks for one read whose proof covers `asked`. Says whether that brings the next read forward.
-    pub(crate) fn want_proof_at(&mut self, asked: Instant) -> bool {
+    /// Asks for one read whose proof covers `asked`.
+    pub(crate) fn want_proof_at(&mut self, asked: Instant) {
         let is_sent = self.last_sent_with_floor.is_some_and(|sent| self.covers(sent, asked));
-        !is_sent && !std::mem::replace(&mut self.lacks_read, true)
+        self.lacks_read |= !is_sent;
     }
 
     /// A read is being sent. Says whether the roster's floor must be read beside it.

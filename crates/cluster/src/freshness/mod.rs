@@ -51,6 +51,15 @@ const IDLE_AFTER: Duration = Duration::from_mins(5);
 pub struct Ticket {
     number: u64,
     pub(crate) drawn: Instant,
+    /// What it needed then.
+    pub(crate) first_need: Need,
+}
+
+impl Ticket {
+    /// Whether it was certainly drawn before this process's clock gave `moment`.
+    pub fn is_before(self, moment: Instant) -> bool {
+        self.drawn < moment
+    }
 }
 
 /// What a ticket needs.
@@ -172,17 +181,18 @@ impl Freshness {
 
 /// What is covered.
 impl Freshness {
-    /// Marks this moment, and says what must be started for its proof.
-    pub(crate) fn draw(&mut self, now: Instant) -> (Ticket, Need) {
+    /// Marks this moment, and has its proof asked for.
+    pub(crate) fn draw(&mut self, now: Instant) -> Ticket {
         self.last_request = now;
-        let ticket = Ticket { number: self.roll_calls.draw(now), drawn: now };
-        if self.me.is_some_and(|me| self.is_listed(me, now)) {
-            return (ticket, Need::Nothing);
-        }
-        if self.can_call(now) {
-            return (ticket, Need::RollCall);
-        }
-        (ticket, if self.lease.want_proof_at(now) { Need::RosterRead } else { Need::Nothing })
+        let first_need = if self.me.is_some_and(|me| self.is_listed(me, now)) {
+            Need::Nothing
+        } else if self.can_call(now) {
+            Need::RollCall
+        } else {
+            self.lease.want_proof_at(now);
+            Need::RosterRead
+        };
+        Ticket { number: self.roll_calls.draw(now), drawn: now, first_need }
     }
 
     /// What `ticket` still needs, for a request that has had nothing else to wait for `since` then.

@@ -13,16 +13,28 @@ pub(super) const OUTAGE_CHECK: Duration = Duration::from_millis(500);
 
 /// See [`crate::Cluster::draw_ticket`].
 pub(super) fn draw(shared: &Shared) -> Ticket {
-    let (ticket, need) = {
-        let (mut state, now) = shared.lock();
-        state.freshness.draw(now)
-    };
-    match need {
+    let ticket = hurrying_reader(shared, Freshness::draw);
+    match ticket.first_need {
         Need::Nothing => {}
         Need::RollCall => shared.roll_call_wanted.notify_one(),
-        Need::RosterRead => shared.reader_wanted.notify_one(),
+        Need::RosterRead => count_wait(),
     }
     ticket
+}
+
+/// Makes a `change`, and wakes the reader if that brings its next read forward.
+fn hurrying_reader<T>(shared: &Shared, change: impl FnOnce(&mut Freshness, Instant) -> T) -> T {
+    let (mut state, now) = shared.lock();
+    let due = state.freshness.lease.next_read();
+    let outcome = change(&mut state.freshness, now);
+    if state.freshness.lease.next_read() < due {
+        shared.reader_wanted.notify_one();
+    }
+    outcome
+}
+
+fn count_wait() {
+    metrics::counter!("freshet_proof_waits_total").increment(1);
 }
 
 /// See [`crate::Cluster::redeem`].
@@ -46,6 +58,9 @@ pub(super) async fn redeem(
         }
         called.await;
     }
+    if ticket.first_need != Need::RosterRead {
+        count_wait();
+    }
     let is_covered = |freshness: &Freshness| freshness.covers(me, ticket);
     Box::pin(read_until(shared, ticket.drawn, me, deadline, is_covered)).await
 }
@@ -57,7 +72,12 @@ pub(super) async fn by_roster(
     me: Incarnation,
     deadline: Instant,
 ) -> Result<(), NoProof> {
-    read_until(shared, asked, me, deadline, |freshness| freshness.is_listed(me, asked)).await
+    let is_listed = |freshness: &Freshness| freshness.is_listed(me, asked);
+    if is_listed(&shared.lock().0.freshness) {
+        return Ok(());
+    }
+    count_wait();
+    read_until(shared, asked, me, deadline, is_listed).await
 }
 
 async fn read_until(
@@ -68,11 +88,7 @@ async fn read_until(
     is_covered: impl Fn(&Freshness) -> bool,
 ) -> Result<(), NoProof> {
     let is_covered = || is_covered(&shared.lock().0.freshness);
-    if is_covered() {
-        return Ok(());
-    }
     let proof = async {
-        metrics::counter!("freshet_proof_waits_total").increment(1);
         let _waiting = Waiting::begin(shared, asked);
         loop {
             let answered = shared.answered.notified();
@@ -101,11 +117,10 @@ struct Waiting<'a>(&'a Shared);
 
 impl<'a> Waiting<'a> {
     fn begin(shared: &'a Shared, asked: Instant) -> Self {
-        let lease = &mut shared.lock().0.freshness.lease;
-        lease.waiting += 1;
-        if lease.want_proof_at(asked) || lease.waiting == 1 {
-            shared.reader_wanted.notify_one();
-        }
+        hurrying_reader(shared, |Freshness { lease, .. }, _| {
+            lease.waiting += 1;
+            lease.want_proof_at(asked);
+        });
         Self(shared)
     }
 }

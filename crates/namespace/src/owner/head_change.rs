@@ -18,7 +18,8 @@ use freshet_model::Error;
 use freshet_storage::head::{Head, SavedHead};
 
 use crate::owner::collect::{Collector, Output};
-use crate::owner::tenure::{Ending, Tenure};
+use crate::owner::ending::Ending;
+use crate::owner::tenure::Tenure;
 use crate::replica::{Superseded, Update};
 use crate::state::Documents;
 

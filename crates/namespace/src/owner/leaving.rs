@@ -2,7 +2,7 @@
 //!
 //! The owner first settles its writes, so that its log and its head stand still. After a release,
 //! whoever comes next waits for nothing, so the owner stops answering *before* it sends the swap. In a
-//! handover it answers through the swap, under the conditions of an [`Overlap`], and stops before
+//! handover it answers through the swap, as far as its [fence](super::fence) allows, and stops before
 //! anybody is told. Stopping is final, since a swap whose outcome is unknown may land at any later time.
 
 use freshet_host::{Instant, planted};
@@ -12,7 +12,9 @@ use freshet_storage::position::Position;
 use tokio::sync::MutexGuard;
 
 use crate::failure::no_longer_owner;
-use crate::owner::tenure::{Ending, Overlap, Tenure};
+use crate::owner::ending::Ending;
+use crate::owner::fence::AskSuccessor;
+use crate::owner::tenure::Tenure;
 use crate::owner::write::{PausedWrites, Writer};
 
 /// An owner whose log and head stand still, and which still answers queries.
@@ -63,14 +65,13 @@ impl<'a> Leaving<'a> {
 
     /// Swaps in `head`, which names the successor, and then stops answering. The caller may now tell
     /// the successor, and then ends the tenure.
-    pub async fn hand_over(&mut self, head: Head) -> Result<SavedHead, Error> {
-        let Tenure { context, replica, incarnation, overlap, .. } = self.tenure;
+    pub async fn hand_over(&mut self, head: Head, ask: AskSuccessor) -> Result<SavedHead, Error> {
+        let Tenure { replica, incarnation, fence, .. } = self.tenure;
         let successor = head.owner.filter(|it| it != incarnation).expect("it names another node");
         if !replica.is_serving() {
             return Err(no_longer_owner());
         }
-        let until = context.host.now() + context.cluster.trusted_lease();
-        overlap.set(Overlap { successor, until }).expect("a tenure has one last swap");
+        fence.begin_overlap(successor, ask);
         // A swap that fails has ended the tenure, and so has stopped the replica too.
         self.tenure.swap_head(&mut self.saved, head).await?;
         if !planted("accept-before-stop") {

@@ -7,12 +7,14 @@ pub(crate) mod backlog;
 pub(crate) mod collect;
 pub(crate) mod copy;
 pub(crate) mod description;
+pub(crate) mod ending;
 pub(crate) mod fence;
 pub(crate) mod head_change;
 pub(crate) mod index;
 pub(crate) mod leaving;
 pub(crate) mod planted;
 pub(crate) mod purge;
+mod query;
 pub(crate) mod receipts;
 pub(crate) mod tenure;
 pub(crate) mod write;
@@ -96,15 +98,15 @@ impl Owner {
         request: &QueryRequest,
         was_cold: bool,
     ) -> impl Future<Output = Result<QueryOutcome, Failure>> {
-        self.replica.query(&*self.tenure, call.deadline, request, was_cold)
+        query::answer(&self.tenure, call, request, was_cold)
     }
 
-    /// Answers a follower's question exactly as it would a query: under the lease.
+    /// Answers a follower's question exactly as it would a query.
     pub async fn confirm(&self, deadline: Instant) -> Result<Confirmation, Failure> {
         let tenure = &self.tenure;
         let applied = tenure.look(deadline, Applied::of).await?;
         if !planted("confirm-unproved") {
-            tenure.prove_aspect(Aspect::Contents, deadline).await?;
+            tenure.before_reply(Aspect::Contents, deadline).await?;
         }
         Ok(Confirmation { applied, handed_over_at: tenure.feed.handed_over_at })
     }
@@ -122,7 +124,7 @@ impl Owner {
     /// Describes the namespace, schema included.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
         let metadata = self.replica.metadata(&*self.tenure, call.deadline).await?;
-        self.tenure.await_floor(Aspect::Settings, call.deadline).await?;
+        self.tenure.await_floor(call.deadline).await?;
         Ok(metadata)
     }
 

@@ -4,6 +4,7 @@ use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Error, PurgeChange, PurgeStatus, refuse};
 use freshet_storage::errors::unavailable;
+use freshet_storage::head::Aspect;
 use freshet_storage::retention::purging::{Purging, wait_ms};
 
 use crate::failure::Failure;
@@ -45,7 +46,7 @@ pub(crate) async fn foresee(
 /// How purging stands, with every change that has been acknowledged.
 pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
     let (purging, documents) = read(tenure, deadline).await?;
-    tenure.prove(deadline).await?;
+    tenure.before_reply(Aspect::Settings, deadline).await?;
     let with_hidden_rows = documents.with_hidden_rows();
     documents.into_live(&tenure.name)?;
     Ok(describe(tenure, &purging, &with_hidden_rows))

@@ -1,9 +1,5 @@
 //! One node's ownership of one namespace, for one epoch.
 //!
-//! A node that was paused or cut off may have been replaced without knowing it. So it reads its state
-//! *first*, and then shows that it is still a member under the lease, which a successor must outwait.
-//! In the other order, it could be replaced between the two and answer without a successor's writes.
-//!
 //! A tenure begins only once the claim has succeeded, earlier epochs are sealed and the quarantine is
 //! over. Its end is final: to serve again, the node must claim a new epoch.
 //!
@@ -11,19 +7,16 @@
 //! raises the generation until it has applied it, the owner is *silent*: it gives no reply that is
 //! drawn from its state. Otherwise a client could see a namespace deleted, and then find it again.
 //!
-//! Nor does a reply show what only the head records until the floor has reached it, since an older
-//! head could otherwise be put back unnoticed. A query waits only for changes of the contents.
-//!
-//! In a handover the owner goes on answering while its last swap is in flight. See [`Overlap`].
+//! Whatever is shown or acknowledged first passes the tenure's [fence](super::fence).
 //!
 //! Locks are taken in this order: the sequencer's, then the head's, then any other.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::{Incarnation, NoProof, RosterVersion};
+use freshet_cluster::Incarnation;
 use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -35,45 +28,17 @@ use freshet_storage::head::{Aspect, Head, SavedHead, Unloaded};
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, watch};
+use tokio::sync::Mutex as AsyncMutex;
 
 use crate::context::Context;
-use crate::failure::{Failure, no_longer_owner, unsettled};
+use crate::failure::{Failure, unsettled};
 use crate::feed::Feed;
 use crate::owner::backlog::Backlog;
+use crate::owner::ending::{EndSignal, Ending};
+use crate::owner::fence::Fence;
 use crate::owner::fence::floor_keeper::FloorKeeper;
-use crate::owner::fence::head_check::{HeadCheck, Owner};
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State, TailEntry};
-
-/// How long one attempt at a proof may take.
-pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
-
-/// How a tenure ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// Given up in good order, with nothing left to index or expire.
-    Tidy {
-        /// When someone must come back to purge deleted rows, in milliseconds since 1970.
-        purge_due: Option<i64>,
-    },
-    /// Given up with work left, lost or abandoned.
-    Untidy,
-    /// Handed over to this successor.
-    HandedTo(Incarnation),
-}
-
-/// The time in which the head may already name the successor, and the old owner still answers.
-///
-/// Both have the same state, so that is sound until somebody else acknowledges a write. Whoever
-/// deposes either node waits for that one's lease, so each answer needs a proof that shows *both*.
-/// A successor that finds its own name in the head waits a quarantine, which ends after `until`.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Overlap {
-    pub successor: Incarnation,
-    /// One lease after a moment before the swap was first sent. No retry extends it.
-    pub until: Instant,
-}
 
 /// The right to change a namespace, and the little that an owner's parts share.
 pub struct Tenure {
@@ -100,14 +65,11 @@ pub struct Tenure {
     pub(crate) head: AsyncMutex<SavedHead>,
     pub(crate) backlog: Mutex<Backlog>,
     pub(crate) feed: Feed,
-    pub(crate) floor: FloorKeeper,
-    /// It shows the eviction of every earlier owner that did not step down.
-    first_roster: RosterVersion,
-    head_check: HeadCheck,
+    pub(crate) floor: Arc<FloorKeeper>,
+    pub(crate) fence: Fence,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
-    pub(crate) overlap: OnceLock<Overlap>,
-    ending: watch::Sender<Option<Ending>>,
+    end: EndSignal,
     /// As in the saved head, whose lock may be held for a long time.
     pinned_replicas: AtomicU16,
     purge_within: Mutex<Option<Duration>>,
@@ -139,28 +101,27 @@ impl Tenure {
         let mut log_ends = saved.head.log_ends.clone();
         state.tail.iter().for_each(|entry| log_ends.note(entry.position.next()));
         let unloaded = saved.head.unloaded.filter(|it| it.epoch.next() == saved.head.epoch);
+        let (floor, signal) = (Arc::new(floor), EndSignal::new(replica.clone()));
         Self {
+            fence: Fence::new(replica.clone(), &saved.head, floor.clone(), signal.clone()),
             floor,
             log_ends,
             unloaded_since: unloaded.map_or(saved.head.age, |it| it.since),
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
-            first_roster: context.cluster.view().roster.version,
-            head_check: HeadCheck::new(replica.first_blind_spots),
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(issued.fold(saved.head.age, Ord::max), now),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
-            overlap: OnceLock::new(),
             sent_generation: AtomicU64::new(saved.head.generation.0),
             replica,
             pinned_replicas: saved.head.pinned_replicas.into(),
             purge_within: Mutex::new(saved.head.purging.within),
             head: AsyncMutex::new(saved),
             backlog: Mutex::new(backlog),
-            ending: watch::Sender::new(None),
+            end: signal,
             context,
         }
     }
@@ -197,69 +158,19 @@ impl Tenure {
     }
 
     /// Shows that whatever was read of the replica *before* the call was fresh, and may be shown.
-    pub async fn prove(&self, deadline: Instant) -> Result<(), Error> {
-        self.prove_aspect(Aspect::Settings, deadline).await
+    pub async fn before_reply(&self, aspect: Aspect, deadline: Instant) -> Result<(), Error> {
+        self.fence.before_reply(aspect, self.context.cluster.draw_ticket(), deadline).await
     }
 
-    /// As [`Self::prove`], for a reply that shows no more than `aspect`.
-    pub(crate) async fn prove_aspect(
-        &self,
-        aspect: Aspect,
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        self.await_floor(aspect, deadline).await?;
-        if planted("no-proof") {
-            return Ok(());
-        }
-        let cluster = &self.context.cluster;
-        cluster
-            .redeem(cluster.draw_ticket(), self.incarnation, deadline)
-            .await
-            .map_err(unavailable)?;
-        if self.head_check.is_due(&self.context) {
-            Box::pin(self.check_head(deadline)).await?;
-        }
-        // Last, so that the view is at least as new as the roster that the proof rests on.
-        self.overlap.get().map_or(Ok(()), |overlap| self.check_overlap(*overlap))
-    }
-
-    /// Waits until the floor has reached the contents, and with [`Aspect::Settings`] the settings too,
-    /// as they were *before* the call. Unless they have just changed, it is there already.
-    pub async fn await_floor(&self, aspect: Aspect, deadline: Instant) -> Result<(), Error> {
-        if self.floor.has_reached(aspect) {
-            return Ok(());
-        }
-        self.raise_floor(deadline).await
-    }
-
-    /// Waits until the floor has all that is known now. It fails at once in an outage.
-    pub(crate) async fn raise_floor(&self, deadline: Instant) -> Result<(), Error> {
-        let raised =
-            Box::pin(self.context.cluster.wait_for_bucket(deadline, self.floor.catch_up()));
-        raised.await.unwrap_or_else(|| Err(unavailable("the namespace's floor is being saved")))
+    /// Waits until the floor has reached the contents and the settings, as they were before the call.
+    pub async fn await_floor(&self, deadline: Instant) -> Result<(), Error> {
+        self.floor.await_aspect(Aspect::Settings, deadline).await
     }
 
     /// The same for the reply to a change, which may show a later change too.
     pub(crate) async fn await_floor_after_change(&self, deadline: Instant) -> Result<(), Error> {
-        let raised = self.await_floor(Aspect::Settings, deadline).await;
+        let raised = self.await_floor(deadline).await;
         raised.map_err(|_| Error::Unsettled("the change could not be read back".into()))
-    }
-
-    async fn check_head(&self, deadline: Instant) -> Result<(), Error> {
-        let check = self.head_check.run(&self.context, &self.name, self.epoch, &self.claims);
-        let owner = self.context.cluster.wait_for_bucket(deadline, check).await;
-        let owner = owner.ok_or_else(|| unavailable(NoProof::TimedOut))??;
-        if owner == Owner::Us {
-            return Ok(());
-        }
-        // If we are giving the namespace up, a new owner is no surprise, and the ending is not ours to say.
-        if self.replica.stop() && !self.is_in_overlap() {
-            self.end(Ending::Untidy);
-            if owner == Owner::Successor {
-                self.context.cluster.note_deposed(self.incarnation);
-            }
-        }
-        Err(no_longer_owner())
     }
 
     /// Whether the claim that began this tenure found an earlier epoch's log to end at `slot`.
@@ -270,24 +181,7 @@ impl Tenure {
 
     /// Whether the swap of a handover may have been sent.
     pub fn is_in_overlap(&self) -> bool {
-        self.overlap.get().is_some()
-    }
-
-    fn check_overlap(&self, Overlap { successor, until }: Overlap) -> Result<(), Error> {
-        let mut is_successor_shown = self.context.cluster.view().member(successor).is_some();
-        if planted("overlap-without-successors-proof") {
-            is_successor_shown = true;
-        }
-        let mut is_in_time = self.context.host.now() < until;
-        if planted("overlap-without-deadline") {
-            is_in_time = true;
-        }
-        if is_successor_shown && is_in_time {
-            return Ok(());
-        }
-        // Neither can become true again. Once we have stopped, requests wait for the swap.
-        self.replica.stop();
-        Err(no_longer_owner())
+        self.fence.is_in_overlap()
     }
 
     /// Fails while the owner must be silent. Call it *before* reading the state for a reply.
@@ -326,22 +220,18 @@ impl Tenure {
 
     /// Stops everything. Only the first ending counts.
     pub fn end(&self, ending: Ending) {
-        self.replica.stop();
-        self.ending
-            .send_if_modified(|current| current.is_none() && current.replace(ending).is_none());
+        self.end.send(ending);
         self.backlog.lock().close();
     }
 
     /// `None` while the tenure lasts.
     pub fn ending(&self) -> Option<Ending> {
-        *self.ending.borrow()
+        self.end.get()
     }
 
     /// Waits for the tenure to end.
     pub async fn ended(&self) -> Ending {
-        let mut ending = self.ending.subscribe();
-        let ending = ending.wait_for(Option::is_some).await.ok().and_then(|ending| *ending);
-        ending.expect("the sender is ours, and has sent an ending")
+        self.end.wait().await
     }
 
     /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
@@ -429,57 +319,6 @@ impl Tenure {
         Ok(())
     }
 
-    /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
-    /// The seal alone shows that only if the bucket has not lost it. Nor would a lease, since a
-    /// successor seals the log before that has run out. Likewise, a successor will read a head that is saved.
-    pub(crate) async fn prove_unreplaced(&self) -> Result<(), Error> {
-        let Context { host, cluster, .. } = &*self.context;
-        let prove = || async {
-            match cluster.prove_without_lease(self.incarnation, host.now() + PROOF_LIMIT).await {
-                Ok(()) => Ok(()),
-                Err(NoProof::Evicted) => Err(unsettled()),
-                Err(error @ NoProof::TimedOut) => Err(unavailable(error)),
-            }
-        };
-        self.context.persist(prove).await
-    }
-
-    /// Call it before acknowledging anything that was saved. It waits until the floor mentions that, so
-    /// that its loss would be noticed, and shows that it did not go to a copy of the bucket. A tenure's
-    /// first call also makes sure that no earlier owner could take an old roster for the latest.
-    pub(crate) async fn confirm_saved(&self) -> Result<(), Error> {
-        let context = &self.context;
-        let floor = context.persist(|| self.floor.catch_up());
-        let store = context
-            .persist(|| async { context.cluster.is_store_trusted().await.map_err(unreachable) });
-        let roster = context.persist(|| async {
-            context.cluster.raise_floor(self.first_roster).await.map_err(unreachable)
-        });
-        let ((), is_same_store, ()) = futures::try_join!(floor, store, roster)?;
-        if !is_same_store || self.floor.has_gone_back() {
-            // The store may lack what we have applied. The next claim holds it against the floor.
-            tracing::error!(namespace = %self.name, "the bucket has lost what it held a moment ago");
-            self.end(Ending::Untidy);
-            return Err(unsettled());
-        }
-        Ok(())
-    }
-
-    /// What an answer needs that changes nothing, but may acknowledge an earlier attempt which was
-    /// saved and never confirmed. That is all that the attempt itself needed, so no lease serves.
-    pub(crate) async fn prove_and_confirm(&self, deadline: Instant) -> Result<(), Error> {
-        let cluster = &self.context.cluster;
-        let unreplaced = async {
-            cluster.prove_without_lease(self.incarnation, deadline).await.map_err(unavailable)?;
-            self.prove(deadline).await
-        };
-        let confirmed = async {
-            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved())).await;
-            confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
-        };
-        futures::try_join!(unreplaced, confirmed).map(drop)
-    }
-
     /// When a purge is next due, as a time of day. The caller holds the head's lock.
     pub(crate) fn purge_due(&self, head: &Head) -> Result<Option<i64>, Error> {
         let (ceiling, now) = (self.context.settings.purge_within, self.context.host.wall_time());
@@ -510,10 +349,10 @@ impl Freshness for Tenure {
     ) -> Result<T, Failure> {
         assert!(
             std::ptr::eq(replica, &*self.replica),
-            "a lease vouches only for the owner's replica"
+            "a tenure vouches only for the owner's replica"
         );
         let seen = self.look(deadline, look).await?;
-        self.prove_aspect(Aspect::Contents, deadline).await?;
+        self.before_reply(Aspect::Contents, deadline).await?;
         Ok(seen)
     }
 }

@@ -22,6 +22,7 @@ use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_namespace::{Context, Failure, no_longer_owner};
 use freshet_storage::errors::unreachable;
+use freshet_storage::head::Aspect;
 use freshet_storage::list::list_all;
 use freshet_storage::paths::{self, Marker};
 use freshet_storage::position::Epoch;
@@ -191,7 +192,7 @@ impl Sweeper {
             adopted = collector.adopt_orphans() => drop(adopted?),
         }
         // An owner that has been replaced judges orphans by an old head.
-        tenure.prove(host.now() + OPEN_LIMIT).await?;
+        tenure.before_reply(Aspect::Settings, host.now() + OPEN_LIMIT).await?;
         for marker in others {
             first_visits.lock().entry(marker.id).or_insert(began);
         }

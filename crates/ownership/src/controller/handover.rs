@@ -14,9 +14,9 @@ use std::sync::Arc;
 use freshet_cluster::Incarnation;
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
-use freshet_namespace::{Context, Ending, Follower, Replica, no_longer_owner};
+use freshet_namespace::{AskSuccessor, Context, Ending, Follower, Replica, no_longer_owner};
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::{Aspect, Head, SavedHead};
+use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::seal;
 
 use crate::peer::{self, Message, Prepare, Reply};
@@ -54,13 +54,14 @@ pub(crate) async fn hand_over(
     let prepare = peer::ask(context, successor, Message::Prepare(name.clone(), prepare));
     let sealed = async { Ok(!needs_seal || seal(&context.bucket, name, end_of_log).await?) };
     // The successor reads no floor, so it takes all that it inherits to be there.
-    let floor = owner.tenure().await_floor(Aspect::Settings, host.now() + PAUSE_LIMIT);
+    let floor = owner.tenure().await_floor(host.now() + PAUSE_LIMIT);
     let ready = host.timeout(PAUSE_LIMIT, async { futures::try_join!(prepare, sealed, floor) });
     let Ok(Ok((Reply::Prepared(token), true, ()))) = ready.await else {
         return finish_release(owner, leaving).await;
     };
 
-    let saved = leaving.hand_over(Head { token, ..head }).await?;
+    let ask = ask_if_waiting(context.clone(), name.clone(), successor, token);
+    let saved = leaving.hand_over(Head { token, ..head }, ask).await?;
     // Told before the tenure ends, so that the requests we are holding find the successor ready.
     let _ = host.timeout(PAUSE_LIMIT, tell_successor(context, name, successor, &saved)).await;
     if stays && owner.tenure().ending().is_none() {
@@ -80,6 +81,18 @@ fn inheritance(owned: &Owned, successor: Incarnation, stays: bool) -> Assignment
     let followers = last.set.nodes().filter(remains).collect();
     let set = ReplicaSet { owner: successor, followers, ..*last.set };
     Assignment { epoch: last.epoch + 1, set: Arc::new(set), ..last }
+}
+
+fn ask_if_waiting(
+    context: Arc<Context>,
+    name: Name,
+    successor: Incarnation,
+    token: u64,
+) -> AskSuccessor {
+    Box::new(move || {
+        let (context, question) = (context.clone(), Message::StillWaiting(name.clone(), token));
+        Box::pin(async move { peer::tell(&context, successor, question).await.is_ok() })
+    })
 }
 
 async fn tell_successor(context: &Context, name: &Name, successor: Incarnation, saved: &SavedHead) {
@@ -109,11 +122,34 @@ pub(crate) async fn prepare(
     let state = host.timeout(PAUSE_LIMIT, follower.state_for_handover(&head, end_of_log)).await;
     let state = state.map_err(|_| unavailable("the follower did not catch up in time"))??;
     let replica = Replica::new(context.clone(), name.clone()).with_state(state);
-    let arrival = Arrival { replica, end_of_log, inheritance };
+    let blind_spots = context.cluster.blind_spots();
+    let arrival = Arrival { replica, end_of_log, inheritance, blind_spots };
     let token = registry.prepared.insert(name, head, arrival, host.random(), host.now())?;
     registry.successors.forget(name);
     registry.passed_on.forget(name);
     Ok(token)
+}
+
+/// The successor's part during the swap: its word that it has neither begun to serve nor been replaced.
+/// Promoting the replica, or claiming the namespace, takes the replica out of the table first.
+pub(crate) async fn still_waiting(
+    registry: &Registry,
+    name: &Name,
+    token: u64,
+) -> Result<(), Error> {
+    let Context { host, cluster, .. } = &*registry.context;
+    let look = |head: &Head, arrival: &Arrival| head.owner.map(|me| (me, arrival.blind_spots));
+    let waiting = registry.prepared.look_at(name, token, look).flatten();
+    let (me, blind_spots) = waiting.ok_or_else(no_longer_owner)?;
+    cluster
+        .redeem(cluster.draw_ticket(), me, host.now() + PAUSE_LIMIT)
+        .await
+        .map_err(unavailable)?;
+    // The owner that asks trusts no clock.
+    if cluster.has_lease() || cluster.blind_spots() != blind_spots {
+        return Err(no_longer_owner());
+    }
+    Ok(())
 }
 
 /// The successor's part after the swap.

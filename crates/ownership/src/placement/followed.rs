@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cache::Load;
+use freshet_cluster::Incarnation;
 use freshet_host::Instant;
 use freshet_model::Name;
 use freshet_namespace::Follower;
@@ -22,6 +23,8 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_WAIT_FOR_OWNER: Duration = Duration::from_secs(600);
 /// An owner that has not renewed an assignment for this long is not waiting for its follower.
 const NEEDED_FOR: Duration = Duration::from_millis(1500);
+/// How long a follower that stands in for an unfenced owner is kept without queries.
+const STAND_IN_KEPT_FOR: Duration = Duration::from_secs(60);
 const MAX_FOLLOWED: usize = 2048;
 /// A new follower may fill the caches to this share of the point at which it would be given up.
 const ACCEPTED_SHARE: f64 = 0.9;
@@ -36,10 +39,17 @@ struct Entry {
     follower: Arc<Follower>,
     /// The last one, and when it came. `None` if no owner has asked for this follower.
     assignment: Option<(Assignment, Instant)>,
+    /// The owner that could not be fenced, and when that was last tried.
+    unfenced: Option<(Incarnation, Instant)>,
     usage: Usage,
 }
 
 impl Entry {
+    fn is_idle_stand_in(&self, now: Instant) -> bool {
+        let last_used = self.unfenced.map(|(_, tried)| tried.max(self.follower.last_probed()));
+        self.assignment.is_none() && last_used.is_some_and(|it| now >= it + STAND_IN_KEPT_FOR)
+    }
+
     /// One that is still loading counts for what its owner has said.
     fn tail_bytes(&self) -> u64 {
         let announced = self.assignment.as_ref().map_or(0, |(it, _)| it.tail_bytes);
@@ -142,8 +152,31 @@ impl Followed {
     ) {
         if self.0.len() < MAX_FOLLOWED && !self.0.contains_key(name) {
             let follower = Arc::new(start());
-            self.0.insert(name.clone(), Entry { follower, assignment, usage: Usage::default() });
+            self.0.insert(
+                name.clone(),
+                Entry { follower, assignment, unfenced: None, usage: Usage::default() },
+            );
         }
+    }
+
+    /// Has a follower answer for `owner`, which could not be fenced.
+    pub fn stand_in_for(
+        &mut self,
+        name: &Name,
+        owner: Incarnation,
+        now: Instant,
+        start: impl FnOnce() -> Follower,
+    ) {
+        self.insert(name, None, start);
+        if let Some(entry) = self.0.get_mut(name) {
+            entry.unfenced = Some((owner, now));
+        }
+    }
+
+    /// Such a follower, and that owner.
+    pub fn stand_in(&self, name: &Name) -> Option<(Arc<Follower>, Incarnation)> {
+        let entry = self.0.get(name)?;
+        Some((entry.follower.clone(), entry.unfenced?.0))
     }
 
     pub fn remove(&mut self, name: &Name) -> Option<Arc<Follower>> {
@@ -201,7 +234,7 @@ impl Followed {
             self.insert(&offer.name, None, start);
             count_change("added");
         }
-        let Entry { follower, assignment, usage } = self.0.get_mut(&offer.name)?;
+        let Entry { follower, assignment, usage, .. } = self.0.get_mut(&offer.name)?;
         if assignment.as_ref().is_none_or(|(last, _)| is_renewal(last, &offer)) {
             follower.replica().keep_warm(offer.residency.heat);
             *assignment = Some((offer, now));
@@ -231,6 +264,7 @@ impl Followed {
     /// A next owner renews nothing until it serves, which may take long. So a follower does not run
     /// out while it is waiting for one, or answers queries in its place.
     pub(crate) fn drop_unwanted(&mut self, cache: Load, now: Instant) -> bool {
+        self.0.retain(|_, entry| !entry.is_idle_stand_in(now));
         let assigned = self.0.values().filter_map(|Entry { follower, assignment, .. }| {
             let (assignment, renewed) = assignment.as_ref()?;
             let waited = follower.last_missed_owner().min(*renewed + MAX_WAIT_FOR_OWNER);
@@ -257,7 +291,7 @@ fn count_change(kind: &'static str) {
 #[cfg(test)]
 mod tests {
     use freshet_cache::Residency;
-    use freshet_cluster::{Incarnation, RosterVersion};
+    use freshet_cluster::RosterVersion;
 
     use super::super::ReplicaSet;
     use super::*;

@@ -23,6 +23,7 @@ use freshet_namespace::state::State;
 use freshet_namespace::{
     Context, Ending, Failure, Follower, Followers, Owner, Replica, Upstream, no_longer_owner,
 };
+use freshet_search::Purpose;
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::lineage::current_head::{
@@ -78,6 +79,8 @@ pub(crate) struct Arrival {
     pub replica: Replica,
     pub end_of_log: Position,
     pub inheritance: Assignment,
+    /// The process's count of them when it was prepared.
+    pub blind_spots: u64,
 }
 
 pub(crate) struct Registry {
@@ -374,7 +377,7 @@ impl Registry {
         let claim = claim::decide(facts).into_claim(name)?;
         // Before the swap, which forgets that owner, and before any of its log is read.
         if let Some((owner, Standing::Evicted { .. })) = facts.owner {
-            self.fence(owner).await?;
+            self.fence(name, owner, intent.purpose).await?;
         }
         if head.name.is_some() && head.stored.is_none() {
             Box::pin(self.check_without_floor(name, head)).await?;
@@ -399,11 +402,26 @@ impl Registry {
         Ok(Arc::new(Owned::new(owner, inherited)))
     }
 
-    async fn fence(&self, owner: Incarnation) -> Result<(), Error> {
+    /// If `owner` cannot be fenced, a follower stands in for it, and answers what probes allow.
+    async fn fence(&self, name: &Name, owner: Incarnation, purpose: Purpose) -> Result<(), Error> {
         if planted("claim-without-fence") {
             return Ok(());
         }
-        Box::pin(self.context.cluster.fence(owner)).await.map_err(unavailable)
+        let context = &self.context;
+        let fenced = Box::pin(context.cluster.fence(owner)).await;
+        // With a lease, a follower's probes would trust our clock, which the query's router may not.
+        if fenced.is_err() && purpose == Purpose::Query && !context.cluster.has_lease() {
+            let replica = || Replica::new(context.clone(), name.clone());
+            let start = || Follower::start(replica(), owner, &self.followers);
+            self.followed.write().stand_in_for(name, owner, context.host.now(), start);
+        }
+        fenced.map_err(unavailable)
+    }
+
+    /// The follower that answers for `name` while its last owner is not fenced.
+    pub fn stand_in(&self, name: &Name) -> Option<Arc<Follower>> {
+        let (follower, owner) = self.followed.read().stand_in(name)?;
+        self.context.cluster.view().roster.sponsorship(owner).map(|_| follower)
     }
 
     /// If the head shows a handover to this node, the last owner may still be answering. So this
@@ -450,7 +468,7 @@ impl Registry {
 
     /// Completes a handover, if the last owner or the head that was `found` confirms its swap.
     fn promote_prepared(&self, name: &Name, found: Option<&SavedHead>) -> Option<Arc<Owned>> {
-        let (Arrival { replica, end_of_log, inheritance }, saved) =
+        let (Arrival { replica, end_of_log, inheritance, .. }, saved) =
             self.prepared.take_confirmed(name, found)?;
         metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
         // Only a namespace that is in use is handed over.

@@ -102,6 +102,12 @@ impl<T> Prepared<T> {
         }
     }
 
+    /// Looks at the replica that is waiting under `token`, and at its head.
+    pub fn look_at<U>(&self, name: &Name, token: u64, look: impl Fn(&Head, &T) -> U) -> Option<U> {
+        let all = self.waiting.lock();
+        all.get(name).filter(|it| it.head.token == token).map(|it| look(&it.head, &it.replica))
+    }
+
     /// Whether the head that was `found` is the one that a replica is waiting for.
     pub fn is_shown_by(&self, name: &Name, found: Option<&SavedHead>) -> bool {
         let all = self.waiting.lock();

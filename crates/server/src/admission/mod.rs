@@ -84,14 +84,14 @@ struct Searching {
 }
 
 impl Admission {
-    /// Without a lease, queries come to the threads in bursts.
-    pub(crate) fn new(host: &Host, cores: usize, has_lease: bool) -> Arc<Self> {
+    /// Without a lease or sponsors, a follower's queries come to the threads in bursts.
+    pub(crate) fn new(host: &Host, cores: usize, has_prompt_proofs: bool) -> Arc<Self> {
         let searching = Arc::new(Searching {
-            delay: SearchDelay::new(!has_lease),
+            delay: SearchDelay::new(!has_prompt_proofs),
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
         });
-        let longest_burst = if has_lease { Duration::ZERO } else { LONGEST_BURST };
+        let longest_burst = if has_prompt_proofs { Duration::ZERO } else { LONGEST_BURST };
         let lane = |lane, places| {
             Arc::new(FairLane {
                 host: host.clone(),

@@ -81,9 +81,11 @@ impl Owner {
             }
         }
         let began = self.host.now();
+        let is_owners_query = request.operation == Operation::Query && !as_follower;
         let call = Call {
             name: request.name.clone(),
             arrived,
+            ticket: is_owners_query.then(|| self.cluster.draw_ticket()),
             deadline: began + attempt.time_left,
             may_claim: attempt.may_claim,
             held_bytes: 0,
@@ -174,7 +176,7 @@ impl Owner {
                 Err(Stop::TooLong) if !is_long => {}
                 ended => return ended.map_err(refusal)?,
             }
-            // It may be past its deadline by now, and must wait for a proof again.
+            // It may be past its deadline by now.
             let deadline = work.call.deadline.max(self.host.now() + TIME_TO_RESTART);
             renewed = Some(Box::new(Call { deadline, ..work.call.clone() }));
             metrics::counter!("freshet_restarted_queries_total").increment(1);

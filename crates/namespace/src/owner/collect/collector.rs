@@ -26,7 +26,9 @@ use tokio::sync::{Mutex as AsyncMutex, Notify};
 
 use super::history::History;
 use crate::failure::no_longer_owner;
-use crate::owner::tenure::{Ending, PROOF_LIMIT, Tenure};
+use crate::owner::ending::Ending;
+use crate::owner::fence::PROOF_LIMIT;
+use crate::owner::tenure::Tenure;
 use crate::state::{State, TailEntry};
 
 /// Garbage that falls due within this share of the grace period is deleted in one request.

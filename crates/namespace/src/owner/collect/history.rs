@@ -19,7 +19,8 @@ use freshet_storage::paths;
 use freshet_storage::position::Position;
 
 use crate::failure::no_longer_owner;
-use crate::owner::tenure::{Ending, Tenure};
+use crate::owner::ending::Ending;
+use crate::owner::tenure::Tenure;
 
 /// What one tenure knows of the head that it began from.
 pub(super) struct History {

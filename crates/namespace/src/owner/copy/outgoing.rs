@@ -13,6 +13,7 @@ use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_storage::age::Age;
 use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::head::Aspect;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths;
 use freshet_storage::retention::copies::{Copies, CopyId};
@@ -112,7 +113,7 @@ impl OutgoingCopies {
         let Some(Ok(described)) = cluster.wait_for_bucket(deadline, finished).await else {
             return Err(head_is_busy().into());
         };
-        self.tenure.prove(deadline).await?;
+        self.tenure.before_reply(Aspect::Settings, deadline).await?;
         Ok(described?)
     }
 

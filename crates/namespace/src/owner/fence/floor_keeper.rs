@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
@@ -23,6 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// One tenure's handle. The task makes a last write once this is dropped.
 pub(crate) struct FloorKeeper {
+    context: Arc<Context>,
     wanted: watch::Sender<Wanted>,
     progress: watch::Receiver<Progress>,
     /// The first slot of the tenure's epoch that is not known to be stored.
@@ -58,8 +60,8 @@ impl FloorKeeper {
     pub fn start(context: Arc<Context>, name: Name, epoch: Epoch) -> Self {
         let ((wanted, wishes), (report, progress)) =
             (watch::channel(Wanted::default()), watch::channel(Progress::default()));
-        context.host.clone().detach(run(context, name, epoch, wishes, report));
-        Self { wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
+        context.host.detach(run(context.clone(), name, epoch, wishes, report));
+        Self { context, wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
     }
 
     /// Whether it has been told of a head.
@@ -87,12 +89,27 @@ impl FloorKeeper {
     }
 
     /// Whether the bucket's floor has reached every change of `aspect` that was noted.
-    pub fn has_reached(&self, aspect: Aspect) -> bool {
+    fn has_reached(&self, aspect: Aspect) -> bool {
         let needed = match aspect {
             Aspect::Contents => self.wanted.borrow().for_contents,
             Aspect::Settings => self.wanted.borrow().for_settings,
         };
         needed <= self.saved_revision().unwrap_or(0)
+    }
+
+    /// Waits until the floor has reached the contents, and with [`Aspect::Settings`] the settings too,
+    /// as they were *before* the call. Unless they have just changed, it is there already.
+    pub async fn await_aspect(&self, aspect: Aspect, deadline: Instant) -> Result<(), Error> {
+        if self.has_reached(aspect) {
+            return Ok(());
+        }
+        self.catch_up_by(deadline).await
+    }
+
+    /// As [`Self::catch_up`], for a request. It fails at once in an outage.
+    pub async fn catch_up_by(&self, deadline: Instant) -> Result<(), Error> {
+        let raised = Box::pin(self.context.cluster.wait_for_bucket(deadline, self.catch_up()));
+        raised.await.unwrap_or_else(|| Err(unavailable("the namespace's floor is being saved")))
     }
 
     /// The entry at `position` is in the bucket. Waits until all before it are, since it would not

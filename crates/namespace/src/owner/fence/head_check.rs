@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshet_model::{Error, Name};
 use freshet_storage::errors::missing;
+use freshet_storage::head::Head;
 use freshet_storage::head::claims::Claims;
 use freshet_storage::lineage::current_head::read_current_head;
 use freshet_storage::paths;
@@ -28,28 +29,25 @@ pub(crate) enum Owner {
 }
 
 pub(crate) struct HeadCheck {
+    /// Our claim began this epoch, and is the latest of these claims.
+    epoch: Epoch,
+    claims: Claims,
     /// The blind spots that came before the claim, or before a read that showed it.
     covered: AtomicU64,
     turn: AsyncMutex<()>,
 }
 
 impl HeadCheck {
-    pub fn new(covered: u64) -> Self {
-        Self { covered: covered.into(), turn: AsyncMutex::default() }
+    pub fn new(head: &Head, covered: u64) -> Self {
+        let (epoch, claims) = (head.epoch, head.claims.clone());
+        Self { epoch, claims, covered: covered.into(), turn: AsyncMutex::default() }
     }
 
     pub fn is_due(&self, context: &Context) -> bool {
         self.covered.load(Ordering::SeqCst) < context.cluster.blind_spots()
     }
 
-    /// Our claim began `epoch`, and is the latest of `claims`.
-    pub async fn run(
-        &self,
-        context: &Context,
-        name: &Name,
-        epoch: Epoch,
-        claims: &Claims,
-    ) -> Result<Owner, Error> {
+    pub async fn run(&self, context: &Context, name: &Name) -> Result<Owner, Error> {
         let wanted = context.cluster.blind_spots();
         let _turn = self.turn.lock().await;
         if self.covered.load(Ordering::SeqCst) >= wanted {
@@ -60,10 +58,10 @@ impl HeadCheck {
         let (saved, ()) =
             futures::try_join!(read_current_head(&context.bucket, name), context.check_store())?;
         let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
-        if head.claims.stamp_of(epoch) != claims.stamp() {
+        if head.claims.stamp_of(self.epoch) != self.claims.stamp() {
             return Ok(Owner::Stranger);
         }
-        if head.epoch != epoch {
+        if head.epoch != self.epoch {
             return Ok(Owner::Successor);
         }
         self.covered.store(before_read, Ordering::SeqCst);

@@ -1,4 +1,200 @@
-//! The checks that come before an owner replies or acknowledges.
+//! Every check that comes before an owner replies or acknowledges.
+//!
+//! A node that was paused or cut off may have been replaced without knowing it. So nothing that is drawn
+//! from its state, not even an error, is shown until [`Fence::before_reply`] has passed. And nothing that it
+//! saved is acknowledged until [`Fence::before_acknowledging`] has.
+//!
+//! A reply's [ticket](Ticket) may be drawn at any time after its request came, even before the state is
+//! read. If the node had not been replaced by then, its state has every write that was acknowledged
+//! before the request, and gains only writes that any successor will replay.
 
 pub(crate) mod floor_keeper;
-pub(crate) mod head_check;
+mod head_check;
+mod overlap;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use freshet_cluster::{Incarnation, NoProof, RosterVersion, Ticket};
+use freshet_host::{Instant, planted};
+use freshet_model::Error;
+use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::head::{Aspect, Head};
+
+use self::floor_keeper::FloorKeeper;
+use self::head_check::{HeadCheck, Owner};
+pub use self::overlap::AskSuccessor;
+use self::overlap::Overlap;
+use crate::context::Context;
+use crate::failure::{no_longer_owner, unsettled};
+use crate::owner::ending::{EndSignal, Ending};
+use crate::replica::Replica;
+
+/// How long one attempt at a proof may take.
+pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
+
+/// What is to be acknowledged.
+#[derive(Clone, Copy)]
+pub(crate) enum Saved {
+    /// An entry or a head that is in the bucket, like all before it.
+    Change,
+    /// The head that says that the namespace exists, after its first entry has passed as a change.
+    Creation,
+    /// Nothing new. But the reply may stand for an earlier attempt, which was saved and never confirmed.
+    Earlier { deadline: Instant },
+}
+
+/// One tenure's checks. One that shows the tenure to be over also ends it.
+pub(crate) struct Fence {
+    replica: Arc<Replica>,
+    incarnation: Incarnation,
+    end: EndSignal,
+    floor: Arc<FloorKeeper>,
+    /// It shows the eviction of every earlier owner that did not step down.
+    first_roster: RosterVersion,
+    head_check: HeadCheck,
+    overlap: OnceLock<Overlap>,
+}
+
+impl Fence {
+    /// For the tenure that `head` begins.
+    pub fn new(
+        replica: Arc<Replica>,
+        head: &Head,
+        floor: Arc<FloorKeeper>,
+        end: EndSignal,
+    ) -> Self {
+        Self {
+            incarnation: head.owner.expect("a claimed head has an owner"),
+            first_roster: replica.context().cluster.view().roster.version,
+            head_check: HeadCheck::new(head, replica.first_blind_spots),
+            overlap: OnceLock::new(),
+            replica,
+            end,
+            floor,
+        }
+    }
+
+    /// Call it after reading the replica, for a reply that shows no more than `aspect`.
+    pub async fn before_reply(
+        &self,
+        aspect: Aspect,
+        ticket: Ticket,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let context = self.context();
+        // An older head could otherwise be put back unnoticed, after a client has seen the newer.
+        self.floor.await_aspect(aspect, deadline).await?;
+        if planted("no-proof") {
+            return Ok(());
+        }
+        context.cluster.redeem(ticket, self.incarnation, deadline).await.map_err(unavailable)?;
+        if self.head_check.is_due(context) {
+            Box::pin(self.check_head(deadline)).await?;
+        }
+        if let Some(overlap) = self.overlap.get()
+            && !Box::pin(overlap.allows(context, ticket)).await
+        {
+            // Once we have stopped, requests wait for the swap.
+            self.replica.stop();
+            return Err(no_longer_owner());
+        }
+        Ok(())
+    }
+
+    /// Shows that any successor will find what was `saved`, and that its loss would be noticed.
+    pub async fn before_acknowledging(&self, saved: Saved) -> Result<(), Error> {
+        match saved {
+            // A node's roster stays old only while it cannot read it, and a proof would then hide the bug.
+            Saved::Change if planted("old-roster") => self.confirm_saved().await,
+            Saved::Change => {
+                futures::try_join!(self.prove_unreplaced(), self.confirm_saved()).map(drop)
+            }
+            Saved::Creation => self.confirm_saved().await,
+            Saved::Earlier { deadline } => Box::pin(self.confirm_earlier(deadline)).await,
+        }
+    }
+
+    /// Call it before the swap that hands the namespace over to `successor` is first sent.
+    pub fn begin_overlap(&self, successor: Incarnation, ask: AskSuccessor) {
+        let overlap = Overlap { successor, began: self.context().host.now(), ask };
+        assert!(self.overlap.set(overlap).is_ok(), "a tenure has one last swap");
+    }
+
+    pub fn is_in_overlap(&self) -> bool {
+        self.overlap.get().is_some()
+    }
+
+    fn context(&self) -> &Context {
+        self.replica.context()
+    }
+
+    async fn check_head(&self, deadline: Instant) -> Result<(), Error> {
+        let cluster = &self.context().cluster;
+        let check = self.head_check.run(self.context(), self.replica.name());
+        let owner = cluster.wait_for_bucket(deadline, check).await;
+        let owner = owner.ok_or_else(|| unavailable(NoProof::TimedOut))??;
+        if owner == Owner::Us {
+            return Ok(());
+        }
+        // If we are giving the namespace up, a new owner is no surprise, and the ending is not ours to say.
+        if self.replica.stop() && !self.is_in_overlap() {
+            self.end.send(Ending::Untidy);
+            if owner == Owner::Successor {
+                cluster.note_deposed(self.incarnation);
+            }
+        }
+        Err(no_longer_owner())
+    }
+
+    /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
+    /// The seal alone shows that only if the bucket has not lost it. Nor would a lease, since a
+    /// successor seals the log before that has run out. Likewise, a successor will read a head that is saved.
+    async fn prove_unreplaced(&self) -> Result<(), Error> {
+        let Context { host, cluster, .. } = self.context();
+        let prove = || async {
+            match cluster.prove_without_lease(self.incarnation, host.now() + PROOF_LIMIT).await {
+                Ok(()) => Ok(()),
+                Err(NoProof::Evicted) => Err(unsettled()),
+                Err(error @ NoProof::TimedOut) => Err(unavailable(error)),
+            }
+        };
+        self.context().persist(prove).await
+    }
+
+    /// Waits until the floor mentions what was saved, so that its loss would be noticed, and shows that
+    /// it did not go to a copy of the bucket. A tenure's first call also makes sure that no earlier owner
+    /// could take an old roster for the latest.
+    async fn confirm_saved(&self) -> Result<(), Error> {
+        let context = self.context();
+        let floor = context.persist(|| self.floor.catch_up());
+        let store = context
+            .persist(|| async { context.cluster.is_store_trusted().await.map_err(unreachable) });
+        let roster = context.persist(|| async {
+            context.cluster.raise_floor(self.first_roster).await.map_err(unreachable)
+        });
+        let ((), is_same_store, ()) = futures::try_join!(floor, store, roster)?;
+        if !is_same_store || self.floor.has_gone_back() {
+            // The store may lack what we have applied. The next claim holds it against the floor.
+            tracing::error!(namespace = %self.replica.name(), "the bucket has lost what it held a moment ago");
+            self.end.send(Ending::Untidy);
+            return Err(unsettled());
+        }
+        Ok(())
+    }
+
+    /// All that the earlier attempt itself needed, so neither a lease nor a roll call serves.
+    async fn confirm_earlier(&self, deadline: Instant) -> Result<(), Error> {
+        let cluster = &self.context().cluster;
+        let unreplaced = async {
+            let ticket = cluster.draw_ticket();
+            cluster.prove_without_lease(self.incarnation, deadline).await.map_err(unavailable)?;
+            self.before_reply(Aspect::Settings, ticket, deadline).await
+        };
+        let confirmed = async {
+            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved())).await;
+            confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
+        };
+        futures::try_join!(unreplaced, confirmed).map(drop)
+    }
+}

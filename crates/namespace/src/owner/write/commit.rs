@@ -32,9 +32,10 @@ use super::sequencer::Draft;
 use crate::context::Context;
 use crate::failure::{no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
+use crate::owner::fence::{PROOF_LIMIT, Saved};
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::planted::acknowledge_unordered;
-use crate::owner::tenure::{PROOF_LIMIT, Tenure};
+use crate::owner::tenure::Tenure;
 use crate::replica::{Committed, Update};
 use crate::state::{Documents, TailEntry};
 
@@ -117,7 +118,7 @@ fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
         if planted("skipped-write-unproved") {
             return replies.into_iter().for_each(|(reply, result)| _ = reply.send(result));
         }
-        let proof = tenure.prove_and_confirm(deadline).await;
+        let proof = tenure.fence.before_acknowledging(Saved::Earlier { deadline }).await;
         for (reply, result) in replies {
             let _ = reply.send(proof.clone().and(result));
         }
@@ -180,11 +181,7 @@ async fn confirm(tenure: &Tenure, position: Position) -> Result<(), Error> {
         return Ok(());
     }
     tenure.floor.note_stored(position).await;
-    // A node's roster stays old only while it cannot read it, and then this proof would hide the bug.
-    if planted("old-roster") {
-        return tenure.confirm_saved().await;
-    }
-    futures::try_join!(tenure.prove_unreplaced(), tenure.confirm_saved()).map(drop)
+    tenure.fence.before_acknowledging(Saved::Change).await
 }
 
 async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {
@@ -222,5 +219,5 @@ async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> 
     change_head(tenure, collector, &mut saved, creation).await?;
     drop(saved);
     // Should the head be damaged, listing goes by the floor.
-    tenure.confirm_saved().await
+    tenure.fence.before_acknowledging(Saved::Creation).await
 }

@@ -30,6 +30,7 @@ use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Output;
 use crate::owner::description::Description;
+use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
 use crate::owner::receipts::descriptions;
@@ -112,7 +113,7 @@ impl Writer {
         };
         // The list call believes a head that has no floor at all, so a new name must have one first.
         if self.tenure.floor.saved_revision().is_none() {
-            self.tenure.raise_floor(call.deadline).await?;
+            self.tenure.floor.catch_up_by(call.deadline).await?;
         }
         let change = || Change::Replace(Box::new(replacement()));
         self.change(call, identity, &[], allowed, async { Ok(None) }, change).await
@@ -229,10 +230,9 @@ impl Writer {
         });
         let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
         swapped.ok_or_else(unsettled)??;
-        let confirmed =
-            futures::future::try_join(tenure.prove_unreplaced(), tenure.confirm_saved());
+        let confirmed = tenure.fence.before_acknowledging(Saved::Change);
         match context.host.until(call.deadline, Box::pin(confirmed)).await {
-            Ok(Ok(_)) => Ok(outcome),
+            Ok(Ok(())) => Ok(outcome),
             _ => Err(unsettled().into()),
         }
     }

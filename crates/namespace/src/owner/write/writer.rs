@@ -12,6 +12,7 @@ use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, WriteOutcome};
 use freshet_search::Snapshot;
 use freshet_storage::errors::unavailable;
+use freshet_storage::head::Aspect;
 use freshet_storage::receipts::Refusal;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Mutex as AsyncMutex, mpsc, oneshot};
@@ -26,6 +27,7 @@ use super::sequencer::Sequencer;
 use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
+use crate::owner::fence::Saved;
 use crate::owner::receipts::duplicates::{Answer, Verdict, ambiguous};
 use crate::owner::receipts::identity::Identity;
 use crate::owner::receipts::receipt_table::ReceiptTable;
@@ -220,9 +222,12 @@ impl Writer {
         }
         // A client takes either of these to mean that what it asked for has been done.
         if matches!(answer, Ok(_) | Err(Error::NotFound(_))) {
-            self.tenure.prove_and_confirm(call.deadline).await?;
+            self.tenure
+                .fence
+                .before_acknowledging(Saved::Earlier { deadline: call.deadline })
+                .await?;
         } else {
-            self.tenure.prove(call.deadline).await?;
+            self.tenure.before_reply(Aspect::Settings, call.deadline).await?;
         }
         Ok(answer?)
     }
@@ -332,9 +337,12 @@ impl Writer {
         // Writes go on during the proof. Without it, receipts that a successor has collected would
         // pass for damage.
         if matches!(verdict, Ok(Verdict::Repeat(_))) {
-            self.tenure.prove_and_confirm(call.deadline).await?;
+            self.tenure
+                .fence
+                .before_acknowledging(Saved::Earlier { deadline: call.deadline })
+                .await?;
         } else {
-            self.tenure.prove(call.deadline).await?;
+            self.tenure.before_reply(Aspect::Settings, call.deadline).await?;
         }
         match verdict? {
             Verdict::Repeat(answer) => Ok(Some(answer?)),
