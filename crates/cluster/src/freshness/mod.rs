@@ -22,6 +22,8 @@ pub(crate) mod lease;
 pub(crate) mod operator;
 mod roll_call;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -53,7 +53,7 @@ use crate::state::State;
 /// If the owner answers no question for this long, the bucket is probed as well. It is far more than a
 /// round trip between peers, and far less than one to the bucket.
 const PROBE_AFTER: Duration = Duration::from_millis(40);
-/// Without a lease, the owner reads the bucket before each answer.
+/// Without a lease or sponsors, the owner reads the bucket before each answer.
 const PROBE_AFTER_WITHOUT_LEASE: Duration = Duration::from_millis(300);
 /// A query that waits for a probe repeats a failed question this often, in case there is a new owner.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -258,7 +258,9 @@ impl Follower {
     /// Ends when the owner has been silent for so long that it is time to probe.
     async fn await_silence(&self, deadline: Instant) {
         let Context { host, cluster, .. } = &**self.replica().context();
-        let patience = if cluster.has_lease() { PROBE_AFTER } else { PROBE_AFTER_WITHOUT_LEASE };
+        // The owner is most likely set up as we are.
+        let is_prompt = cluster.has_lease() || cluster.has_sponsors();
+        let patience = if is_prompt { PROBE_AFTER } else { PROBE_AFTER_WITHOUT_LEASE };
         let arrived = host.now();
         loop {
             let limit = deadline.min(self.questions.silent_since(arrived) + patience);

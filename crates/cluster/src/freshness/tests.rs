@@ -1,0 +1,238 @@
+//! Stories about node 0 and its sponsors. The tests play the bucket, the network and the clock.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+use super::choice::choose;
+use super::{Freshness, Need, SponsorCall, Ticket};
+use crate::roster::Change;
+use crate::roster::tests::{evict, founder, roster_of};
+use crate::{FORMAT_5, Incarnation, Roster, View};
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+struct Process {
+    name: Incarnation,
+    freshness: Freshness,
+    view: View,
+    now: Instant,
+}
+
+impl Process {
+    fn new(token: u64, sponsors: usize, roster: Roster) -> Self {
+        let (name, now) = (founder(token), Instant::after_boot(ms(1_000)));
+        let view = View::new(None, roster, Some(name), now);
+        let mut freshness = Freshness::new(Duration::ZERO, sponsors, now);
+        freshness.on_view(&view, now, now);
+        freshness.on_shown(now);
+        Self { name, freshness, view, now }
+    }
+
+    /// Node 0 of five, which counts 1, 2 and 3 as its sponsors.
+    fn sponsored() -> Self {
+        let mut node = Self::new(0, 3, roster_with_feature(5));
+        let choice = node.propose();
+        node.land(&choice);
+        node.raise_floor();
+        node
+    }
+
+    fn propose(&mut self) -> Vec<Change> {
+        self.freshness.propose(&self.view, self.now)
+    }
+
+    fn land(&mut self, changes: &[Change]) {
+        let roster = self.view.roster.after(changes, 0, 0).unwrap();
+        let me = roster.member(self.name).map(|it| it.incarnation);
+        self.view = View::new(Some(&self.view), roster, me, self.now);
+        self.freshness.on_view(&self.view, self.now, self.now);
+    }
+
+    fn raise_floor(&mut self) {
+        self.freshness.on_floor(self.view.roster.version);
+    }
+
+    /// Draws a ticket and waits for it, and gives the calls that this causes.
+    fn ask(&mut self) -> (Ticket, Vec<SponsorCall>) {
+        let ticket = self.freshness.draw(self.now);
+        self.freshness.poll(self.name, ticket, self.now, self.now);
+        (ticket, self.calls())
+    }
+
+    fn calls(&mut self) -> Vec<SponsorCall> {
+        std::iter::from_fn(|| self.freshness.next_call(self.now)).collect()
+    }
+
+    fn hear_yes(&mut self, calls: &[SponsorCall]) {
+        calls.iter().for_each(|call| _ = self.freshness.on_reply(*call, true, self.now));
+    }
+
+    fn covers(&self, ticket: Ticket) -> bool {
+        self.freshness.covers(self.name, ticket)
+    }
+
+    fn says_yes(&self) -> bool {
+        self.freshness.says_yes(&self.view, founder(0), self.now)
+    }
+}
+
+fn roster_with_feature(members: u64) -> Roster {
+    Roster { features: [FORMAT_5.name.into()].into(), ..roster_of(members) }
+}
+
+fn callees(calls: &[SponsorCall]) -> Vec<u64> {
+    calls.iter().map(|call| call.sponsor.token).collect()
+}
+
+fn weigh(member: u64, weight: u32) -> [Change; 1] {
+    [Change::Weigh { member: founder(member), weight }]
+}
+
+#[test]
+fn a_ticket_needs_a_quorum_of_calls_that_were_sent_after_it() {
+    let mut node = Process::sponsored();
+    let (first, calls) = node.ask();
+    let ((second, _), (third, more)) = (node.ask(), node.ask());
+    assert!(callees(&calls) == [1, 2] && more.is_empty());
+    node.hear_yes(&calls[..1]);
+    assert!(!node.covers(first));
+    node.hear_yes(&calls[1..]);
+    assert!(node.covers(first) && !node.covers(second));
+
+    let shared = node.calls();
+    node.hear_yes(&shared);
+    assert!(node.covers(second) && node.covers(third) && node.calls().is_empty());
+}
+
+#[test]
+fn a_late_sponsor_has_the_spare_asked_and_at_last_the_roster() {
+    let mut node = Process::sponsored();
+    let ((ticket, calls), since) = (node.ask(), node.now);
+    node.hear_yes(&calls[..1]);
+    node.now = since + ms(3);
+    assert_eq!(callees(&node.calls()), [3]);
+    assert_eq!(node.freshness.poll(node.name, ticket, since, node.now), Need::RollCall);
+    assert_eq!(node.freshness.poll(node.name, ticket, since, since + ms(25)), Need::RosterRead);
+}
+
+#[test]
+fn a_process_that_is_unfit_neither_gives_nor_counts_a_yes() {
+    let troubles: [fn(&mut Process); 4] = [
+        |it| it.freshness.on_leaving(),
+        |it| it.freshness.on_doubt(),
+        |it| it.freshness.on_pause(it.now + ms(1)),
+        |it| it.now = it.now + ms(1_000),
+    ];
+    for trouble in troubles {
+        let mut node = Process::sponsored();
+        let (ticket, calls) = node.ask();
+        assert!(node.says_yes());
+        trouble(&mut node);
+        node.hear_yes(&calls);
+        assert!(!node.covers(ticket) && !node.says_yes());
+    }
+}
+
+#[test]
+fn a_sponsor_stops_counting_before_its_swap_and_its_replacement_starts_after_the_floor() {
+    let mut node = Process::sponsored();
+    let (ticket, calls) = node.ask();
+    node.land(&weigh(1, 0));
+    let replacement = node.propose();
+    node.hear_yes(&calls);
+    let kept = node.calls();
+    assert!(!node.covers(ticket) && callees(&kept) == [3]);
+    node.land(&replacement);
+    assert_eq!(node.freshness.sponsors(), 2);
+    node.raise_floor();
+    assert_eq!(node.freshness.sponsors(), 3);
+    node.hear_yes(&kept);
+    assert!(node.covers(ticket));
+}
+
+#[test]
+fn a_choice_that_may_be_lost_is_superseded_and_cannot_land_afterwards() {
+    let mut node = Process::sponsored();
+    node.land(&weigh(1, 0));
+    let delayed = node.propose();
+    node.land(&weigh(1, 1));
+    node.raise_floor();
+    assert_eq!(node.freshness.sponsors(), 2);
+
+    let same_again = node.propose();
+    node.land(&same_again);
+    node.raise_floor();
+    assert!(node.freshness.sponsors() == 3 && node.propose().is_empty());
+    assert!(node.view.roster.after(&delayed, 0, 0).is_none());
+}
+
+#[test]
+fn an_idle_node_gives_its_sponsors_up_and_then_needs_no_fence() {
+    let mut node = Process::sponsored();
+    node.now = node.now + Duration::from_mins(5);
+    let release = node.propose();
+    node.land(&release);
+    assert_eq!(node.view.roster.after(&[evict(0, 4)], 0, 0).unwrap().unfenced().count(), 0);
+
+    node.ask();
+    let again = node.propose();
+    node.land(&again);
+    node.raise_floor();
+    assert_eq!(node.freshness.sponsors(), 3);
+}
+
+#[test]
+fn no_sponsor_is_taken_while_an_older_build_could_join() {
+    assert!(Process::new(0, 3, roster_of(5)).propose().is_empty());
+}
+
+#[test]
+fn a_sponsor_that_has_heard_of_the_eviction_in_either_way_says_no() {
+    let roster = Process::sponsored().view.roster;
+    let [mut told, mut shown] = [1, 2].map(|token| Process::new(token, 0, roster.clone()));
+    assert!(told.says_yes() && shown.says_yes());
+    told.freshness.fencing.disown(founder(0));
+    told.land(&weigh(4, 0));
+    shown.land(&[evict(0, 4)]);
+    assert!(!told.says_yes() && !shown.says_yes());
+    assert_eq!(shown.propose(), [Change::Strike { node: founder(0), sponsor: founder(2) }]);
+}
+
+#[test]
+fn evicted_sponsors_keep_a_node_unfenced_until_there_is_evidence_which_must_wait() {
+    let mut claimant = Process::new(4, 0, Process::sponsored().view.roster);
+    claimant.land(&[evict(0, 4), evict(1, 4), evict(2, 4)]);
+    let (fencing, roster) = (&mut claimant.freshness.fencing, &claimant.view.roster);
+    fencing.on_word(founder(0), founder(3));
+    assert_eq!(fencing.words_wanted(roster, founder(0)), Some(vec![founder(1), founder(2)]));
+    assert!(fencing.evidence_wanted(roster, claimant.now + ms(3_999)).is_empty());
+    assert_eq!(fencing.evidence_wanted(roster, claimant.now + ms(4_000)).len(), 3);
+
+    fencing.on_evidence(roster, founder(0), founder(2));
+    assert_eq!(fencing.words_wanted(roster, founder(0)), None);
+    let strikes = claimant.propose();
+    claimant.land(&strikes);
+    let Roster { sponsorships, former_members, .. } = claimant.view.roster;
+    assert!(sponsorships.is_empty() && former_members.is_empty());
+}
+
+#[test]
+fn sponsors_are_spread_so_that_one_at_most_shares_the_nodes_zone_or_machine() {
+    for (groups, by_zone) in [(2, true), (3, true), (2, false), (3, false), (6, false)] {
+        let mut roster = roster_with_feature(12);
+        for (number, member) in roster.members.iter_mut().enumerate() {
+            let group = if by_zone { &mut member.zone } else { &mut member.machine };
+            *group = Some((number * groups / 12).to_string());
+        }
+        for node in &roster.members {
+            let chosen = choose(&roster, node, 3);
+            let sponsors = chosen.iter().map(|it| roster.member(*it).unwrap());
+            let beside =
+                sponsors.filter(|it| (&it.zone, &it.machine) == (&node.zone, &node.machine));
+            assert_eq!((chosen.len(), beside.count()), (3, usize::from(groups <= 3)));
+        }
+    }
+}
