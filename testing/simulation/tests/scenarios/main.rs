@@ -29,6 +29,7 @@ mod read_only;
 mod receipts;
 mod regressions;
 mod resends;
+mod roll_calls;
 mod same_bytes;
 mod spreading;
 mod thorough_purging;
