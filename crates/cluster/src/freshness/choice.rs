@@ -1,4 +1,4 @@
-//! Which processes a node takes as its sponsors.
+//! Which processes a node takes as its sponsors, and when.
 //!
 //! If a node vanishes together with a quorum of them, its namespaces wait for evidence of its end. So
 //! they are spread over zones and machines, and at most one shares the node's own, unless there is no
@@ -6,11 +6,71 @@
 
 use std::time::Duration;
 
+use freshet_host::Instant;
+
 use crate::roster::sponsorship::MAX_SPONSORED;
-use crate::{Incarnation, Member, Roster};
+use crate::{Incarnation, Member, Roster, View};
 
 /// A process with a longer lease reads the roster too seldom to stay fit to answer.
 const MAX_SPONSORS_LEASE: Duration = Duration::from_secs(2);
+
+/// A node that has drawn no ticket for this long gives its sponsors up, so that its loss needs no fence.
+const IDLE_AFTER: Duration = Duration::from_mins(5);
+/// Sponsors that work are improved on only once nobody has joined for this long. In a split network,
+/// processes keep joining and being evicted, and each choice costs a swap of the roster.
+const SETTLED_AFTER: Duration = Duration::from_secs(4);
+
+/// What one process wants of sponsors.
+pub(super) struct Wishes {
+    count: usize,
+    last_request: Instant,
+    /// The newest member that we have seen, and when we first did.
+    newest: Option<Incarnation>,
+    last_join: Instant,
+}
+
+impl Wishes {
+    pub(super) fn new(count: usize, now: Instant) -> Self {
+        Self { count, last_request: now, newest: None, last_join: now }
+    }
+
+    pub(super) fn on_roster(&mut self, roster: &Roster, now: Instant) {
+        let newest = roster.members.last().map(|it| it.incarnation);
+        if newest > self.newest {
+            (self.newest, self.last_join) = (newest, now);
+        }
+    }
+
+    pub(super) fn on_request(&mut self, now: Instant) {
+        self.last_request = now;
+    }
+
+    pub(super) fn count(&self, now: Instant) -> usize {
+        if now < self.last_request + IDLE_AFTER { self.count } else { 0 }
+    }
+
+    pub(super) fn is_settled(&self, now: Instant) -> bool {
+        self.count == 0 || now >= self.last_join + SETTLED_AFTER
+    }
+
+    /// The sponsors that the roster should name for `node`, which is this process.
+    pub(super) fn sponsors(&self, view: &View, node: &Member, now: Instant) -> Vec<Incarnation> {
+        let record = view.roster.sponsorship(node.incarnation);
+        let stays = |it: &Incarnation| view.member(*it).is_some_and(|it| it.weight > 0);
+        let can_wait = match record {
+            Some(it) => it.sponsors.len() >= it.quorum && it.sponsors.iter().all(stays),
+            // One that has been evicted may well be again.
+            None => view.own_incarnations.len() > 1,
+        };
+        match self.count(now) {
+            0 => Vec::new(),
+            _ if can_wait && !self.is_settled(now) => {
+                record.map(|it| it.sponsors.clone()).unwrap_or_default()
+            }
+            count => choose(&view.roster, node, count),
+        }
+    }
+}
 
 /// The `count` best sponsors for `node`. Those that it has are kept, unless others would be better.
 pub(super) fn choose(roster: &Roster, node: &Member, count: usize) -> Vec<Incarnation> {

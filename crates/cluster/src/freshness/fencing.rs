@@ -17,6 +17,9 @@ use crate::{Incarnation, Member, Roster, Sponsorship, Standing, View};
 /// stopped saying yes, so wrong evidence does harm only if a node and a quorum were frozen with their clocks.
 pub(crate) const EVIDENCE_DELAY: Duration = Duration::from_secs(4);
 const _: () = assert!(EVIDENCE_DELAY.as_millis() > 2 * super::MAX_ROSTER_AGE.as_millis());
+/// Strikes go to the roster only this long after the eviction. A claimant collects its own, and a node that
+/// is alive has recorded its end by then, which saves a swap for each sponsor.
+const STRIKE_DELAY: Duration = Duration::from_millis(1500);
 
 /// Each entry lasts only until the roster says the same.
 #[derive(Default)]
@@ -106,12 +109,21 @@ impl Fencing {
         each.collect()
     }
 
+    pub(super) fn due_strikes(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = &(Incarnation, Incarnation)> {
+        let is_due =
+            move |node| self.evicted_at.get(node).is_some_and(|at| now >= *at + STRIKE_DELAY);
+        self.struck.iter().filter(move |(node, _)| is_due(node))
+    }
+
     /// What the roster has yet to learn.
-    pub(super) fn wanted_changes(&self, roster: &Roster) -> Vec<Change> {
+    pub(super) fn wanted_changes(&self, roster: &Roster, now: Instant) -> Vec<Change> {
         let is_named = |(node, sponsor): &&(Incarnation, Incarnation)| {
             roster.sponsorship(*node).is_some_and(|it| it.sponsors.contains(sponsor))
         };
-        let named = self.struck.iter().filter(is_named);
+        let named = self.due_strikes(now).filter(is_named);
         named.map(|&(node, sponsor)| Change::Strike { node, sponsor }).collect()
     }
 

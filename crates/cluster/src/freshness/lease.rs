@@ -1,12 +1,8 @@
-//! The lease: how a node knows, without asking the bucket for each query, that it has not been replaced.
+//! When to read the roster, and for how long such a read proves that a node has not been replaced.
 //!
-//! A node that is paused or cut off can be evicted without hearing of it, and would then answer
-//! without its successor's writes. So each node re-reads the roster five times in each lease. Finding
-//! itself there is a *proof*, which lets it answer for one lease. A successor waits for longer than
-//! that, so the two never answer at once.
-//!
-//! That trusts the node's clock to keep running, so by default the lease is zero: a query then needs a
-//! proof that was sent after it came, which all the queries that are waiting share.
+//! By default the *lease* is zero: a request needs a read that was sent after it came, or a roll call.
+//! A node that trusts its clock to keep running reads the roster five times in each lease, and answers for
+//! one lease after each read that shows it. A successor waits for longer, so the two never answer at once.
 //!
 //! A proof counts from when its read was *sent*. Counted from the reply, it could be renewed by a
 //! reply that was delayed until after the eviction. Reads overlap, so one slow reply costs nothing.
@@ -19,6 +15,8 @@ const READS_PER_LEASE: u32 = 5;
 const MAX_PERIOD: Duration = Duration::from_secs(1);
 /// Under lease 0 an idle process reads only to follow membership.
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
+/// Roll calls need no clearance, but their sponsors rely on the roster's floor, whose loss must be noticed.
+const FLOOR_PERIOD: Duration = Duration::from_millis(600);
 /// Between reads that someone waits for. With the bucket's time limit it bounds those in flight.
 const MIN_SPACING: Duration = Duration::from_millis(10);
 /// A store serves only a few thousand reads of one key a second. With this much between one process's
@@ -119,8 +117,10 @@ impl Lease {
     }
 
     /// A read is being sent. Says whether the roster's floor must be read beside it.
-    pub(crate) fn on_send(&mut self, has_lapsed: bool, now: Instant) -> bool {
-        let needs_floor = self.lacks_read || self.waiting > 0 || has_lapsed;
+    pub(crate) fn on_send(&mut self, has_lapsed: bool, has_sponsors: bool, now: Instant) -> bool {
+        let is_due =
+            has_sponsors && self.last_sent_with_floor.is_none_or(|it| now >= it + FLOOR_PERIOD);
+        let needs_floor = self.lacks_read || self.waiting > 0 || has_lapsed || is_due;
         self.last_sent = now;
         self.last_sent_with_floor = needs_floor.then_some(now).or(self.last_sent_with_floor);
         (self.wanted, self.lacks_read) = (false, false);

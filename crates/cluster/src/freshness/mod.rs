@@ -30,6 +30,7 @@ use std::time::Duration;
 use freshet_format::Unknown;
 use freshet_host::{Instant, planted};
 
+use self::choice::Wishes;
 use self::fencing::Fencing;
 use self::lease::Lease;
 use self::roll_call::RollCalls;
@@ -45,8 +46,8 @@ const QUORUM: usize = 2;
 const MAX_ROSTER_AGE: Duration = Duration::from_secs(1);
 /// The roster is read too for a request that has waited this long for sponsors.
 const ROSTER_AFTER: Duration = Duration::from_millis(25);
-/// A node that has drawn no ticket for this long gives its sponsors up, so that its loss needs no fence.
-const IDLE_AFTER: Duration = Duration::from_mins(5);
+/// A new member has its first sponsors by then, unless the roster is hard to change.
+const FIRST_SPONSORS_WITHIN: Duration = Duration::from_secs(3);
 
 /// A moment. A proof that covers it shows that the node had not been replaced by then.
 #[derive(Clone, Copy, Debug)]
@@ -83,8 +84,9 @@ pub(crate) struct Freshness {
     woke: Instant,
     /// This process is leaving, and may have said that it has ended.
     has_ended: bool,
-    wanted_sponsors: usize,
-    last_request: Instant,
+    /// Until when `me` can be expected to get its first sponsors.
+    sponsored_by: Instant,
+    wishes: Wishes,
     tally: Tally,
     roll_calls: RollCalls,
     /// When to read the roster.
@@ -102,8 +104,8 @@ impl Freshness {
             blind_spots: 0,
             woke: Instant::default(),
             has_ended: false,
-            wanted_sponsors,
-            last_request: now,
+            sponsored_by: Instant::default(),
+            wishes: Wishes::new(wanted_sponsors, now),
             tally: Tally::default(),
             roll_calls: RollCalls::default(),
             lease: Lease::new(lease, now),
@@ -117,11 +119,15 @@ impl Freshness {
             // A new incarnation has owned nothing, so it has no successor, and needs no clearance yet.
             (self.me, self.shown, self.cleared) = (view.me, None, Some(sent));
             self.tally = Tally::default();
+            if self.wishes.count(now) > 0 && view.roster.is_on(FORMAT_5) {
+                self.sponsored_by = now + FIRST_SPONSORS_WITHIN;
+            }
         }
         if let Some(record) = view.me.and_then(|me| view.roster.sponsorship(me)) {
             self.tally.on_record(&view.roster, record);
         }
         self.lease.on_members(view.roster.members.len());
+        self.wishes.on_roster(&view.roster, now);
         self.fencing.on_view(view, now);
     }
 
@@ -185,7 +191,7 @@ impl Freshness {
 impl Freshness {
     /// Marks this moment, and has its proof asked for.
     pub(crate) fn draw(&mut self, now: Instant) -> Ticket {
-        self.last_request = now;
+        self.wishes.on_request(now);
         let first_need = if self.me.is_some_and(|me| self.is_listed(me, now)) {
             Need::Nothing
         } else if self.can_call(now) {
@@ -259,6 +265,10 @@ impl Freshness {
         self.sponsors() >= self.tally.quorum()
     }
 
+    pub(crate) fn awaits_sponsors(&self, now: Instant) -> bool {
+        now < self.sponsored_by && !self.has_quorum_of_sponsors()
+    }
+
     fn can_call(&self, now: Instant) -> bool {
         self.has_quorum_of_sponsors() && self.is_fit(now)
     }
@@ -290,9 +300,9 @@ impl Freshness {
         self.tally.awaited_floor()
     }
 
-    /// How many sponsors this node should have.
-    pub(crate) fn wanted_sponsors(&self, now: Instant) -> usize {
-        if now < self.last_request + IDLE_AFTER { self.wanted_sponsors } else { 0 }
+    /// Changes whenever the time or a request changes what [`Self::propose`] would give.
+    pub(crate) fn reasons_to_propose(&self, now: Instant) -> impl PartialEq + use<> {
+        (self.wishes.count(now), self.wishes.is_settled(now), self.fencing.due_strikes(now).count())
     }
 
     /// What the roster should say of sponsors. From here on, these changes count as sent.
@@ -307,7 +317,7 @@ impl Freshness {
             false => roster.is_in_sponsorship(**it),
         };
         let ends = view.own_incarnations.iter().filter(has_ended).copied().map(Change::Ended);
-        let mut changes = Vec::from_iter(ends.chain(self.fencing.wanted_changes(roster)));
+        let mut changes = Vec::from_iter(ends.chain(self.fencing.wanted_changes(roster, now)));
         if let Some(record) = self.better_sponsorship(view, now) {
             self.tally.on_proposal(&record);
             changes.push(Change::Sponsor(record));
@@ -316,9 +326,9 @@ impl Freshness {
     }
 
     fn better_sponsorship(&self, view: &View, now: Instant) -> Option<Sponsorship> {
-        let node = view.me.filter(|_| self.wanted_sponsors > 0 && !self.has_ended)?;
+        let node = view.me.filter(|_| !self.has_ended)?;
         let present = view.roster.sponsorship(node);
-        let sponsors = choice::choose(&view.roster, view.member(node)?, self.wanted_sponsors(now));
+        let sponsors = self.wishes.sponsors(view, view.member(node)?, now);
         let is_change = sponsors != present.map_or(&[][..], |it| &it.sponsors);
         (is_change || self.tally.needs_new_revision()).then(|| Sponsorship {
             node,

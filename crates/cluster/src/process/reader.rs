@@ -16,7 +16,8 @@ pub(super) async fn run(shared: Arc<Shared>) {
             if now >= state.freshness.lease.next_read() {
                 let has_lapsed =
                     !shared.trusted_lease.is_zero() && !is_leased(&shared, &state, now);
-                let needs_floor = state.freshness.lease.on_send(has_lapsed, now);
+                let has_sponsors = state.freshness.has_quorum_of_sponsors();
+                let needs_floor = state.freshness.lease.on_send(has_lapsed, has_sponsors, now);
                 shared.host.detach(renew(shared.clone(), now, needs_floor));
             }
             state.freshness.lease.next_read()

@@ -93,7 +93,11 @@ pub(super) async fn fence(shared: &Shared, node: Incarnation) -> Result<(), Unfe
 
 /// Has new sponsors counted, idle ones given up, and `evidence` recorded.
 pub(super) async fn keep_up(shared: Arc<Shared>, evidence: Option<Arc<dyn Evidence>>) {
-    let (mut views, mut last_wanted) = (shared.views.subscribe(), 0);
+    let reasons_to_propose = || {
+        let (state, now) = shared.lock();
+        state.freshness.reasons_to_propose(now)
+    };
+    let (mut views, mut reasons) = (shared.views.subscribe(), reasons_to_propose());
     loop {
         views.mark_unchanged();
         evidence.iter().for_each(|it| look_for_evidence(&shared, &**it));
@@ -104,13 +108,10 @@ pub(super) async fn keep_up(shared: Arc<Shared>, evidence: Option<Arc<dyn Eviden
             shared.lock().0.freshness.on_floor(version);
             shared.roll_call_wanted.notify_one();
         }
-        let (counted, wanted) = {
-            let (state, now) = shared.lock();
-            (state.freshness.sponsors(), state.freshness.wanted_sponsors(now))
-        };
-        if std::mem::replace(&mut last_wanted, wanted) != wanted {
+        if std::mem::replace(&mut reasons, reasons_to_propose()) != reasons {
             shared.write_wanted.notify_one();
         }
+        let counted = shared.lock().0.freshness.sponsors();
         metrics::gauge!("freshet_sponsors").set(counted as f64);
         let unfenced = shared.view.load().roster.unfenced().count();
         metrics::gauge!("freshet_unfenced_nodes").set(unfenced as f64);

@@ -45,10 +45,7 @@ impl Roster {
 
     pub(super) fn set_sponsors(&mut self, next: &Sponsorship) {
         let present = self.sponsorship(next.node).map_or(0, |it| it.revision);
-        let mut is_next = present.checked_add(1) == Some(next.revision);
-        if planted("sponsors-land-out-of-order") {
-            is_next = true;
-        }
+        let is_next = present.checked_add(1) == Some(next.revision);
         let are_in = next.sponsors.iter().chain([&next.node]).all(|it| self.member(*it).is_some());
         let sponsored = self.sponsored_beside(next.node);
         let has_room = |it| sponsored.get(it).is_none_or(|count| *count < MAX_SPONSORED);

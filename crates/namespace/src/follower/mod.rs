@@ -151,15 +151,17 @@ impl Follower {
         self.knowledge.is_ready()
     }
 
-    /// Whether it could become the owner now with no download: it is ready, and has not fallen
-    /// behind on a large merge since.
+    /// Whether it could become the owner now, and no query would wait for the bucket: it is ready, has
+    /// not fallen behind on a large merge since, and its node is not about to get sponsors.
     pub fn is_warm(&self) -> bool {
         let head = self.knowledge.heard.borrow().head.clone();
         let (Some(head), Ok(documents)) = (head, self.replica().documents()) else { return false };
         let held = documents.segments();
         let lacking =
             head.segments().iter().filter(|info| held.iter().all(|it| it.info() != *info));
-        self.is_ready() && lacking.map(|info| info.bytes).sum::<u64>() <= MAX_LACKING_BYTES
+        self.is_ready()
+            && !self.replica().context().cluster.awaits_sponsors()
+            && lacking.map(|info| info.bytes).sum::<u64>() <= MAX_LACKING_BYTES
     }
 
     /// The state in which to become the owner under `head`. The present owner has paused its writes,

@@ -11,7 +11,6 @@ const BETWEEN_PEERS: Duration = ms(99);
 
 fn without_lease(plan: &mut Plan, nodes: usize, sponsors: usize) {
     (plan.nodes, plan.lease, plan.sponsors) = (nodes, Duration::ZERO, sponsors);
-    plan.weather = Weather::fair(100..=200);
 }
 
 fn with_sponsors(plan: &mut Plan) {
@@ -35,7 +34,7 @@ async fn slowest_read(client: &Client, node: usize, name: &str) -> Duration {
         let attempt = client.try_once(node, name, READ, CALM_PATIENCE).await;
         assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
         slowest = slowest.max(world.now() - began);
-        sleep(ms(10)).await;
+        sleep(ms(50)).await;
     }
     slowest
 }
@@ -57,10 +56,12 @@ fn queries_add_no_reads_of_the_roster_on_4_64_or_256_nodes() {
             let read = |name| slowest_read(&client, client.fleet.holders(name)[0], name);
             let slowest = join_all(names.iter().map(|it| read(it))).await.into_iter().max();
             assert!(slowest.unwrap() <= BETWEEN_PEERS, "{slowest:?}");
-            let mut reads = world.storage.take_requests();
-            reads.retain(|it| [ROSTER_KEY, ROSTER_FLOOR_KEY].contains(&&*it.key));
-            let periods = (world.now() - began).as_millis() as usize / 200 + 1;
-            assert!(reads.len() <= periods * (nodes + 1), "{} in {periods} periods", reads.len());
+            let (requests, elapsed) = (world.storage.take_requests(), world.now() - began);
+            for (key, period_ms) in [(ROSTER_KEY, 200), (ROSTER_FLOOR_KEY, 600)] {
+                let reads = requests.iter().filter(|it| it.key == key).count();
+                let periods = elapsed.as_millis() as usize / period_ms + 1;
+                assert!(reads <= periods * (nodes + 1), "{reads} of {key} in {periods} periods");
+            }
             client.check();
         });
         told.unwrap_or_else(|reason| panic!("{nodes} nodes: {reason}"));
