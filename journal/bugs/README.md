@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 299: 20 open, 24 partly fixed, 254 fixed, 1 refuted.
+There are 301: 20 open, 24 partly fixed, 256 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -301,10 +301,12 @@ There are 299: 20 open, 24 partly fixed, 254 fixed, 1 refuted.
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
+| [second_proof](second_proof.md) | fixed | broken promise | A query that was restarted waited for a second proof, and most queries with highlights were restarted |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |
 | [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |
+| [writes_use_up_the_rosters_key](writes_use_up_the_rosters_key.md) | fixed | broken promise | A few writes on each of many nodes used up the reads that a store allows for the roster's key |
 <!-- end of bugs -->
