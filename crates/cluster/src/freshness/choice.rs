@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 
 use crate::roster::sponsorship::MAX_SPONSORED;
-use crate::{Incarnation, Member, Roster, View};
+use crate::{Incarnation, Member, Roster, Sponsorship, View};
 
 /// A process with a longer lease reads the roster too seldom to stay fit to answer.
 const MAX_SPONSORS_LEASE: Duration = Duration::from_secs(2);
@@ -17,8 +17,11 @@ const MAX_SPONSORS_LEASE: Duration = Duration::from_secs(2);
 /// A node that has drawn no ticket for this long gives its sponsors up, so that its loss needs no fence.
 const IDLE_AFTER: Duration = Duration::from_mins(5);
 /// Sponsors that work are improved on only once nobody has joined for this long. In a split network,
-/// processes keep joining and being evicted, and each choice costs a swap of the roster.
+/// processes keep joining and being evicted, and each choice costs a swap of the roster. So a process
+/// that has been evicted again and again waits up to three times as long.
 const SETTLED_AFTER: Duration = Duration::from_secs(4);
+/// A node counts new sponsors this long after the roster shows them, since it raises the floor first.
+const COUNTED_AFTER: Duration = Duration::from_secs(1);
 
 /// What one process wants of sponsors.
 pub(super) struct Wishes {
@@ -27,14 +30,31 @@ pub(super) struct Wishes {
     /// The newest member that we have seen, and when we first did.
     newest: Option<Incarnation>,
     last_join: Instant,
+    /// How often this process has rejoined.
+    evictions: u32,
+    /// The sum of the revisions of the records that name us as a sponsor, and when that last changed.
+    served: (u64, Instant),
 }
 
 impl Wishes {
     pub(super) fn new(count: usize, now: Instant) -> Self {
-        Self { count, last_request: now, newest: None, last_join: now }
+        Self {
+            count,
+            last_request: now,
+            newest: None,
+            last_join: now,
+            evictions: 0,
+            served: (0, now),
+        }
     }
 
-    pub(super) fn on_roster(&mut self, roster: &Roster, now: Instant) {
+    pub(super) fn on_view(&mut self, view: &View, now: Instant) {
+        let roster = &view.roster;
+        self.evictions = view.own_incarnations.len().saturating_sub(1) as u32;
+        let revisions = served(view).fold(0, |sum, (_, it)| it.revision.wrapping_add(sum));
+        if revisions != self.served.0 {
+            self.served = (revisions, now);
+        }
         let newest = roster.members.last().map(|it| it.incarnation);
         if newest > self.newest {
             (self.newest, self.last_join) = (newest, now);
@@ -50,17 +70,34 @@ impl Wishes {
     }
 
     pub(super) fn is_settled(&self, now: Instant) -> bool {
-        self.count == 0 || now >= self.last_join + SETTLED_AFTER
+        self.count == 0 || now >= self.last_join + SETTLED_AFTER * self.evictions.clamp(1, 3)
+    }
+
+    /// Whether a node would have to read the roster if this process stopped now, and soon would not.
+    pub(super) fn is_briefly_needed(&self, view: &View, now: Instant) -> bool {
+        served(view).any(|(node, record)| {
+            let is_other = |it: &&Incarnation| {
+                Some(**it) != view.me && view.member(**it).is_some_and(|it| it.weight > 0)
+            };
+            let has_quorum =
+                |all: &[Incarnation]| all.iter().filter(is_other).count() >= record.quorum;
+            match has_quorum(&record.sponsors) {
+                true => now < self.served.1 + COUNTED_AFTER,
+                false => has_quorum(&choose(&view.roster, node, record.quorum + 1)),
+            }
+        })
     }
 
     /// The sponsors that the roster should name for `node`, which is this process.
     pub(super) fn sponsors(&self, view: &View, node: &Member, now: Instant) -> Vec<Incarnation> {
         let record = view.roster.sponsorship(node.incarnation);
-        let stays = |it: &Incarnation| view.member(*it).is_some_and(|it| it.weight > 0);
         let can_wait = match record {
-            Some(it) => it.sponsors.len() >= it.quorum && it.sponsors.iter().all(stays),
+            Some(it) => {
+                let mut members = it.sponsors.iter().filter_map(|it| view.member(*it));
+                members.clone().count() >= it.quorum && members.all(|it| it.weight > 0)
+            }
             // One that has been evicted may well be again.
-            None => view.own_incarnations.len() > 1,
+            None => self.evictions > 0,
         };
         match self.count(now) {
             0 => Vec::new(),
@@ -96,13 +133,11 @@ pub(super) fn choose(roster: &Roster, node: &Member, count: usize) -> Vec<Incarn
     if is_better { chosen } else { present }.iter().map(|it| it.incarnation).collect()
 }
 
-/// Whether some member is about to replace `sponsor` by a better one.
-pub(crate) fn is_being_replaced(roster: &Roster, sponsor: Incarnation) -> bool {
-    let mut records = roster.sponsorships.iter().filter(|it| it.sponsors.contains(&sponsor));
-    records.any(|record| {
-        let node = roster.member(record.node);
-        node.is_some_and(|node| !choose(roster, node, record.sponsors.len()).contains(&sponsor))
-    })
+/// The nodes with weight that have this process as a sponsor, and their records.
+fn served(view: &View) -> impl Iterator<Item = (&Member, &Sponsorship)> {
+    let records = view.roster.sponsorships.iter();
+    let ours = records.filter(|it| view.me.is_some_and(|me| it.sponsors.contains(&me)));
+    ours.filter_map(|it| Some((view.member(it.node).filter(|node| node.weight > 0)?, it)))
 }
 
 fn candidates(roster: &Roster, node: Incarnation) -> Vec<&Member> {

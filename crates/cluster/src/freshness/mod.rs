@@ -15,7 +15,7 @@
 //! [`Freshness`] holds the whole rule, and does no I/O. It is told of evidence, and says what is covered
 //! and what to ask next.
 
-pub(crate) mod choice;
+mod choice;
 pub(crate) mod evidence;
 pub(crate) mod fencing;
 pub(crate) mod lease;
@@ -59,6 +59,11 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// Whether its proof must come from the bucket.
+    pub fn needs_bucket(self) -> bool {
+        self.first_need == Need::RosterRead
+    }
+
     /// Whether it was certainly drawn before this process's clock gave `moment`.
     pub fn is_before(self, moment: Instant) -> bool {
         self.drawn < moment
@@ -127,7 +132,7 @@ impl Freshness {
             self.tally.on_record(&view.roster, record);
         }
         self.lease.on_members(view.roster.members.len());
-        self.wishes.on_roster(&view.roster, now);
+        self.wishes.on_view(view, now);
         self.fencing.on_view(view, now);
     }
 
@@ -267,6 +272,11 @@ impl Freshness {
 
     pub(crate) fn awaits_sponsors(&self, now: Instant) -> bool {
         now < self.sponsored_by && !self.has_quorum_of_sponsors()
+    }
+
+    /// Whether this process should wait a moment before it stops being a sponsor.
+    pub(crate) fn is_briefly_needed(&self, view: &View, now: Instant) -> bool {
+        self.wishes.is_briefly_needed(view, now)
     }
 
     fn can_call(&self, now: Instant) -> bool {

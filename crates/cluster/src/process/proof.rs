@@ -58,7 +58,7 @@ pub(super) async fn redeem(
         }
         called.await;
     }
-    if ticket.first_need != Need::RosterRead {
+    if !ticket.needs_bucket() {
         count_wait();
     }
     let is_covered = |freshness: &Freshness| freshness.covers(me, ticket);

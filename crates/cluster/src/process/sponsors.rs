@@ -21,6 +21,8 @@ const CALL_LIMIT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(10);
 /// Between looks for evidence, and at whether this node has become idle or busy.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a process that is stopping waits to be replaced as a sponsor.
+const REPLACEMENT_LIMIT: Duration = Duration::from_secs(3);
 
 /// Starts the task that makes this node's roll calls.
 pub(super) fn start_calling(shared: &Arc<Shared>) -> Task<()> {
@@ -89,6 +91,18 @@ pub(super) async fn fence(shared: &Shared, node: Incarnation) -> Result<(), Unfe
         }
     }
     Ok(())
+}
+
+/// Gives the nodes that rely on this process a moment to do without it.
+pub(super) async fn await_replacement(shared: &Shared) {
+    let limit = shared.host.now() + REPLACEMENT_LIMIT;
+    let is_needed = || {
+        let (state, now) = shared.lock();
+        now < limit && state.freshness.is_briefly_needed(&shared.view.load(), now)
+    };
+    while is_needed() {
+        shared.host.sleep(UPKEEP_INTERVAL).await;
+    }
 }
 
 /// Has new sponsors counted, idle ones given up, and `evidence` recorded.

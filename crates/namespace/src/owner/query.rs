@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use freshet_cluster::NoProof;
 use freshet_host::Instant;
 use freshet_model::QueryOutcome;
 use freshet_model::request::QueryRequest;
@@ -21,6 +22,9 @@ pub(super) async fn answer(
 ) -> Result<QueryOutcome, Failure> {
     let (host, cluster) = (&tenure.context.host, &tenure.context.cluster);
     let (ticket, began) = (call.ticket.unwrap_or_else(|| cluster.draw_ticket()), host.now());
+    if ticket.needs_bucket() && cluster.is_in_outage() {
+        return Err(NoProof::TimedOut.into());
+    }
     let unproved = Unproved { tenure, has_read: AtomicBool::new(false) };
     let outcome = tenure.replica.query(&unproved, call.deadline, request, was_cold).await;
     if unproved.has_read.into_inner() {
