@@ -11,6 +11,8 @@ use freshet_host::Instant;
 use crate::roster::sponsorship::MAX_SPONSORED;
 use crate::{Incarnation, Member, Roster, Sponsorship, View};
 
+/// With two, any two processes may vanish together and hold up no write.
+pub(super) const QUORUM: usize = 2;
 /// A process with a longer lease reads the roster too seldom to stay fit to answer.
 const MAX_SPONSORS_LEASE: Duration = Duration::from_secs(2);
 
@@ -94,7 +96,7 @@ impl Wishes {
         let can_wait = match record {
             Some(it) => {
                 let mut members = it.sponsors.iter().filter_map(|it| view.member(*it));
-                members.clone().count() >= it.quorum && members.all(|it| it.weight > 0)
+                members.clone().count() >= QUORUM && members.all(|it| it.weight > 0)
             }
             // One that has been evicted may well be again.
             None => self.evictions > 0,

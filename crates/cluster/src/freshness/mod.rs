@@ -30,7 +30,7 @@ use std::time::Duration;
 use freshet_format::Unknown;
 use freshet_host::{Instant, planted};
 
-use self::choice::Wishes;
+use self::choice::{QUORUM, Wishes};
 use self::fencing::Fencing;
 use self::lease::Lease;
 use self::roll_call::RollCalls;
@@ -39,8 +39,6 @@ use self::tally::Tally;
 use crate::roster::Change;
 use crate::{FORMAT_5, Incarnation, RosterVersion, Sponsorship, View};
 
-/// With two, any two processes may vanish together and hold up no write.
-const QUORUM: usize = 2;
 /// A process neither gives nor counts a yes unless a read of the roster this recent has shown it. So
 /// whatever keeps the roster from proving anything, such as an outage, soon stops roll calls too.
 const MAX_ROSTER_AGE: Duration = Duration::from_secs(1);
