@@ -45,6 +45,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The size of clusters, and what a scored row costs](cluster-size.md)
 - [Signs before the codes, and corrections after them](signs-and-corrections.md)
 - [A row is found by its own vector](own-vector.md)
+- [A cursor for rankings by distance](cursor.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 299: 21 open, 24 partly fixed, 253 fixed, 1 refuted.
+There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -20,7 +20,6 @@ There are 299: 21 open, 24 partly fixed, 253 fixed, 1 refuted.
 | [initials_across_a_line_break](initials_across_a_line_break.md) | partly fixed | wrong answer | Under the legal tokenizer, a citation that wrapped between two initials was not found |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [pages_across_a_merge](pages_across_a_merge.md) | open | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [possessive_of_initials](possessive_of_initials.md) | open | wrong answer | Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other |
 | [sentence_cut_in_a_name](sentence_cut_in_a_name.md) | partly fixed | wrong answer | Under the legal tokenizer, a sentence ended inside a name or a citation |
@@ -104,6 +103,7 @@ There are 299: 21 open, 24 partly fixed, 253 fixed, 1 refuted.
 | [fuzzy_final_sigma](fuzzy_final_sigma.md) | fixed | wrong answer | A `Fuzzy` that ignored case took a final sigma for an edit |
 | [hang_up_unseen](hang_up_unseen.md) | fixed | wrong answer | A hang-up went unseen if any byte followed the write, and a deleted row came back |
 | [highlight_marks_too_much](highlight_marks_too_much.md) | fixed | wrong answer | A highlight marked words in places where its phrase did not match |
+| [huge_distances](huge_distances.md) | fixed | wrong answer | A distance beyond the range of a 32-bit float was shown as another number |
 | [import_resend_passes_the_gap](import_resend_passes_the_gap.md) | fixed | wrong answer | An import's resend created a namespace again that had been deleted as a repair |
 | [import_splits_a_batch_in_doubt](import_splits_a_batch_in_doubt.md) | fixed | wrong answer | An import split a batch that had already been applied, and a deleted row came back |
 | [initials_after_single_quote](initials_after_single_quote.md) | fixed | wrong answer | Under the legal tokenizer, initials after an opening single quote were not found |
@@ -116,6 +116,7 @@ There are 299: 21 open, 24 partly fixed, 253 fixed, 1 refuted.
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
 | [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
 | [other_receipts](other_receipts.md) | fixed | wrong answer | Receipts were accepted under another object's name, so a keyed write was applied twice |
+| [pages_across_a_merge](pages_across_a_merge.md) | fixed | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [paging](paging.md) | fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
 | [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
 | [possessive_ends_no_sentence](possessive_ends_no_sentence.md) | fixed | wrong answer | Under the legal tokenizer, a sentence that ended in `'s.` or `n't.` ran into the next |

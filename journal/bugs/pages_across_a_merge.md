@@ -1,13 +1,12 @@
 # Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `pages_repeat_no_row_though_the_rows_are_indexed_between_them` in `crates/search/tests/search/paging.rs`
-- **Left:** Indexing and merging give rows new codes, so a row at the border of two `ANN` pages can change sides with no write between them. In the hardest case tried, that happened for none of 6,000 pairs of pages of 10 rows, 2 of 3,000 of 100, and 7 of 3,000 of 1,000. Only an exact search can rule it out: `kNN` and the other rankings are not affected. `pages_repeat_no_row_though_the_rows_are_indexed_between_them` is expected to fail.
+- **Test:** `pages_repeat_no_row_though_the_rows_are_indexed_between_them` in `crates/search/tests/search/cursor.rs`
 
 ## How it showed
 
-By checking the rest of the class of [paging](paging.md). The first page came from 6,000 unindexed rows of noise, and the second from their segment. The figures above are for queries that were stored vectors.
+By checking the rest of the class of [paging](paging.md). The first page came from 6,000 unindexed rows of noise, and the second from their segment. With queries that were stored vectors, a row changed sides in none of 6,000 pairs of pages of 10 rows, 2 of 3,000 of 100, and 7 of 3,000 of 1,000.
 With other queries, none of 4,000 pairs of pages of 10 or of 100 rows overlapped. On real processes and real passages, indexing changed no page of 600 queries, in two runs.
 
 ## Cause
@@ -16,7 +15,9 @@ Unindexed rows are searched exactly. An indexed row whose code errs by over 3.2 
 
 ## Fix
 
-None is possible while `ANN` is approximate. A request for a second page does not say which segments served the first, and the API has no cursor that could. So the second page must suit a first one
+[A cursor](../cursor.md), with which no row can repeat. Pages by `offset` behave as before, and now promise only their recall.
+
+For those, no fix is possible while `ANN` is approximate. A request for a second page does not say which segments served the first. So the second page must suit a first one
 that came from unindexed rows, which is exact. Hence it must be exact too, and the same holds of every page.
 
 ## What failed

@@ -5,9 +5,10 @@ use freshet_model::request::limits::{
     MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
 };
 use freshet_model::request::{
-    Attributes, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest, Subquery, unsupported,
+    Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
+    Subquery, unsupported,
 };
-use freshet_model::{Error, Metric, refuse};
+use freshet_model::{Error, Measure, Metric, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -47,6 +48,7 @@ struct QueryBody<'a> {
     top_k: Option<u64>,
     limit: Option<&'a RawValue>,
     offset: Option<u64>,
+    after: Option<&'a RawValue>,
     filters: Option<&'a RawValue>,
     include_attributes: Option<&'a RawValue>,
     exclude_attributes: Option<Names>,
@@ -188,6 +190,7 @@ impl QueryBody<'_> {
         first_given([
             ("rank_by", self.rank_by.is_some()),
             ("offset", self.offset.is_some()),
+            ("after", self.after.is_some()),
             ("include_attributes", self.include_attributes.is_some()),
             ("exclude_attributes", self.exclude_attributes.is_some()),
             ("compute_attributes", self.compute_attributes.is_some()),
@@ -286,7 +289,13 @@ impl QueryBody<'_> {
             (None, None) => Attributes::Only(Vec::new()),
         };
         let computed = self.compute_attributes.map(parse_computed).transpose()?.unwrap_or_default();
-        Ok(OutputRequest::Rows { rank_by, offset, limit, attributes, per, computed })
+        if self.after.is_some() && per.is_some() {
+            refuse!(
+                "`after` cannot be used with `limit.per`, which must count the earlier rows: use `offset`"
+            );
+        }
+        let after = self.after.map(parse_cursor).transpose()?.map(Box::new);
+        Ok(OutputRequest::Rows { rank_by, offset, limit, attributes, per, after, computed })
     }
 }
 
@@ -310,6 +319,24 @@ enum Direction {
 fn parse_sort_keys(raw: &RawValue) -> Result<RankBy, Error> {
     let Elements::<(String, Direction), MAX_KEYS>(keys) = parse_part("rank_by", raw)?;
     Ok(RankBy::Fields(keys.into_iter().map(|(name, way)| (name, way == Direction::Desc)).collect()))
+}
+
+fn parse_cursor(raw: &RawValue) -> Result<CursorRequest, Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct After<'a> {
+        #[serde(borrow, rename = "$dist")]
+        distance: &'a RawValue,
+        id: &'a RawValue,
+    }
+    let Object(After { distance, id }) = parse_part("after", raw)?;
+    // The digits are read as 32 bits at once, since to round them twice can give the next number.
+    let distance = match (parse_part("after.$dist", distance)?, distance.get().parse::<f32>()) {
+        (..0.0, _) => refuse!("`after.$dist` cannot be negative"),
+        (_, Ok(narrow)) if narrow.is_normal() => narrow.into(),
+        (wide, _) => Measure::of_distance(wide).to_f64(),
+    };
+    Ok(CursorRequest { distance, id: json::literal("after.id", id)? })
 }
 
 fn first_given<const N: usize>(fields: [(&'static str, bool); N]) -> Option<&'static str> {

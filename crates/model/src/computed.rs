@@ -76,17 +76,29 @@ pub enum OffsetUnit {
     Codepoints,
 }
 
-/// A distance or a score, with the precision that it is ranked and shown in. All the rows of one
+/// A distance or a score, with the precision that it is ranked and shown in. All the scores of one
 /// ranking have the same kind.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub enum Measure {
     /// A distance, or a score that reads no attribute.
     Single(f32),
     /// A score that reads an attribute, whose values may differ only in their last digits.
+    /// Or a distance that is too large or too small for 32 bits.
     Double(f64),
 }
 
 impl Measure {
+    /// A distance as it is ranked and shown: in 32 bits, if those have its range.
+    #[inline]
+    pub fn of_distance(distance: f64) -> Self {
+        let narrow = distance as f32;
+        if narrow.is_normal() || distance == 0.0 {
+            Self::Single(narrow)
+        } else {
+            Self::Double(distance)
+        }
+    }
+
     /// Its value, exactly.
     pub fn to_f64(self) -> f64 {
         match self {
@@ -95,7 +107,7 @@ impl Measure {
         }
     }
 
-    /// Its value, which for a distance is exact.
+    /// Its value, rounded.
     pub fn to_f32(self) -> f32 {
         self.to_f64() as f32
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use crate::{AttributeId, Computation, Document, Field, Filter, Score, Vector, VectorId};
+use crate::{AttributeId, Computation, Document, Field, Filter, Id, Score, Vector, VectorId};
 
 /// One query. A multi-query is several of these on one snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -69,6 +69,8 @@ pub enum Ranking {
         vector: Vector,
         /// kNN rather than ANN.
         exact: bool,
+        /// Only the rows that come after this place.
+        after: Option<Box<Cursor>>,
     },
     /// By a scalar field. Null ranks below every value.
     Field {
@@ -90,6 +92,15 @@ pub enum Ranking {
         /// The most documents for each combination of their values.
         limit: usize,
     },
+}
+
+/// A place in a ranking by distance: that of the last row of a page. The row need not exist any more.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cursor {
+    /// [As it was shown](crate::Measure::of_distance).
+    pub distance: f64,
+    /// It breaks ties.
+    pub id: Id,
 }
 
 impl Ranking {

@@ -55,6 +55,14 @@ impl Nearest {
         }
     }
 
+    /// Searches only beyond the distance `start`. Every row at that very distance is returned too, and
+    /// does not count, since only their ids can tell which of them an earlier page had.
+    #[must_use]
+    pub fn starting_at(mut self, start: Option<f64>) -> Self {
+        self.best.start = start;
+        self
+    }
+
     /// Whether it may have missed a row, once it has run.
     pub fn is_approximate(&self) -> bool {
         self.is_approximate
@@ -131,7 +139,7 @@ impl Nearest {
             .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
             .collect();
         // Damage shows again when the real search meets it.
-        let _ = Probe::default().run(&targets, self.best.count);
+        let _ = Probe::default().run(&targets, &self.best);
     }
 
     /// The part of [`Self::run`] that may wait for blocks.
@@ -161,7 +169,7 @@ impl Nearest {
                         })
                         .collect();
                     *is_approximate = !probe::is_exact(&targets);
-                    match probe.run(&targets, best.count)? {
+                    match probe.run(&targets, best)? {
                         Probed::Shortlist { entries, assumed } => {
                             Stage::Rerank(Rerank::new(entries), assumed)
                         }

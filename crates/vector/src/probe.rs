@@ -16,6 +16,7 @@ use crate::plan::{Cursor, Plan};
 use crate::scorer::{Scorer, Tally};
 use crate::shortlist::{Cutoff, Entry};
 use crate::target::Target;
+use crate::top_k::TopK;
 
 /// The standard deviations by which a row's estimate may exceed the answer's last distance, for the row
 /// still to be measured in full. This misses about 1 in 1,400 of the rows that only just belong in an
@@ -88,18 +89,15 @@ impl Probe {
 
     /// Goes on as far as the blocks in memory allow. Call it again for the same segments and candidates
     /// after [`ReadError::Missing`].
-    pub fn run<'a>(
-        &mut self,
-        targets: &'a [Target<'a>],
-        count: usize,
-    ) -> Result<Probed, ReadError> {
+    pub fn run<'a>(&mut self, targets: &'a [Target<'a>], best: &TopK) -> Result<Probed, ReadError> {
         if targets.is_empty() {
             return Ok(Probed::Shortlist { entries: Vec::new(), assumed: Cutoff::NONE });
         }
         let fixed = self.second_pass.as_ref().map(|pass| pass.cutoff);
         let progress = self.progress.get_or_insert_with(|| {
             let mut progress = SPARE.take().unwrap_or_default();
-            progress.tally.reset(count, fixed, deviations(targets));
+            progress.tally.reset(best.count, fixed, deviations(targets));
+            progress.tally.shortlist.inner_radius = best.inner_radius();
             (progress.is_planned, progress.next) = (false, Cursor::default());
             progress.window_end = None;
             progress

@@ -60,6 +60,17 @@ impl Entry {
         Floors { usual: root(self.uncertainty), beside_first: wide }
     }
 
+    /// Whether it is surely nearer than `radius`.
+    fn is_within(&self, radius: f32) -> bool {
+        let allowed = MEASURED_FIRST_UNCERTAINTIES * self.uncertainty;
+        radius > allowed && self.estimate + self.slack < radius * (radius - allowed)
+    }
+
+    /// Whether it is very likely further than `radius`.
+    fn is_beyond(&self, radius: f32) -> bool {
+        self.estimate - self.slack > radius * (radius + self.uncertainty)
+    }
+
     /// A key that orders entries by their estimates.
     fn order(&self) -> u32 {
         self.estimate.max(f32::MIN_POSITIVE).to_bits()
@@ -120,6 +131,8 @@ pub fn charged_bytes(entries: usize) -> u64 {
 #[derive(Default)]
 pub struct Shortlist {
     count: usize,
+    /// Rows within this distance are not wanted.
+    pub inner_radius: Option<f32>,
     /// The least `count` cautious estimates.
     least: Vec<f32>,
     cutoff: Cutoff,
@@ -158,7 +171,10 @@ impl Shortlist {
     /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
     pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
         let start = self.entries.len();
-        self.entries.extend(entries);
+        match self.inner_radius {
+            None => self.entries.extend(entries),
+            Some(radius) => self.entries.extend(entries.filter(|it| !it.is_within(radius))),
+        }
         keep_admitted(&mut self.entries, start, self.cutoff);
         let more = charged_bytes(self.entries.len()).saturating_sub(self.charged_bytes);
         hold(more);
@@ -166,7 +182,13 @@ impl Shortlist {
         if self.is_fixed {
             return;
         }
-        self.least.extend(self.entries[start..].iter().map(Entry::raised));
+        let added = self.entries[start..].iter();
+        match self.inner_radius {
+            None => self.least.extend(added.map(Entry::raised)),
+            Some(radius) => {
+                self.least.extend(added.filter(|it| it.is_beyond(radius)).map(Entry::raised));
+            }
+        }
         if self.entries.len() > start && self.least.len() >= self.count {
             self.tighten_cutoff();
         }

@@ -7,7 +7,7 @@ use std::collections::BinaryHeap;
 
 use freshet_format::Damaged;
 use freshet_governor::{hold, release};
-use freshet_model::{Metric, Vector};
+use freshet_model::{Measure, Metric, Vector};
 
 use crate::frame::{inverse_length, normalizer};
 use crate::kernels::floats;
@@ -27,6 +27,8 @@ pub struct TopK {
     /// The query's [`normalizer`].
     pub query_scale: f64,
     pub count: usize,
+    /// Nearer rows are left out. Those at this very distance are all kept, beside the `count`.
+    pub start: Option<f64>,
     metric: Metric,
     /// The bits of the least `count` standings, which order as the standings do. They take every row
     /// to have its usual floor, so they can only be too high.
@@ -49,6 +51,7 @@ impl TopK {
             query,
             query_scale,
             count,
+            start: None,
             metric,
             standings,
             nearest: f64::INFINITY,
@@ -75,15 +78,19 @@ impl TopK {
         if !distance.is_finite() {
             return Err(Damaged::new("stored vector is not finite"));
         }
-        if distance > self.limit() {
+        if distance > self.limit() || Some(distance) < self.start {
             return Ok(());
         }
+        let is_counted = Some(distance) != self.start;
+        let floors = if is_counted { floors } else { Floors::default() };
         let standing = distance.max(self.distance_at(floors.usual));
         let floor_beside_first = self.distance_at(floors.beside_first);
-        self.nearest = self.nearest.min(distance.max(floor_beside_first));
-        self.standings.push(standing.to_bits());
-        if self.standings.len() > self.count {
-            self.standings.pop();
+        if is_counted {
+            self.nearest = self.nearest.min(distance.max(floor_beside_first));
+            self.standings.push(standing.to_bits());
+            if self.standings.len() > self.count {
+                self.standings.pop();
+            }
         }
         if self.found.len() == self.found.capacity() {
             self.prune();
@@ -108,8 +115,7 @@ impl TopK {
                 (1.0 - dot * (self.query_scale * inverse_length(square))).clamp(0.0, 2.0)
             }
         };
-        let narrow = distance as f32;
-        if narrow.is_normal() { f64::from(narrow) } else { distance }
+        Measure::of_distance(distance).to_f64()
     }
 
     /// How many more rows a full answer needs.
@@ -133,6 +139,13 @@ impl TopK {
     /// As [`Self::radius`], for an answer of one row.
     pub fn nearest_radius(&self) -> f32 {
         self.radius_of(self.nearest)
+    }
+
+    /// No row whose point is nearer than this to the query's can be in the answer.
+    pub fn inner_radius(&self) -> Option<f32> {
+        // `radius_of` rounds up, and this must round down.
+        let rounding = 2.0 * ROUNDING as f32;
+        self.start.map(|start| (self.radius_of(start) * (1.0 - rounding) - rounding).max(0.0))
     }
 
     fn radius_of(&self, distance: f64) -> f32 {
@@ -167,8 +180,9 @@ impl TopK {
             }
         };
         let mut answer = Vec::from_iter(std::mem::take(&mut self.found).into_iter().map(settle));
-        if answer.len() > self.count {
-            let last = answer.select_nth_unstable_by_key(self.count - 1, Neighbor::rank).1.rank();
+        let count = self.count + answer.iter().filter(|it| Some(it.distance) == self.start).count();
+        if answer.len() > count {
+            let last = answer.select_nth_unstable_by_key(count - 1, Neighbor::rank).1.rank();
             answer.retain(|found| found.rank() <= last);
         }
         answer.sort_unstable_by_key(|found| (found.distance.to_bits(), found.part, found.row));

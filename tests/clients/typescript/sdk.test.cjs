@@ -104,3 +104,11 @@ test("compression and a hard-coded region", async () => {
   await namespace.write({ upsert_rows: long });
   assert.deepEqual((await namespace.query({ rank_by: ["id", "asc"], top_k: 1, include_attributes: true })).rows, long);
 });
+
+test("a page follows the last row of the one before", async () => {
+  const { namespace } = await filled();
+  const query = { rank_by: ["vector", "ANN", [1, 0]], top_k: 1 };
+  const [{ $dist, id }] = (await namespace.query(query)).rows;
+  const next = await namespace.query({ ...query, after: { $dist, id } });
+  assert.deepEqual([id, next.rows[0].id], [1, 2]);
+});

@@ -263,7 +263,7 @@ fn sharding() -> Value {
     record([("num_shards", integer_up_to(MAX_SHARDS.into()), "A hint, which has no effect.")])
 }
 
-fn query_fields() -> [Property; 12] {
+fn query_fields() -> [Property; 13] {
     let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
@@ -283,11 +283,14 @@ fn query_fields() -> [Property; 12] {
         tuple(&[one_of(&["Count", "Sum", "Min", "Max"]), string()]),
     ]);
     let aggregates = with(map(aggregate), "maxProperties", MAX_AGGREGATES);
+    let distance = ("$dist", with(number(), "minimum", 0), "As the reply gave it.");
+    let cursor = record([distance, ("id", named("Id"), "It breaks ties.")]);
     [
         ("rank_by", rank_by, "The order of the rows. By default, ascending id."),
         ("top_k", rows(), "How many rows. This or `limit` is required unless aggregating."),
         ("limit", limit, "The same as `top_k`."),
         ("offset", with(unsigned(), "maximum", MAX_QUERY_ROWS - 1), "Rows to skip first."),
+        ("after", cursor, "With `ANN` or `kNN`: the last row of the page before."),
         ("filters", named("Filter"), "Applied before the limit."),
         ("include_attributes", either(&[boolean(), array(string())]), "True is all of them."),
         ("exclude_attributes", array(string()), "Return all attributes but these."),

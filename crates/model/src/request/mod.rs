@@ -29,7 +29,8 @@ pub use expression::{Expression, Operand};
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
-    Attributes, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest, Subquery,
+    Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
+    Subquery,
 };
 pub use row_text::check_row_text;
 pub use score::ScoreRequest;

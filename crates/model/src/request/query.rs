@@ -2,10 +2,12 @@
 
 use super::aggregate::{bind_aggregates, comparable_field};
 use super::binder::{Binder, Purpose, filterable_field, find_field};
-use super::{AggregateRequest, ComputeRequest, Expression, GroupRequest, ScoreRequest, excerpt};
+use super::{
+    AggregateRequest, ComputeRequest, Expression, GroupRequest, Literal, ScoreRequest, excerpt,
+};
 use crate::{
-    Error, Field, Metric, Output, Projection, Query, Ranking, RecallQuery, RecallTarget, Schema,
-    ValueType, Vector, refuse,
+    Cursor, Error, Field, Id, Metric, Output, Projection, Query, Ranking, RecallQuery,
+    RecallTarget, Schema, ValueType, Vector, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -42,6 +44,8 @@ pub enum OutputRequest {
         attributes: Attributes,
         /// `limit.per`
         per: Option<PerGroup>,
+        /// `after`
+        after: Option<Box<CursorRequest>>,
         /// `compute_attributes`
         computed: Vec<(String, ComputeRequest)>,
     },
@@ -92,6 +96,15 @@ pub struct PerGroup {
     pub limit: usize,
 }
 
+/// A [`Cursor`] whose id has no type yet.
+#[derive(Clone, Debug)]
+pub struct CursorRequest {
+    /// `$dist`
+    pub distance: f64,
+    /// `id`
+    pub id: Literal,
+}
+
 /// A request to measure recall, not yet bound.
 #[derive(Clone, Debug)]
 pub struct RecallRequest {
@@ -130,7 +143,7 @@ impl RecallRequest {
         let own_query =
             match self.rank_by.as_ref().map(|rank_by| rank_by.bind(binder)).transpose()? {
                 None => None,
-                Some(Ranking::Nearest { attribute, vector, exact: false }) => {
+                Some(Ranking::Nearest { attribute, vector, exact: false, .. }) => {
                     Some((attribute, vector))
                 }
                 Some(_) => refuse!("recall can only be measured for a `rank_by` with `ANN`"),
@@ -154,8 +167,11 @@ impl Subquery {
             (None, None) => {}
         }
         let output = match &self.output {
-            OutputRequest::Rows { rank_by, offset, limit, attributes, per, computed } => {
+            OutputRequest::Rows { rank_by, offset, limit, attributes, per, after, computed } => {
                 let mut ranking = rank_by.bind(binder)?;
+                if let Some(cursor) = after {
+                    cursor.bind(&mut ranking, schema)?;
+                }
                 let mut projection = attributes.bind(schema)?;
                 for (name, request) in computed {
                     check_computed_name(name, &projection, schema)?;
@@ -187,7 +203,12 @@ impl RankBy {
                     refuse!("cannot rank by distance on `{}`: {problem}", excerpt(name));
                 };
                 declared.check(vector)?;
-                Ok(Ranking::Nearest { attribute, vector: vector.clone(), exact: *exact })
+                Ok(Ranking::Nearest {
+                    attribute,
+                    vector: vector.clone(),
+                    exact: *exact,
+                    after: None,
+                })
             }
             Self::Score(score) => score.bind(binder).map(Ranking::Score),
             Self::Field { name, descending } => {
@@ -210,6 +231,21 @@ fn sort_key(schema: &Schema, name: &str) -> Result<Field, Error> {
         }
         Ok((field, _)) => Ok(field),
         Err(problem) => refuse!("cannot rank by `{}`: {problem}", excerpt(name)),
+    }
+}
+
+impl CursorRequest {
+    fn bind(&self, ranking: &mut Ranking, schema: &Schema) -> Result<(), Error> {
+        let Ranking::Nearest { after, .. } = ranking else {
+            refuse!(
+                "`after` is only for a `rank_by` with `ANN` or `kNN`: use `offset`, or a filter"
+            );
+        };
+        let Some(id) = self.id.to_scalar(schema.id).map(Id) else {
+            refuse!("`after.id`: the namespace's id type is {}, but got {}", schema.id, self.id);
+        };
+        *after = Some(Box::new(Cursor { distance: self.distance, id }));
+        Ok(())
     }
 }
 

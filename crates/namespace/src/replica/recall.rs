@@ -116,7 +116,7 @@ fn nearest(
     limit: usize,
     filter: Option<Filter>,
 ) -> Query {
-    let ranking = Ranking::Nearest { attribute, vector: vector.clone(), exact };
+    let ranking = Ranking::Nearest { attribute, vector: vector.clone(), exact, after: None };
     let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
     Query { filter, output }
 }

@@ -63,7 +63,7 @@ impl Computing {
                 Computation::Filter(filter) => Computed::Bool(filter.matches(document)),
                 Computation::Distance(attribute, query) => {
                     let distance = |stored| {
-                        Computed::Number(Measure::Single(distance(
+                        Computed::Number(Measure::of_distance(distance(
                             schema, *attribute, stored, query,
                         )))
                     };
@@ -80,7 +80,7 @@ impl Computing {
     }
 }
 
-fn distance(schema: &Schema, attribute: VectorId, stored: &Vector, query: &Vector) -> f32 {
+fn distance(schema: &Schema, attribute: VectorId, stored: &Vector, query: &Vector) -> f64 {
     let sum = |term: fn(f64, f64) -> f64| -> f64 {
         stored
             .0
@@ -90,9 +90,9 @@ fn distance(schema: &Schema, attribute: VectorId, stored: &Vector, query: &Vecto
             .sum()
     };
     if schema.vector(attribute).is_some_and(|it| it.metric == Metric::EuclideanSquared) {
-        return sum(|left, right| (left - right) * (left - right)) as f32;
+        return sum(|left, right| (left - right) * (left - right));
     }
     let norms = (sum(|left, _| left * left) * sum(|_, right| right * right)).sqrt();
     let cosine = if norms > 0.0 { sum(|left, right| left * right) / norms } else { 0.0 };
-    (1.0 - cosine).clamp(0.0, 2.0) as f32
+    (1.0 - cosine).clamp(0.0, 2.0)
 }

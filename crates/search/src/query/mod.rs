@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod computed;
+mod cursor;
 mod groups;
 mod highlight;
 mod lookup;
@@ -26,6 +27,7 @@ use freshet_model::{
 
 use self::aggregate::Aggregates;
 use self::computed::Computing;
+use self::cursor::Resuming;
 use self::groups::Groups;
 pub use self::lookup::TestedRows;
 use self::nearest::ByDistance;
@@ -63,6 +65,8 @@ enum Work {
     Nearest(Box<ByDistance>, ResultPage),
     Ordered(ByField, ResultPage),
     Scored(Box<ByScore>, ResultPage),
+    /// The ranking is done, but the page's cursor has yet to be found in it.
+    Resuming(Box<Resuming>, ResultPage),
     /// The ranking is done, and only the documents are left to read.
     Reading(Box<Reading>),
     Aggregates(Aggregates),
@@ -106,17 +110,20 @@ impl Search {
                 Work::Computing(Box::new((computing, search, None)))
             }
             Output::Rows { ranking, offset, limit, projection } => {
-                let page = ResultPage { offset, limit, projection, needs_sorting: false };
+                let page = ResultPage { offset, limit, projection, ..ResultPage::default() };
                 match ranking {
                     _ if limit == 0 => Work::Nothing,
-                    Ranking::Nearest { attribute, vector, exact } => {
+                    Ranking::Nearest { attribute, vector, exact, after } => {
                         if let Some(present) =
                             schema.vector(attribute).and_then(|it| it.filter_for_presence())
                         {
                             filter =
                                 Some(Filter::And(filter.into_iter().chain([present]).collect()));
                         }
-                        let search = ByDistance::new(schema, attribute, vector, page.end(), exact);
+                        let start = after.as_ref().map(|cursor| cursor.distance);
+                        let page = ResultPage { after, ..page };
+                        let search =
+                            ByDistance::new(schema, attribute, vector, page.end(), exact, start);
                         search.map_or(Work::Nothing, |search| Work::Nearest(Box::new(search), page))
                     }
                     Ranking::Field { field, descending } => {
@@ -191,7 +198,9 @@ impl Search {
         let reading = |field| decoding(field) + tail_rows * TAIL_ROW_NANOS;
         let work = match &self.work {
             Work::Nearest(search, page) => {
-                search.cost(segment_rows, tail_rows).as_nanos() as u64 + returning(page)
+                // Any number of rows may have to be measured, only to be found before a cursor.
+                let passing = if page.after.is_some() { UNFORESEEN_NANOS } else { 0 };
+                search.cost(segment_rows, tail_rows).as_nanos() as u64 + passing + returning(page)
             }
             Work::Ordered(search, page) => reading(search.field()) + returning(page),
             Work::Scored(search, page) => {
@@ -205,7 +214,7 @@ impl Search {
                 .map(|field| reading(field) + segment_rows * WALKED_ROW_NANOS)
                 .sum(),
             Work::Groups(_) | Work::Staged(_) | Work::Computing(_) => UNFORESEEN_NANOS,
-            Work::Reading(_) | Work::Nothing => 0,
+            Work::Resuming(..) | Work::Reading(_) | Work::Nothing => 0,
         };
         Duration::from_nanos(filter.as_ref().map_or(0, filtering) + work)
     }
@@ -257,6 +266,7 @@ impl Search {
                 self.is_approximate = search.is_approximate();
                 (ranked, page)
             }
+            Work::Resuming(resuming, page) => (resuming.run(page, scope, reader)?, page),
             Work::Scored(search, page) => (search.run(scope, reader)?, page),
             Work::Ordered(search, page)
                 if search.field() == Field::Id && page.projection == Projection::default() =>
@@ -268,7 +278,11 @@ impl Search {
             }
             Work::Ordered(search, page) => (search.run(scope, reader)?, page),
         };
-        self.work = Work::Reading(Box::new(Reading::new(ranked, std::mem::take(page))));
+        let mut page = std::mem::take(page);
+        self.work = match page.after.take() {
+            Some(cursor) => Work::Resuming(Box::new(Resuming::new(ranked, *cursor)), page),
+            None => Work::Reading(Box::new(Reading::new(ranked, page))),
+        };
         self.advance(reader)
     }
 

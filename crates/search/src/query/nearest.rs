@@ -30,27 +30,30 @@ pub(super) struct ByDistance {
     query: Vector,
     count: usize,
     exact: bool,
+    start: Option<f64>,
     waited_for_filter: bool,
     has_counted_matches: bool,
     tail: Option<TailMatches>,
 }
 
 impl ByDistance {
-    /// `None` if the namespace has no such vector.
+    /// `None` if the namespace has no such vector. For `start`, see [`Nearest::starting_at`].
     pub fn new(
         schema: &Schema,
         attribute: VectorId,
         query: Vector,
         count: usize,
         exact: bool,
+        start: Option<f64>,
     ) -> Option<Self> {
         let nearest = Nearest::new(schema.vector(attribute)?, query.clone(), count, exact);
         Some(Self {
-            nearest,
+            nearest: nearest.starting_at(start),
             attribute,
             query,
             count,
             exact,
+            start,
             waited_for_filter: false,
             has_counted_matches: false,
             tail: None,
@@ -79,11 +82,7 @@ impl ByDistance {
         }
         let rows = found.into_iter().map(|found @ Neighbor { part, row, distance, .. }| {
             let part = place_among_all(part, self.attribute, &scope.snapshot);
-            (
-                found.rank(),
-                Place { part, row },
-                Some(Measure::Single((distance as f32).min(f32::MAX))),
-            )
+            (found.rank(), Place { part, row }, Some(Measure::of_distance(distance)))
         });
         Ok((rank(rows).collect(), is_reordered))
     }
@@ -169,7 +168,8 @@ impl ByDistance {
         if total(|it| it.estimate()) > 4 * FEW_ROWS || total(|it| it.count()) > FEW_ROWS {
             return;
         }
-        self.nearest = Nearest::new(attribute, self.query.clone(), self.count, true);
+        self.nearest =
+            Nearest::new(attribute, self.query.clone(), self.count, true).starting_at(self.start);
         if self.waited_for_filter {
             let vector = Projection { vectors: vec![self.attribute], ..Projection::default() };
             for (matches, segment) in matches.iter().zip(0..) {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader, RowRecord};
 use freshet_governor::{hold, release, spend};
-use freshet_model::{Document, Measure, Projection, Row, Schema, VectorId, Vectors};
+use freshet_model::{Cursor, Document, Measure, Projection, Row, Schema, VectorId, Vectors};
 
 use super::scope::Scope;
 use crate::row::StoredRow;
@@ -111,7 +111,7 @@ fn read_vectors(
 
 /// Reads the documents of some ranked rows, a window at a time: a page of an export lies all over
 /// its segments, and may be far larger than memory.
-struct Documents {
+pub(super) struct Documents {
     /// Those still to read, in order of place, each with its index in the ranking.
     pending: Vec<(Place, usize)>,
     /// Each is as large as a [`Row`], so the answer can take over this allocation.
@@ -121,14 +121,14 @@ struct Documents {
 }
 
 impl Documents {
-    fn new(ranked: &[Ranked], indexes: impl Iterator<Item = usize>) -> Self {
+    pub fn new(ranked: &[Ranked], indexes: impl Iterator<Item = usize>) -> Self {
         let mut pending: Vec<_> = indexes.map(|index| (ranked[index].place, index)).collect();
         pending.sort_unstable();
         Self { read: Vec::with_capacity(pending.len()), pending, waited: false }
     }
 
     /// The documents with their ranks, in the ranking's order with ties broken by id.
-    fn run(
+    pub fn run(
         &mut self,
         ranked: &[Ranked],
         projection: &Projection,
@@ -192,6 +192,8 @@ pub(super) fn sort_by_distance(rows: &mut [Row]) {
 /// The part of a ranking that a query returns.
 #[derive(Default)]
 pub(super) struct ResultPage {
+    /// The offset counts from here. The ranking has no row that is nearer.
+    pub after: Option<Box<Cursor>>,
     pub offset: usize,
     pub limit: usize,
     pub projection: Projection,
