@@ -26,6 +26,7 @@ fn a_query_vector_is_numbers_or_base64() {
             attribute: VectorId::FIRST,
             vector: Vector([1.0, 0.5].into()),
             exact,
+            after: None,
         };
         let output = output(&format!(r#"{{"top_k": 1, "rank_by": ["vector", {rank_by}]}}"#));
         assert!(matches!(output, Output::Rows { ranking, .. } if ranking == expected));

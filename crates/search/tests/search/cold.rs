@@ -119,7 +119,8 @@ fn opening_for_a_write_reads_enough_to_apply_it_and_little_else() {
 #[test]
 fn a_query_takes_one_round_if_opening_could_afford_the_codes_and_otherwise_two() {
     let vector = random_vector(&mut generator());
-    let nearest = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false };
+    let nearest =
+        Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false, after: None };
     let query = rows(None, nearest, 10);
     for (allowance_bytes, rounds) in [(60 << 20, 1), (16 << 20, 2), (1 << 20, 2)] {
         let (memory, bytes) = LARGE.opened(Purpose::Query, allowance_bytes);
@@ -170,6 +171,7 @@ fn a_nearest_query_takes_two_rounds_after_the_fronts() {
             attribute: VectorId::FIRST,
             vector: random_vector(&mut generator),
             exact: false,
+            after: None,
         };
         let query = rows(Some(filter), nearest, 10);
         let (answer, fetches) = LARGE.query_from(fronts.clone(), &query);
@@ -203,8 +205,12 @@ fn a_further_vector_is_found_as_well_and_as_soon_as_the_first() {
         for _ in 0..10 {
             let vector = random_vector(&mut generator);
             let [query, exact] = [false, true].map(|exact| {
-                let ranking =
-                    Ranking::Nearest { attribute: further, vector: vector.clone(), exact };
+                let ranking = Ranking::Nearest {
+                    attribute: further,
+                    vector: vector.clone(),
+                    exact,
+                    after: None,
+                };
                 rows(Some(filter.clone()), ranking, 10)
             });
             let (answer, fetches) = table.query_from(fronts.clone(), &query);

@@ -238,9 +238,12 @@ impl Generator {
         let filter = self.random.random_bool(0.85).then(|| self.filter(depth, ordered));
         let ranking = match (self.random.random_range(0..3), self.query_vector()) {
             (0, _) => return Query { filter, output: self.aggregates() },
-            (1, Some((attribute, vector))) => {
-                Ranking::Nearest { attribute, vector, exact: !approximate || self.random.random() }
-            }
+            (1, Some((attribute, vector))) => Ranking::Nearest {
+                attribute,
+                vector,
+                exact: !approximate || self.random.random(),
+                after: None,
+            },
             _ => Ranking::Field { field: ordered, descending: self.random.random() },
         };
         let mut attributes: Vec<_> = (0..self.spreads.len() as u16).map(AttributeId).collect();

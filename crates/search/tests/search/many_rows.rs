@@ -211,7 +211,7 @@ fn a_cold_search_among_short_vectors_asks_for_a_window_of_rows_at_a_time() {
     // From so far away, no code tells any two rows apart.
     for exact in [true, false] {
         let (attribute, vector) = (VectorId::FIRST, Vector([1e9, 1e9].into()));
-        let query = rows(None, Ranking::Nearest { attribute, vector, exact }, 10_000);
+        let query = rows(None, Ranking::Nearest { attribute, vector, exact, after: None }, 10_000);
         let (mut search, mut most_rows) = (Search::new(table.snapshot.clone(), query), 0);
         table.objects.read(|reader| {
             search.run(reader).inspect_err(|_| {

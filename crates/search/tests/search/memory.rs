@@ -178,7 +178,7 @@ fn a_search_among_equal_vectors_stops_before_it_takes_more_than_it_may() {
     let row = |id| Document { vectors: [vector.clone()].into_iter().collect(), ..document(id, []) };
     table.write((0..100_000).map(row).collect(), vec![]);
     table.fold_all();
-    let ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: true };
+    let ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: true, after: None };
     let query = rows(None, ranking, 10);
     let blocks = Arc::new(table.objects.blocks.clone());
     let search = || drop(table.query_from(blocks.clone(), &query));
@@ -198,7 +198,7 @@ fn a_shortlist_of_a_few_megabytes_is_charged_until_its_search_ends() {
     table.fold_all();
     // From so far away, no code tells any two rows apart.
     let (attribute, vector) = (VectorId::FIRST, Vector([1e9, 1e9].into()));
-    let query = rows(None, Ranking::Nearest { attribute, vector, exact: false }, 10);
+    let query = rows(None, Ranking::Nearest { attribute, vector, exact: false, after: None }, 10);
     let blocks = Arc::new(table.objects.blocks.clone());
     let search = |times| (0..times).for_each(|_| drop(table.query_from(blocks.clone(), &query)));
     assert!(!taken_within(2 << 20, || search(1)).1);

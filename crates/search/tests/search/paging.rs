@@ -14,22 +14,22 @@ use rand::{RngExt, SeedableRng};
 use crate::generate::rows;
 use crate::table::{Memory, Table};
 
-const DIMENSIONS: u32 = 400;
-const ROWS: u64 = 6000;
+pub const DIMENSIONS: u32 = 400;
+pub const ROWS: u64 = 6000;
 
-fn vector(number: u64) -> Vector {
+pub fn vector(number: u64) -> Vector {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(number);
     Vector((0..DIMENSIONS).map(|_| random.random_range(-1.0..1.0)).collect())
 }
 
 /// Each vector is in so many rows.
-fn table(copies: u64) -> Table {
+pub fn table(copies: u64) -> Table {
     let mut table = unindexed_table(copies);
     table.fold_all();
     table
 }
 
-fn unindexed_table(copies: u64) -> Table {
+pub fn unindexed_table(copies: u64) -> Table {
     let attribute = VectorAttribute::new("vector", DIMENSIONS, Precision::F32, Metric::Cosine);
     let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
     let document = |id| Document {
@@ -46,7 +46,7 @@ fn page(table: &Table, memory: &Arc<Memory>, number: u64, start: usize, size: us
     page_of(
         table,
         memory,
-        rows(None, Ranking::Nearest { attribute, vector, exact: false }, size),
+        rows(None, Ranking::Nearest { attribute, vector, exact: false, after: None }, size),
         start,
     )
 }
@@ -101,21 +101,8 @@ fn pages_repeat_no_row_though_the_namespace_is_cached_between_them() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug pages_across_a_merge")]
-fn pages_repeat_no_row_though_the_rows_are_indexed_between_them() {
-    let (before, after) = (unindexed_table(1), table(1));
-    let [tail, index] = [&before, &after].map(|table| Arc::new(table.objects.blocks.clone()));
-    // The longer the pages, the more rows lie near the border between them.
-    for number in 0..1000 {
-        let (first, second) =
-            (page(&before, &tail, number, 0, 1000), page(&after, &index, number, 1000, 1000));
-        assert!(second.iter().all(|id| !first.contains(id)), "known bug pages_across_a_merge");
-    }
-}
-
 /// Long and short vectors, with and without near copies, in two segments and the tail.
-fn mixed_table(dimensions: u32, copies: u64) -> Table {
+pub fn mixed_table(dimensions: u32, copies: u64) -> Table {
     let attribute = VectorAttribute::new("vector", dimensions, Precision::F32, Metric::Cosine);
     let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
     let document = |id: u64| {
@@ -144,7 +131,8 @@ fn pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached() {
         });
         for number in 0..120 {
             let vector = Vector(vector(2 * ROWS + number).0[..dimensions as usize].into());
-            let mut ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false };
+            let mut ranking =
+                Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false, after: None };
             if number % 5 == 0 {
                 ranking = Ranking::PerGroup {
                     ranking: ranking.into(),

@@ -34,7 +34,12 @@ fn near_zero(colour: Option<u64>, limit: usize) -> Query {
     let filter = colour.map(|colour| Filter::In(field(0), vec![Scalar::Uint(colour)]));
     rows(
         filter,
-        Ranking::Nearest { attribute: VectorId::FIRST, vector: Vector([0.0].into()), exact: false },
+        Ranking::Nearest {
+            attribute: VectorId::FIRST,
+            vector: Vector([0.0].into()),
+            exact: false,
+            after: None,
+        },
         limit,
     )
 }

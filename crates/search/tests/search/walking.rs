@@ -34,7 +34,11 @@ fn a_walk_finds_the_nearest_live_matches_of_any_filter() {
             filter = Filter::Not(filter.into());
         }
         let (attribute, vector) = generator.query_vector().unwrap();
-        let query = rows(Some(filter), Ranking::Nearest { attribute, vector, exact: false }, 20);
+        let query = rows(
+            Some(filter),
+            Ranking::Nearest { attribute, vector, exact: false, after: None },
+            20,
+        );
         let before = RowCounts::of_this_thread();
         let mut search = Search::new(table.snapshot.clone(), query.clone());
         let answer = search.run(&Reader::new(blocks.clone())).unwrap();

@@ -1,0 +1,91 @@
+//! Pages that follow a cursor, in segments and in the tail.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshet_model::{Cursor, Field, Filter, Ranking, Row, Scalar, Vector, VectorId};
+use freshet_vector::RowCounts;
+
+use crate::generate::rows;
+use crate::paging::{DIMENSIONS, ROWS, mixed_table, table, unindexed_table, vector};
+
+fn after(last: Option<&Row>, vector: Vector, exact: bool) -> Ranking {
+    let cursor = |row: &Row| Cursor {
+        distance: row.distance.unwrap().to_f64(),
+        id: row.document.id.clone(),
+    };
+    Ranking::Nearest {
+        attribute: VectorId::FIRST,
+        vector,
+        exact,
+        after: last.map(cursor).map(Box::new),
+    }
+}
+
+#[test]
+fn a_cursor_walks_through_all_rows_in_order_and_repeats_none() {
+    let tables = [unindexed_table(12), table(12), table(700), mixed_table(DIMENSIONS, 12)];
+    for (table, step) in tables.iter().flat_map(|it| [(it, 1), (it, 7), (it, 150)]) {
+        let memories = [table.fronts(), Arc::new(table.objects.blocks.clone())];
+        let filter = Filter::In(Field::Id, (0..ROWS).step_by(step).map(Scalar::Uint).collect());
+        let walk = |exact, sizes: &[usize]| {
+            let mut walked: Vec<Row> = Vec::new();
+            for (&size, memory) in sizes.iter().cycle().zip(memories.iter().cycle()) {
+                let query =
+                    rows(Some(filter.clone()), after(walked.last(), vector(3), exact), size);
+                let page = table.query_from(memory.clone(), &query).0.into_rows();
+                let is_last = page.len() < size;
+                walked.extend(page);
+                if is_last || walked.len() > ROWS as usize {
+                    break;
+                }
+            }
+            walked
+        };
+        let (whole, sizes) = (walk(true, &[10_000]), [1, 5, 12, 100, 500]);
+        assert_eq!(whole.len(), (ROWS as usize).div_ceil(step));
+        assert!(walk(true, &sizes) == whole);
+
+        let approximate = walk(false, &sizes);
+        let place = |row: &Row| (row.distance.unwrap().to_f64(), row.document.id.clone());
+        assert!(approximate.is_sorted_by(|left, right| place(left) < place(right)));
+        assert!(approximate.len() * 100 >= whole.len() * 99, "{} rows", approximate.len());
+    }
+}
+
+#[test]
+fn a_deep_page_holds_its_recall_and_does_not_measure_all_the_rows_before_it() {
+    let table = mixed_table(32, 1);
+    let memory = Arc::new(table.objects.blocks.clone());
+    let ask =
+        |ranking, size| table.query_from(memory.clone(), &rows(None, ranking, size)).0.into_rows();
+    let (mut found, mut measured) = (0, 0);
+    for number in 0..50 {
+        let query = Vector(vector(2 * ROWS + number).0[..32].into());
+        let truth = ask(after(None, query.clone(), true), 5020);
+        let before = RowCounts::of_this_thread().reranked;
+        let page = ask(after(Some(&truth[4999]), query, false), 20);
+        measured += RowCounts::of_this_thread().reranked - before;
+        let ids = BTreeSet::from_iter(page.iter().map(|row| &row.document.id));
+        found += truth[5000..].iter().filter(|row| ids.contains(&row.document.id)).count();
+    }
+    assert!(found >= 990, "{found} of 1,000");
+    assert!(measured / 50 < 5000, "{} rows a page", measured / 50);
+}
+
+#[test]
+fn pages_repeat_no_row_though_the_rows_are_indexed_between_them() {
+    let tables = [unindexed_table(1), table(1)];
+    let memories = tables.each_ref().map(|table| Arc::new(table.objects.blocks.clone()));
+    // The longer the pages, the more rows lie near the border between them.
+    for number in 0..1000 {
+        let page = |at: usize, last: Option<&Row>| {
+            let query = rows(None, after(last, vector(number), false), 1000);
+            tables[at].query_from(memories[at].clone(), &query).0.into_rows()
+        };
+        let first = page(0, None);
+        let second = page(1, first.last());
+        let ids = BTreeSet::from_iter(first.iter().chain(&second).map(|row| &row.document.id));
+        assert_eq!(ids.len(), 2000, "query {number}");
+    }
+}
