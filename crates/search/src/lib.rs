@@ -34,6 +34,8 @@ mod validate;
 
 use std::ops::Range;
 
+pub use freshet_vector::Rotation;
+
 pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
 pub use hidden::{Checkpoint, Hidden};

@@ -1,4 +1,4 @@
-//! Builds a segment's vector index. The bytes depend only on the vectors and the seed.
+//! Builds a segment's vector index. The bytes depend only on the vectors, the seed and the rotation.
 
 use std::ops::Range;
 
@@ -80,11 +80,7 @@ pub struct IndexBuilder<'a> {
 
 impl<'a> IndexBuilder<'a> {
     /// Clusters `vectors` (there may be none), each of the attribute's length and precision.
-    pub fn new(attribute: &VectorAttribute, vectors: &[&'a [f32]], seed: u64) -> Self {
-        Self::with_rotation(attribute, vectors, seed, Rotation::Mixing)
-    }
-
-    pub(crate) fn with_rotation(
+    pub fn new(
         attribute: &VectorAttribute,
         vectors: &[&'a [f32]],
         seed: u64,

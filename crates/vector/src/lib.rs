@@ -57,5 +57,6 @@ pub use nearest::Nearest;
 pub use neighbor::{Neighbor, Part};
 pub use parts::{Chunks, Parts};
 pub use regions::{WeightedPoint, divide};
+pub use rotation::Rotation;
 pub use row_counts::RowCounts;
 pub use tail::TailVectors;

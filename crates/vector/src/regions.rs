@@ -1,7 +1,7 @@
 //! Divides the clusters of several segments among *regions* of the space that weigh about the same.
 //!
 //! It is k-means over the centroids, in which a region takes no more than its capacity. How well it
-//! does affects only speed, so it may be poor among segments whose rotations differ.
+//! does affects only speed.
 
 use std::ops::Range;
 
@@ -22,17 +22,17 @@ impl Index {
     /// Its clusters, in order.
     pub fn clusters(&self, reader: &Reader) -> Result<Vec<Cluster>, ReadError> {
         let shape = self.directory.centroid_shape();
-        let mut origin = self.directory.frame.center.clone();
-        origin.resize(shape.dimensions(), 0.0);
-        self.directory.rotation.apply(&mut origin);
         let (mut round, mut clusters) = (Round::default(), Vec::new());
         for numbers in self.centroids.ranges() {
             let block = round.attempt(self.block(&self.centroids, numbers.start, reader))?;
             let Some(block) = block else { continue };
             let codes = CodeRows { shape, first_row: numbers.start, bytes: &block };
             for cluster in numbers.filter(|&number| number < self.directory.clusters()) {
-                let mut centroid = origin.clone();
+                let mut centroid = vec![0.0; shape.dimensions()];
                 codes.add_to(cluster, &mut centroid);
+                self.directory.rotation.undo(&mut centroid);
+                centroid.truncate(self.dimensions());
+                floats::add_scaled(&mut centroid, &self.directory.frame.center, 1.0);
                 clusters.push((self.rows_of(cluster), centroid));
             }
         }

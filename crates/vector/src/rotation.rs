@@ -1,64 +1,116 @@
-//! A fixed pseudo-random rotation. It spreads every vector evenly over the dimensions, so that
-//! codes of a few bits are as good on data with dominant or unused dimensions as on any other.
+//! A pseudo-random rotation. It spreads every vector evenly over the dimensions, so that codes of a
+//! few bits are as good on data with dominant or unused dimensions as on any other.
+//!
+//! Under any one rotation, some vectors have codes that err badly. So each segment draws its own, after
+//! its rows are known. The chance of a large error is then the same for every row and query.
 //!
 //! It is part of the stored format, and gives every code its meaning. So a segment says which it has.
 
 use std::f32::consts::FRAC_1_SQRT_2;
 use std::sync::LazyLock;
 
+use freshet_format::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::floats;
 
 const MAX_PASSES: usize = 6;
+/// Each pass negates the coordinates whose bits are set in up to this many words.
+const PASS_WORDS: usize = MAX_DIMENSIONS / 64;
 
-static SIGNS: LazyLock<Vec<f32>> = LazyLock::new(|| {
+/// The words of the rotations that have no seed.
+static FIXED_WORDS: LazyLock<Vec<u64>> = LazyLock::new(|| {
     let mut state = 0x9E37_79B9_7F4A_7C15_u64;
-    let sign = |_| {
+    let mut bit = |place: u32| {
         state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-        if state >> 63 == 0 { 1.0 } else { -1.0 }
+        state >> 63 << place
     };
-    (0..MAX_PASSES * MAX_DIMENSIONS).map(sign).collect()
+    (0..MAX_PASSES * PASS_WORDS).map(|_| (0..64).map(&mut bit).sum()).collect()
 });
 
-/// The transform needs a power of two, so it covers the start and then the end of any other length.
-/// These differ in how the two ends are mixed.
+/// Passes of random signs and a Walsh-Hadamard transform. That needs a power of two, so the passes
+/// cover the start and the end of any other length in turn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rotation {
-    /// Only through the coordinates that both ends have. Segments that do not say have this one.
+    /// The two ends mix only through the coordinates that both have. Segments that do not say have this one.
     #[default]
     Overlapping,
     /// After each pass, the two halves are also turned into each other. It has two more passes.
     Mixing,
+    /// The same, with signs that come from this seed.
+    Drawn(u64),
 }
 
 impl Rotation {
+    /// The rotation of a new segment. It is as random as the id of the segment's `contents`.
+    pub fn drawn_for(contents: ObjectId) -> Self {
+        Self::Drawn(split_mix((contents.0 >> 64) as u64, 0) ^ contents.0 as u64)
+    }
+
     /// Rotates `point`, whose length is a multiple of [`floats::LANES`].
-    pub fn apply(self, point: &mut [f32]) {
-        // Each end is done at least twice: after one pass an axis has equal coordinates, which round all one way.
-        let span = 1 << point.len().ilog2();
-        let scale = 1.0 / (span as f32).sqrt();
-        let end = point.len() - span;
-        let passes = match (self, end) {
-            (Self::Overlapping, 0) => 2,
-            (Self::Overlapping, _) | (Self::Mixing, 0) => 4,
-            (Self::Mixing, _) => MAX_PASSES,
-        };
-        for (pass, signs) in SIGNS.chunks(MAX_DIMENSIONS).take(passes).enumerate() {
-            let start = pass % 2 * end;
-            floats::hadamard(&mut point[start..start + span], signs, scale);
-            if end > 0 && self == Self::Mixing {
+    pub(crate) fn apply(self, point: &mut [f32]) {
+        let (span, end, passes) = self.passes(point.len());
+        for pass in 0..passes {
+            let part = &mut point[pass % 2 * end..][..span];
+            self.flip_signs(pass, part);
+            floats::hadamard(part);
+            if end > 0 && self != Self::Overlapping {
                 mix_halves(point);
             }
         }
     }
 
+    /// The inverse of [`Self::apply`]. Each of its steps is its own inverse.
+    pub(crate) fn undo(self, point: &mut [f32]) {
+        let (span, end, passes) = self.passes(point.len());
+        for pass in (0..passes).rev() {
+            if end > 0 && self != Self::Overlapping {
+                mix_halves(point);
+            }
+            let part = &mut point[pass % 2 * end..][..span];
+            floats::hadamard(part);
+            self.flip_signs(pass, part);
+        }
+    }
+
+    /// The length of a pass, where every second one starts, and how many there are.
+    fn passes(self, dimensions: usize) -> (usize, usize, usize) {
+        let span = 1 << dimensions.ilog2();
+        // Each end is done at least twice: after one pass an axis has equal coordinates, which round all one way.
+        let passes = match (self, dimensions - span) {
+            (Self::Overlapping, 0) => 2,
+            (Self::Overlapping, _) | (_, 0) => 4,
+            _ => MAX_PASSES,
+        };
+        (span, dimensions - span, passes)
+    }
+
+    fn flip_signs(self, pass: usize, part: &mut [f32]) {
+        const WORDS: usize = 4;
+        for (values, first) in part.chunks_mut(64 * WORDS).zip((pass * PASS_WORDS..).step_by(WORDS))
+        {
+            let words: [u64; WORDS] = std::array::from_fn(|word| match self {
+                Self::Drawn(seed) => split_mix(seed, (first + word) as u64),
+                Self::Overlapping | Self::Mixing => FIXED_WORDS[first + word],
+            });
+            floats::negate_some(values, &words);
+        }
+    }
+
     /// Whether it spreads a vector of so many `dimensions` evenly enough for codes' errors to be as
     /// a search expects. The ends must overlap by half, unless they are mixed.
-    pub fn spreads(self, dimensions: usize) -> bool {
-        self == Self::Mixing || 2 * dimensions <= 3 << dimensions.ilog2()
+    pub(crate) fn spreads(self, dimensions: usize) -> bool {
+        self != Self::Overlapping || 2 * dimensions <= 3 << dimensions.ilog2()
     }
+}
+
+/// The output of SplitMix64 that has this `number`. A library would be free to change its sequence.
+fn split_mix(seed: u64, number: u64) -> u64 {
+    let state = seed.wrapping_add((number + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15));
+    let state = (state ^ state >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let state = (state ^ state >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+    state ^ state >> 31
 }
 
 fn mix_halves(point: &mut [f32]) {
@@ -80,6 +132,31 @@ mod tests {
             Rotation::Mixing.apply(&mut point);
             assert!((floats::dot(&point, &point) - 1.0).abs() < 1e-5);
             assert!(floats::largest(&point) < 5.0 / (dimensions as f32).sqrt());
+        }
+    }
+
+    #[test]
+    fn a_seed_stands_for_the_same_signs_in_every_build() {
+        assert_eq!(
+            [0, 1].map(|it| split_mix(0, it)),
+            [0xE220_A839_7B1D_CDAF, 0x6E78_9E6A_A1B9_65F4]
+        );
+    }
+
+    #[test]
+    fn each_segment_turns_a_vector_another_way_and_can_turn_it_back() {
+        for dimensions in [128, 192, 768, 1920] {
+            let mut axis = vec![0.0; dimensions];
+            axis[5] = 1.0;
+            let [first, second] = [1, 2].map(|id| {
+                let (rotation, mut point) = (Rotation::drawn_for(ObjectId(id)), axis.clone());
+                rotation.apply(&mut point);
+                let mut back = point.clone();
+                rotation.undo(&mut back);
+                assert!(floats::squared_error(&back, &axis, 1.0) < 1e-10);
+                point
+            });
+            assert!(floats::dot(&first, &second).abs() < 4.0 / (dimensions as f32).sqrt());
         }
     }
 

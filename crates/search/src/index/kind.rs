@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use freshet_format::{BlockRef, BlockWriter, Damaged, ObjectId, ReadError, Reader, RowTable};
 use freshet_model::{AttributeId, Document, Schema};
+use freshet_vector::Rotation;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -94,6 +95,8 @@ pub(crate) struct NewRows<'a> {
     pub origins: &'a [Origin],
     /// For any random choice, so that the same job writes the same bytes.
     pub seed: u64,
+    /// That of every vector index.
+    pub rotation: Rotation,
     /// Text indexes that would take more memory than this between them are left to a later merge.
     pub text_room_bytes: u64,
 }

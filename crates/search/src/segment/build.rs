@@ -4,6 +4,7 @@
 
 use freshet_format::{BlockWriter, Damaged, ObjectId, Unknown, envelope};
 use freshet_model::{AttributeId, Schema};
+use freshet_vector::Rotation;
 
 use super::{Built, Directory, SegmentInfo, front};
 use crate::blocks::ensure;
@@ -52,6 +53,7 @@ impl<'a> Newest<'a> {
 /// Builds the segment that holds the newest of each id's `versions`, which come oldest first.
 pub(super) fn build(
     object: ObjectId,
+    rotation: Rotation,
     schema: &Schema,
     sources: &[Source<'_, Inputs>],
     versions: Vec<Version<'_>>,
@@ -76,6 +78,7 @@ pub(super) fn build(
         populated: &attributes,
         origins: &origins,
         seed,
+        rotation,
         text_room_bytes,
     };
     let mut indexes = Indexes::builder(new_rows, sources)?;

@@ -4,6 +4,7 @@
 
 use freshet_format::{Damaged, ObjectId};
 use freshet_model::{Changes, Schema};
+use freshet_vector::Rotation;
 
 use super::Built;
 use super::build::{Version, build};
@@ -21,12 +22,13 @@ pub fn fold(
     changes: Vec<Changes>,
     keep_tombstones: bool,
 ) -> Result<Option<Built>, Damaged> {
-    fold_within(object, schema, changes, keep_tombstones, u64::MAX)
+    fold_within(object, Rotation::drawn_for(object), schema, changes, keep_tombstones, u64::MAX)
 }
 
-/// The same, with no more than `spare_bytes` for text indexes, even if their text would get more.
+/// The same, under a given `rotation`. Text indexes get no more than `spare_bytes`, even if their text would.
 pub fn fold_within(
     object: ObjectId,
+    rotation: Rotation,
     schema: &Schema,
     changes: Vec<Changes>,
     keep_tombstones: bool,
@@ -54,5 +56,5 @@ pub fn fold_within(
     let sources: Vec<_> = changes.iter().map(|entry| Source::Log(&entry.upserts)).collect();
     let text_bytes = changes.iter().map(|entry| searchable_bytes(schema, &entry.upserts)).sum();
     let room_bytes = text_room_bytes(text_bytes).min(spare_bytes);
-    build(object, schema, &sources, versions, keep_tombstones, room_bytes)
+    build(object, rotation, schema, &sources, versions, keep_tombstones, room_bytes)
 }

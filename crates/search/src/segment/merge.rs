@@ -5,6 +5,7 @@
 
 use freshet_format::{Block, ObjectId, ReadError, Reader, RowRecord};
 use freshet_model::Schema;
+use freshet_vector::Rotation;
 
 use super::build::{Version, build, survey};
 use super::{Built, Segment, SegmentInfo};
@@ -24,13 +25,15 @@ pub fn merge(
     keep_tombstones: bool,
     reader: &Reader,
 ) -> Result<Option<Built>, ReadError> {
-    merge_without(object, schema, inputs, keep_tombstones.then_some(&[]), u64::MAX, reader)
+    let needless = keep_tombstones.then_some(&[][..]);
+    merge_without(object, Rotation::drawn_for(object), schema, inputs, needless, u64::MAX, reader)
 }
 
 /// The same, leaving out each input's `needless` tombstones, or with `None` all of them. It also leaves
 /// out text indexes that would take it well past the `memory_bytes` that it was forecast to take.
 pub fn merge_without(
     object: ObjectId,
+    rotation: Rotation,
     schema: &Schema,
     inputs: &[(SegmentInfo, Hidden)],
     needless: Option<&[Hidden]>,
@@ -58,7 +61,7 @@ pub fn merge_without(
     let is_last_resort = loaded.iter().all(|input| input.segment.has_unindexed_text(schema));
     let room_bytes =
         if is_last_resort { u64::MAX } else { text_room_bytes(memory_bytes, &loaded, &versions) };
-    Ok(build(object, schema, &sources, versions, keep_tombstones, room_bytes)?)
+    Ok(build(object, rotation, schema, &sources, versions, keep_tombstones, room_bytes)?)
 }
 
 /// What the rows that are read and written leave of a merge's forecast, with some tolerance. A forecast

@@ -9,7 +9,9 @@ use freshet_model::{
     Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, VectorId, Vectors,
 };
-use freshet_search::{Chunk, TestedRows, fold, merge, merge_without, text_bytes, text_room_bytes};
+use freshet_search::{
+    Chunk, Rotation, TestedRows, fold, merge, merge_without, text_bytes, text_room_bytes,
+};
 
 use crate::generate::{attribute, field, rows, vector_attribute};
 use crate::table::Table;
@@ -307,7 +309,15 @@ fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_ex
     let share = table.snapshot.merge_of(0..1).share(0);
     let (object, schema) = (table.objects.fresh_id(), table.schema.clone());
     let built = table.objects.read(|reader| {
-        merge_without(object, &schema, &share.inputs, None, share.memory_bytes, reader)
+        merge_without(
+            object,
+            Rotation::Drawn(1),
+            &schema,
+            &share.inputs,
+            None,
+            share.memory_bytes,
+            reader,
+        )
     });
     assert!(built.as_ref().unwrap().info.bytes < share.memory_bytes / 2, "it has an index");
 
@@ -315,7 +325,9 @@ fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_ex
     assert!(segment.merge_bytes(&schema, 0) > 300_000 * 100);
     let inputs = [(segment.info().clone(), Default::default())];
     let object = table.objects.fresh_id();
-    let built = table.objects.read(|it| merge_without(object, &schema, &inputs, None, 0, it));
+    let built = table
+        .objects
+        .read(|it| merge_without(object, Rotation::Drawn(1), &schema, &inputs, None, 0, it));
     assert!(!table.store(built).unwrap().needs_text_index(&schema));
 }
 

@@ -80,6 +80,9 @@ pub struct Work {
     /// A purge waits for it, so it goes ahead of other merges.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_urgent: bool,
+    /// Whether every member can read a segment that has a [rotation](freshet_search::Rotation) of its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draws_rotation: bool,
     /// Multiplies the time limit.
     pub timeout_factor: u32,
 }
@@ -172,6 +175,7 @@ impl Work {
             claims: Claims::default(),
             old_entries: OldEntries::default(),
             is_urgent: false,
+            draws_rotation: false,
             timeout_factor: 1,
         }
     }
@@ -202,6 +206,7 @@ impl Work {
             memory_bytes,
             family: None,
             is_urgent: false,
+            draws_rotation: false,
             timeout_factor: 1,
         }
     }

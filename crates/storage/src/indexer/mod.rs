@@ -18,7 +18,7 @@ use freshet_bucket::{Bucket, Doubt};
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
-use freshet_search::{Built, SegmentInfo};
+use freshet_search::{Built, Rotation, SegmentInfo};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -265,6 +265,8 @@ impl Indexer {
         // which confuses the two fails at once, and not only after a copy. It is all random, since
         // it must differ from those of every other namespace.
         let contents = ObjectId(self.host.token());
+        let rotation =
+            if work.draws_rotation { Rotation::drawn_for(contents) } else { Rotation::Mixing };
         let Work {
             schema,
             inputs,
@@ -289,6 +291,7 @@ impl Indexer {
                     (
                         freshet_search::fold_within(
                             contents,
+                            rotation,
                             &schema,
                             changes,
                             keep_tombstones,
@@ -306,6 +309,7 @@ impl Indexer {
                     let needless = keep_tombstones.then_some(&needless_tombstones[..]);
                     freshet_search::merge_without(
                         contents,
+                        rotation,
                         &schema,
                         &inputs,
                         needless,

@@ -147,13 +147,26 @@ vectorised! {
         }
     }
 
-    /// Multiplies by `signs` and `scale`, then applies the Walsh-Hadamard transform.
-    /// The length must be a power of two, and at least [`LANES`].
-    pub fn hadamard(values: &mut [f32], signs: &[f32], scale: f32) {
-        let chunks = values.as_chunks_mut::<LANES>().0;
-        for (chunk, signs) in chunks.iter_mut().zip(signs.as_chunks::<LANES>().0) {
+    /// Negates the values whose bits are set in `words`. Their number is a multiple of [`LANES`].
+    pub fn negate_some(values: &mut [f32], words: &[u64]) {
+        for (place, chunk) in values.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
+            let bits = (words[place / 4] >> (place % 4 * LANES)) as u32;
             let mut lanes = *std::hint::black_box(&*chunk);
-            lanes.iter_mut().zip(signs).for_each(|(lane, sign)| *lane *= sign * scale);
+            for (lane, value) in lanes.iter_mut().enumerate() {
+                *value = if bits & 1 << lane == 0 { *value } else { -*value };
+            }
+            *chunk = lanes;
+        }
+    }
+
+    /// Applies the Walsh-Hadamard transform, scaled so that it keeps lengths.
+    /// The length must be a power of two, and at least [`LANES`].
+    pub fn hadamard(values: &mut [f32]) {
+        let scale = 1.0 / (values.len() as f32).sqrt();
+        let chunks = values.as_chunks_mut::<LANES>().0;
+        for chunk in chunks.iter_mut() {
+            let mut lanes = *std::hint::black_box(&*chunk);
+            lanes.iter_mut().for_each(|lane| *lane *= scale);
             *chunk = butterflies::<8>(butterflies::<4>(butterflies::<2>(butterflies::<1>(lanes))));
         }
         let mut stride = 1;

@@ -12,7 +12,6 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
-use crate::rotation::Rotation;
 use crate::*;
 
 pub const METRICS: [Metric; 2] = [Metric::EuclideanSquared, Metric::Cosine];
@@ -161,7 +160,7 @@ impl Fixture {
         let mut segments = Vec::new();
         for (object, rows) in (0..).map(ObjectId).zip(segment_rows) {
             let inputs: Vec<&[f32]> = vectors[start..][..*rows].iter().map(|v| &v[..]).collect();
-            let mut builder = IndexBuilder::with_rotation(&attribute, &inputs, 7, rotation);
+            let mut builder = IndexBuilder::new(&attribute, &inputs, 7, rotation);
             let order =
                 if has_mapping { (0..*rows as u32).collect() } else { builder.order().to_vec() };
             let positions = order.iter().map(|&input| start + input as usize).collect();

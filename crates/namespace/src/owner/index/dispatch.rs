@@ -7,6 +7,7 @@ use freshet_format::envelope;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
+use freshet_storage::features::FORMAT_5;
 use freshet_storage::indexer::job::{Done, Job, JobReply, Work};
 use freshet_storage::indexer::{Indexer, merge_limit_bytes};
 use freshet_storage::paths::Part;
@@ -71,11 +72,12 @@ pub(crate) async fn run_job(
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
     collector.ensure_marker().await?;
+    let draws_rotation = context.cluster.view().roster.is_on(FORMAT_5);
     let job = Job {
         source: source.clone(),
         target: tenure.name.clone(),
         output: output.id(),
-        work,
+        work: Work { draws_rotation, ..work },
         watch_period: watch_period(context.settings.collect_within()),
     };
     let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;

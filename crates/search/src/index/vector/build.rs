@@ -30,7 +30,7 @@ impl<'a> VectorsBuilder<'a> {
         let count = rows.schema.vectors.iter().rposition(is_held).map_or(0, |last| last + 1);
         for (id, attribute) in VectorId::all().zip(&rows.schema.vectors[..count]) {
             let vectors = gather(id, attribute, rows, sources)?;
-            let mut index = IndexBuilder::new(attribute, &vectors, rows.seed);
+            let mut index = IndexBuilder::new(attribute, &vectors, rows.seed, rows.rotation);
             record_bytes = index.place_in_record(record_bytes);
             indexes.push(index);
         }
