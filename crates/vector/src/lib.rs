@@ -39,7 +39,6 @@ mod row_counts;
 mod scorer;
 mod shortlist;
 mod spans;
-mod standing;
 mod tail;
 mod target;
 #[cfg(test)]

@@ -139,7 +139,6 @@ impl<'a, 't> Scorer<'a, 't> {
         }
     }
 
-    /// An entry must not depend on the cutoff, since it decides its row's [standing](crate::standing).
     fn offer(&mut self, target: &Target<'_>, part: Range<usize>, furthest: f32) {
         let Target { segment, index, query, .. } = target;
         let Tally { shortlist, deviations, rows, scores, lowered, places, .. } = &mut *self.tally;
