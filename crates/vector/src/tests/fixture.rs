@@ -130,7 +130,7 @@ pub struct Found {
 impl Fixture {
     /// The first vectors go to segments of `segment_rows`, and the rest to chunks of 500.
     pub fn new(attribute: VectorAttribute, vectors: Vec<Vec<f32>>, segment_rows: &[usize]) -> Self {
-        Self::with_rotation(attribute, vectors, segment_rows, Rotation::Mixing)
+        Self::with_rotation(attribute, vectors, segment_rows, Rotation::Drawn(0))
     }
 
     pub fn with_rotation(
@@ -145,7 +145,7 @@ impl Fixture {
     /// One segment of a further vector, whose rows are not in the order of its codes.
     pub fn with_mapping(attribute: VectorAttribute, vectors: Vec<Vec<f32>>) -> Self {
         let rows = vectors.len();
-        Self::build(attribute, vectors, &[rows], Rotation::Mixing, true)
+        Self::build(attribute, vectors, &[rows], Rotation::Drawn(0), true)
     }
 
     fn build(
@@ -160,6 +160,11 @@ impl Fixture {
         let mut segments = Vec::new();
         for (object, rows) in (0..).map(ObjectId).zip(segment_rows) {
             let inputs: Vec<&[f32]> = vectors[start..][..*rows].iter().map(|v| &v[..]).collect();
+            let rotation = if let Rotation::Drawn(_) = rotation {
+                Rotation::drawn_for(object)
+            } else {
+                rotation
+            };
             let mut builder = IndexBuilder::new(&attribute, &inputs, 7, rotation);
             let order =
                 if has_mapping { (0..*rows as u32).collect() } else { builder.order().to_vec() };
