@@ -111,17 +111,6 @@ impl Hidden {
         }
     }
 
-    /// Overwrites `words` with the rows that are not hidden in the words that have these `numbers`.
-    pub(crate) fn fill_each_live(&self, numbers: &[u32], words: &mut [u64]) {
-        if self.count == 0 {
-            return words.fill(u64::MAX);
-        }
-        for (word, &number) in words.iter_mut().zip(numbers) {
-            let page = self.page(number as usize / PAGE_WORDS).unwrap_or(&[0; PAGE_WORDS]);
-            *word = !page[number as usize % PAGE_WORDS];
-        }
-    }
-
     /// The live ones among `rows` rows.
     pub(crate) fn live(&self, rows: u32) -> Vec<u64> {
         let mut words = vec![0; bitmap::words_for(rows)];

@@ -12,12 +12,13 @@ use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
 use crate::index::{Directory, VECTOR_ALIGNMENT};
+use crate::kernels::sift::Bits;
 use crate::kernels::{Width, floats};
 use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
-use crate::paged_array::PagedArray;
 use crate::points::{Points, map_tasks};
 use crate::rotation::Rotation;
+use crate::sieve::{SieveLayout, TILE_ROWS, TileBuilder};
 use crate::{home, kmeans};
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
@@ -26,6 +27,9 @@ const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
 const BLOCKS_AT_ONCE: usize = 128;
 /// One part in this many of a segment's rows is too few to decide how the others are coded.
 const SLIVER_DIVISOR: usize = 50;
+/// Fewer codes are scored about as fast without a sieve, and the signs of shorter vectors tell too little.
+const MIN_SIEVE_CODE_BYTES: u64 = 640 << 10;
+const MIN_SIEVE_DIMENSIONS: usize = 65;
 
 /// The rows to aim for in each cluster. A query pays for every centroid that it ranks and for the
 /// rows of the clusters that it visits, and these balance near a multiple of the square root. Once
@@ -111,6 +115,7 @@ impl<'a> IndexBuilder<'a> {
             centroid_width: Some(centroid_width(&points, &clusters, width)),
             record_offset: 0,
             mapping: None,
+            sieve: None,
         };
         drop(points);
         let centroids = clusters.iter().map(|cluster| &cluster.centroid).chain(&centres);
@@ -122,8 +127,13 @@ impl<'a> IndexBuilder<'a> {
         directory.groups.keep(&kept);
         centroid_codes.keep(&kept);
         let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
-        for (rows, centroid) in homes.into_iter().zip(decoded).filter(|it| !it.0.is_empty()) {
-            order.extend(rows);
+        for (mut rows, centroid) in homes.into_iter().zip(decoded).filter(|it| !it.0.is_empty()) {
+            // Up and down in turn, so that neighbours are alike where two clusters meet too.
+            rows.sort_unstable_by_key(|&(row, ratio)| (ratio.to_bits(), row));
+            if centroids.len() % 2 == 1 {
+                rows.reverse();
+            }
+            order.extend(rows.into_iter().map(|(row, _)| row));
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
         }
@@ -175,7 +185,33 @@ impl<'a> IndexBuilder<'a> {
         if !self.codes_in_front() {
             self.write_codes(writer);
         }
+        if self.suits_a_sieve() {
+            self.write_sieve(writer);
+        }
         self.directory
+    }
+
+    /// A sieve is only as sound as its rotation is random.
+    fn suits_a_sieve(&self) -> bool {
+        matches!(self.directory.rotation, Rotation::Drawn(_))
+            && self.directory.codes().payload_bytes() >= MIN_SIEVE_CODE_BYTES
+            && self.directory.frame.center.len() >= MIN_SIEVE_DIMENSIONS
+            && !self.directory.beyond_codes
+    }
+
+    fn write_sieve(&mut self, writer: &mut BlockWriter) {
+        let centroid_squares = self.centroids.iter().map(|it| floats::dot(it, it)).collect();
+        let rows = self.directory.rows();
+        let starts = (0..rows).step_by(TILE_ROWS as usize);
+        let ranges = starts.map(|start| start..rows.min(start.saturating_add(TILE_ROWS)));
+        let tiles = self.in_blocks(ranges, Self::encode_tile).map(|it| writer.push(it.as_bytes()));
+        self.directory.sieve = Some(SieveLayout { tiles: tiles.collect(), centroid_squares });
+    }
+
+    fn encode_tile(&self, rows: Range<u32>) -> Vec<Bits> {
+        let mut tile = TileBuilder::new(self.directory.code_shape(), rows.len());
+        self.for_each_residual(rows, |residual, centroid, _| tile.push(residual, centroid));
+        tile.finish()
     }
 
     fn codes_in_front(&self) -> bool {
@@ -200,7 +236,7 @@ impl<'a> IndexBuilder<'a> {
         self.directory.codes_offset = writer.offset();
         let (array, mut radii) = (self.directory.codes(), Vec::with_capacity(self.order.len()));
         let (mut typical, mut worst) = (0.0, 0.0f32);
-        for (codes, lengths) in self.in_blocks(array, Self::encode) {
+        for (codes, lengths) in self.in_blocks(array.ranges(), Self::encode) {
             typical += codes.total_error / self.order.len() as f32;
             worst = worst.max(codes.worst_error);
             array.write_block(codes.rows().bytes, writer);
@@ -215,14 +251,14 @@ impl<'a> IndexBuilder<'a> {
         }
     }
 
-    /// What `encode` makes of the rows of each block of `array`.
+    /// What `encode` makes of the rows of each of some `blocks`.
     fn in_blocks<T: Send>(
         &self,
-        array: PagedArray,
+        blocks: impl Iterator<Item = Range<u32>>,
         encode: fn(&Self, Range<u32>) -> T,
     ) -> impl Iterator<Item = T> {
         let numbers = self.order.len() * self.directory.code_shape().dimensions();
-        let mut ranges = array.ranges().collect::<Vec<_>>().into_iter();
+        let mut ranges = blocks.collect::<Vec<_>>().into_iter();
         let next = move || {
             let tasks = Vec::from_iter(ranges.by_ref().take(BLOCKS_AT_ONCE));
             (!tasks.is_empty()).then(|| map_tasks(numbers, tasks, |rows| encode(self, rows)))

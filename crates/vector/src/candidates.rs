@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use freshet_format::{ReadError, Round};
+use freshet_format::ReadError;
 
 use crate::recycled::Recycled;
 
@@ -22,16 +22,6 @@ pub trait Candidates {
     /// Overwrites `words` with the set's words from `first_word` on. The range lies within
     /// `rows.div_ceil(64)` words, and bits beyond the last row are ignored.
     fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError>;
-
-    /// As [`Self::fill`], for the words that have these `numbers`, which never descend.
-    fn fill_each(&self, numbers: &[u32], mut words: &mut [u64]) -> Result<(), ReadError> {
-        let mut round = Round::default();
-        for run in numbers.chunk_by(|left, right| left + 1 == *right) {
-            let words = words.split_off_mut(..run.len()).expect("there is a word for each number");
-            round.attempt(self.fill(run[0] as usize, words))?;
-        }
-        round.finish()
-    }
 
     /// Appends the whole set in ascending order and returns true, if that is cheaper than `fill`.
     fn list(&self, _rows: &mut Vec<u32>) -> Result<bool, ReadError> {

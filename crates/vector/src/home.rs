@@ -1,8 +1,8 @@
 //! Why a row is always found by its own vector.
 //!
-//! Every search of a segment starts the same way: it measures the centroids in
-//! the groups nearest the query, and visits the nearest of those clusters. The very nearest is the
-//! query's *home*. The last step of a build works out each row's home as if the row were a query,
+//! A query's *home* is the nearest cluster in the groups that are nearest to it. A search scores that
+//! cluster's codes first, and never leaves it to the [sieve](crate::sieve).
+//! The last step of a build works out each row's home as if the row were a query,
 //! and moves it there.
 //!
 //! Both use [`Start`] on the stored centroids, and the kernels give the same bits on every
@@ -19,6 +19,7 @@ use crate::kmeans::Cluster;
 use crate::mapping::Mapping;
 use crate::points::map_tasks;
 use crate::ranking::least;
+use crate::sieve::Bounds;
 
 /// A search opens this many of each segment's groups at once. It is part of the stored format.
 const FIRST_GROUPS: usize = 16;
@@ -27,12 +28,12 @@ const FIRST_GROUPS: usize = 16;
 #[derive(Clone, Default)]
 pub struct Start {
     /// The squared distance of each group's centre, and the groups that are opened.
-    pub centres: Vec<f32>,
-    pub groups: Vec<u32>,
+    centres: Vec<f32>,
+    groups: Vec<u32>,
     /// Their clusters, in ascending order, and the squared distance of each one's centroid.
-    pub clusters: Vec<u32>,
-    pub distances: Vec<f32>,
-    /// Places among those.
+    clusters: Vec<u32>,
+    distances: Vec<f32>,
+    /// The numbers of the groups' centres.
     places: Vec<u32>,
 }
 
@@ -61,18 +62,12 @@ impl Start {
         measure(&self.clusters, &mut self.distances)
     }
 
-    /// The ascending places of its nearest `count` clusters, among which is the home.
-    pub fn nearest(&mut self, count: usize) -> &[u32] {
-        least(&self.distances, count, &mut self.places);
-        &self.places
-    }
-
-    /// The nearest cluster, or the first of several. Only groups without clusters leave none.
-    fn home(&self) -> Option<u32> {
+    /// The nearest cluster, or the first of several, and its distance. Only groups without clusters leave none.
+    pub fn home(&self) -> Option<(u32, f32)> {
         // Distances are positive, so their bits order as they do, and are faster to compare.
         let nearest = self.distances.iter().map(|distance| distance.to_bits()).min()?;
         let place = self.distances.iter().position(|distance| distance.to_bits() == nearest)?;
-        Some(self.clusters[place])
+        Some((self.clusters[place], self.distances[place]))
     }
 }
 
@@ -98,7 +93,8 @@ impl<'a> Homes<'a> {
         }
     }
 
-    fn of(&mut self, vector: &[f32]) -> Option<u32> {
+    /// The home of `vector`, and its [ratio](Bounds::ratio) there.
+    fn of(&mut self, vector: &[f32]) -> Option<(u32, f32)> {
         let Self { directory, centroids, point, query, start } = self;
         let Directory { frame, rotation, groups, .. } = directory;
         query.set_vector((frame, *rotation), vector, normalizer(frame.metric, vector), point);
@@ -109,17 +105,19 @@ impl<'a> Homes<'a> {
             query.measure(*centroids, numbers, distances);
             Ok::<(), std::convert::Infallible>(())
         });
-        start.home()
+        let (home, distance) = start.home()?;
+        Some((home, Bounds::ratio(query.squared_length, distance.sqrt())))
     }
 }
 
-/// For each of `clusters`, whose centroids have these `codes`, the `vectors` whose home it is.
+/// For each of `clusters`, whose centroids have these `codes`, the `vectors` whose home it is. Each
+/// comes with its [ratio](Bounds::ratio).
 pub fn gather(
     directory: &Directory,
     codes: &Codes,
     clusters: &[Cluster],
     vectors: &[&[f32]],
-) -> Vec<Vec<u32>> {
+) -> Vec<Vec<(u32, f32)>> {
     // A cluster's rows open much the same groups, so those stay in the processor's cache.
     let numbers = vectors.len() * directory.code_shape().dimensions();
     let found = map_tasks(numbers, clusters.iter().collect(), |cluster: &Cluster| {
@@ -129,7 +127,11 @@ pub fn gather(
     });
     let mut gathered = vec![Vec::new(); clusters.len()];
     for (cluster, homes) in clusters.iter().zip(found) {
-        cluster.rows.iter().zip(homes).for_each(|(&row, home)| gathered[home as usize].push(row));
+        cluster
+            .rows
+            .iter()
+            .zip(homes)
+            .for_each(|(&row, (home, ratio))| gathered[home as usize].push((row, ratio)));
     }
     gathered
 }
@@ -151,7 +153,7 @@ pub fn check_placement(index: &Index, reader: &Reader) -> Result<(), ReadError> 
         for position in index.rows_of(cluster) {
             let row = index.row_at(position, reader)?;
             let record = index.rows.get(row, RowRecord::Vector, reader)?;
-            if homes.of(index.floats(&record, &mut widened)) != Some(cluster) {
+            if homes.of(index.floats(&record, &mut widened)).is_none_or(|it| it.0 != cluster) {
                 return Err(Damaged::new("a row is not where its own search looks").into());
             }
         }

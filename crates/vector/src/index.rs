@@ -1,5 +1,5 @@
-//! A segment's vector index as it is stored: two arrays, of centroids and of codes. The full
-//! vectors are in the segment's row table.
+//! A segment's vector index as it is stored: arrays of centroids and of codes, and perhaps a
+//! [sieve](crate::sieve). The full vectors are in the segment's row table.
 //!
 //! Codes are in cluster order, and so are the segment's rows, unless there is a
 //! [mapping](crate::mapping). Then what this crate calls the row of a code is only its position.
@@ -27,6 +27,7 @@ use crate::kernels::{CodeLayout, Width};
 use crate::mapping::{Mapping, MappingPages};
 use crate::paged_array::PagedArray;
 use crate::rotation::Rotation;
+use crate::sieve::{SieveLayout, TILE_ROWS};
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
@@ -57,7 +58,7 @@ pub struct Directory {
     #[serde(default)]
     pub(crate) worst_code_error: Option<f32>,
     /// For each cluster, the distances from its centroid within which a quarter of its rows lie,
-    /// and all of them. They are part of the format, but no search needs them now.
+    /// and all of them. No search needs the first, which is part of the format.
     pub(crate) inner_radii: Vec<f32>,
     pub(crate) outer_radii: Vec<f32>,
     /// The first row of each cluster, and then the number of rows.
@@ -83,6 +84,8 @@ pub struct Directory {
     /// `None` if the segment's rows are in the order of these clusters.
     #[serde(default)]
     pub(crate) mapping: Option<MappingPages>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) sieve: Option<SieveLayout>,
 }
 
 impl Directory {
@@ -148,8 +151,7 @@ impl Directory {
             .in_pieces(CODE_PIECE_BYTES)
     }
 
-    /// Earlier builds also wrote coarser and finer codes: *signs* and *corrections*. No search reads
-    /// them, since its answer would then depend on whether they are cached (journal/bugs/paging.md).
+    /// Earlier builds also wrote coarser and finer codes: *signs* and *corrections*. No search reads them.
     fn unused_blocks(&self) -> Vec<BlockRef> {
         let dimensions = self.code_shape().dimensions();
         let signs = self.signs_offset.map(|offset| {
@@ -198,6 +200,10 @@ impl Index {
             && directory.place_in_record().end <= rows.vector_bytes()
             && directory.mapping.as_ref().is_none_or(|pages| pages.fit(rows.rows()))
             && starts.is_sorted_by(|left, right| left < right)
+            && directory.sieve.as_ref().is_none_or(|it| {
+                it.centroid_squares.len() == starts.len() - 1
+                    && it.tiles.len() == rows.rows().div_ceil(TILE_ROWS) as usize
+            })
             && directory.groups.is_sound(starts.len() - 1)
             && [inner_radii, outer_radii].iter().all(|radii| {
                 radii.len() == starts.len() - 1 && radii.iter().all(|radius| *radius >= 0.0)
@@ -216,6 +222,7 @@ impl Index {
             .blocks()
             .chain(mapping)
             .chain(self.codes.blocks())
+            .chain(self.directory.sieve.iter().flat_map(|sieve| &sieve.tiles).copied())
             .chain(self.directory.unused_blocks())
             .collect()
     }
@@ -248,6 +255,11 @@ impl Index {
     /// Where its codes are to be had.
     pub fn code_tier(&self, reader: &Reader) -> Tier {
         reader.tier(self.object, self.codes.offset)
+    }
+
+    /// Whether its full vectors seem to be in memory.
+    pub(crate) fn has_rows_at_hand(&self, reader: &Reader) -> bool {
+        self.rows.find(0, reader).is_ok_and(|row| !row.extent_bytes().is_empty())
     }
 
     /// One row's vector, as it was written.

@@ -4,9 +4,9 @@
 //! vectors are grouped into *clusters*, each around a *centroid*, and each vector is also stored as
 //! a *code*: a copy compressed to a few bits a dimension, from which its distance can be estimated.
 //!
-//! A search scores the codes of all the matching rows, those of the nearest clusters first. It then
-//! reads the full vectors of a *shortlist*, and measures those. The tail, which has the latest writes,
-//! is scanned exactly.
+//! A search tests all the matching rows, those of the nearest clusters first. A *sieve* rules out most
+//! from a few of their signs, and the codes of the rest are scored. It then reads the full vectors of a
+//! *shortlist*, and measures those. The tail, which has the latest writes, is scanned exactly.
 //!
 //! Whatever the path, a search returns as many rows as were asked for or as match, each with its
 //! true distance. Only which rows it finds in segments is approximate. [`Nearest`] is the place to start.
@@ -38,11 +38,12 @@ mod rotation;
 mod row_counts;
 mod scorer;
 mod shortlist;
-mod spans;
+mod sieve;
 mod tail;
 mod target;
 #[cfg(test)]
 mod tests;
+mod tiles;
 mod top_k;
 
 pub use all_vectors::AllVectors;
@@ -51,6 +52,7 @@ pub use candidates::Candidates;
 pub use home::check_placement;
 pub use index::{Directory, Index};
 pub use kernels::floats::dot;
+pub use kernels::prefetch;
 pub use mapping::invert;
 pub use nearest::Nearest;
 pub use neighbor::{Neighbor, Part};

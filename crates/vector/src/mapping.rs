@@ -20,7 +20,7 @@ const PAGE_WORDS: usize = PAGE_ENTRIES / 64;
 const _: () = assert!(PAGE_ENTRIES.is_multiple_of(64));
 
 /// If fewer than one row in this many match, finding each one's position costs less than testing
-/// every position that the search visits, since it then visits many.
+/// every position.
 const SPARSE_ONE_IN: u32 = 32;
 
 /// The inverse of `permutation`, which has each number below its length once.
@@ -138,16 +138,20 @@ impl Mapping<'_> {
         mut words: &mut [u64],
     ) -> Result<(), ReadError> {
         let bit = |row: u32| rows.get(row as usize / 64).map_or(0, |word| word >> (row % 64) & 1);
+        let mut round = Round::default();
         while !words.is_empty() {
-            let page = self.reader.borrow(self.object, self.pages.rows[first_word / PAGE_WORDS])?;
-            let entries = page.array::<u32>()?[first_word % PAGE_WORDS * 64..].chunks(64);
-            let count = entries.len().min(words.len());
-            for (word, entries) in words.iter_mut().zip(entries) {
-                *word = entries.iter().rev().fold(0, |word, &row| word << 1 | bit(row));
+            let (page, skipped) =
+                (self.pages.rows[first_word / PAGE_WORDS], first_word % PAGE_WORDS);
+            if let Some(page) = round.attempt(self.reader.borrow(self.object, page))? {
+                let entries = page.array::<u32>()?[skipped * 64..].chunks(64);
+                for (word, entries) in words.iter_mut().zip(entries) {
+                    *word = entries.iter().rev().fold(0, |word, &row| word << 1 | bit(row));
+                }
             }
+            let count = (PAGE_WORDS - skipped).min(words.len());
             (first_word, words) = (first_word + count, &mut words[count..]);
         }
-        Ok(())
+        round.finish()
     }
 }
 
@@ -162,7 +166,7 @@ pub struct Reordered<'a> {
 enum Set {
     /// Many rows. Each position is tested when it is visited.
     Rows(Vec<u64>),
-    /// The positions of a few rows.
+    /// The positions of a few rows, or of all.
     Positions(Vec<u64>),
 }
 
@@ -175,7 +179,11 @@ impl<'a> Reordered<'a> {
         let Self { mapping, rows: candidates, .. } = *self;
         if candidates.estimate() >= mapping.row_count / SPARSE_ONE_IN {
             let mut rows = mapping.empty_set();
-            return candidates.fill(0, &mut rows).map(|()| Set::Rows(rows));
+            candidates.fill(0, &mut rows)?;
+            let first_lacking = rows.iter().zip(0..).find(|(word, _)| **word != u64::MAX);
+            let has_all = first_lacking
+                .is_none_or(|(word, at)| 64 * at + word.trailing_ones() >= mapping.row_count);
+            return Ok(if has_all { Set::Positions(rows) } else { Set::Rows(rows) });
         }
         let mut rows = Vec::new();
         if !candidates.list(&mut rows)? {

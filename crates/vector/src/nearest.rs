@@ -9,7 +9,7 @@ use freshet_model::{Metric, Vector, VectorAttribute};
 use crate::exact::ExactScan;
 use crate::frame::MAX_COORDINATE;
 use crate::index::Index;
-use crate::kernels::floats;
+use crate::kernels::{floats, prefetch};
 use crate::mapping::Reordered;
 use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
@@ -126,7 +126,7 @@ impl Nearest {
     }
 
     /// Only notes the codes that an approximate search of `parts` would find missing.
-    pub fn want_codes(&self, parts: &Parts<'_>, reader: &Reader) {
+    pub fn want_codes(&mut self, parts: &Parts<'_>, reader: &Reader) {
         let is_probed = |(_, (index, rows)): &(u32, &(&Index, &dyn Candidates))| {
             index.dimensions() == self.best.query.0.len()
                 && !index.directory.is_better_scanned()
@@ -138,12 +138,13 @@ impl Nearest {
             .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
             .collect();
         // Damage shows again when the real search meets it.
-        let _ = Probe::default().run(&targets, &self.best);
+        let _ = Probe::trial().run(&targets, &mut self.best);
     }
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
         let Self { best, stage, exact, is_approximate } = self;
+        parts.segments.iter().for_each(|&(index, _)| prefetch(index));
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
@@ -169,8 +170,8 @@ impl Nearest {
                         .collect();
                     *is_approximate = !probe::is_exact(&targets);
                     match probe.run(&targets, best)? {
-                        Probed::Shortlist { entries, assumed } => {
-                            Stage::Rerank(Rerank::new(entries), assumed)
+                        Probed::Shortlist { entries, measured, assumed } => {
+                            Stage::Rerank(Rerank::new(entries, measured), assumed)
                         }
                         Probed::WindowOver => continue,
                     }

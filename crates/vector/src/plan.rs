@@ -4,17 +4,22 @@
 //! points to them. So no rule for stopping early holds on all data (journal/bugs/starting_effort.md).
 //!
 //! The order only saves time. The clusters nearest the query go first, since the rows that they have
-//! rule out most others cheaply. The rest follow as they are stored, so that codes which are not in
-//! memory can pass through a window.
+//! rule out most others cheaply. The rest follow [as they are stored](crate::tiles), so that codes which
+//! are not in memory can pass through a window.
 
 use std::ops::Range;
 
 use freshet_format::{ReadError, Round};
+use zerocopy::IntoBytes;
 
 use crate::home::Start;
+use crate::kernels::{list_bits, prefetch};
+use crate::ranking::least;
+use crate::recycled::Recycled;
 use crate::target::Target;
+use crate::tiles::{STRIP_WORDS, mask_of};
 
-/// So many of each segment's clusters go first. The query's [home](crate::home) is among them.
+/// So many of each segment's clusters go first, and the query's [home](crate::home).
 const NEAREST_CLUSTERS: usize = 16;
 /// Up to this many matches in a segment, or so many for each of its clusters, cost less to score from
 /// a list than cluster by cluster.
@@ -26,25 +31,32 @@ const LIST_LEEWAY: usize = 4;
 /// What a step's items are. The kinds are scored in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
-    NearestClusters,
+    /// The matches in a segment's nearest clusters.
+    NearestRows,
     /// All the matches of a segment that has few.
     Rows,
-    OtherClusters,
+    /// The [strips](crate::tiles) that have any of a segment's other matches.
+    Strips,
 }
 
 struct Step {
     kind: Kind,
     target: usize,
-    /// The places of its items.
+    /// The distance of the target's nearest centroid, if that is known.
+    nearness: f32,
+    /// The places of its items, and of their distances.
     items: Range<usize>,
+    distances: Range<usize>,
 }
 
-/// Some ascending clusters or rows of one target, with the squared distance of each one's centroid.
+/// Some ascending rows of one target, or some of its strips.
 #[derive(Clone, Copy)]
 pub struct Items<'p> {
     pub kind: Kind,
     pub target: usize,
     pub numbers: &'p [u32],
+    /// The squared distance of each row's centroid. Strips have one for every cluster of the segment,
+    /// which is infinite if it has no match left to score.
     pub distances: &'p [f32],
 }
 
@@ -62,10 +74,13 @@ pub struct Plan {
     steps: Vec<Step>,
     numbers: Vec<u32>,
     distances: Vec<f32>,
+    /// How many matches may pass through a sieve.
+    pub siftable: usize,
     start: Start,
     /// The items of the target that is being added, and their distances.
     listed: Vec<u32>,
     measured: Vec<f32>,
+    words: Vec<u64>,
 }
 
 impl Plan {
@@ -74,19 +89,21 @@ impl Plan {
         self.steps.clear();
         self.numbers.clear();
         self.distances.clear();
+        self.siftable = 0;
         let mut round = Round::default();
         for (number, target) in targets.iter().enumerate() {
             round.attempt(self.add(number, target))?;
         }
-        self.steps.sort_by_key(|step| step.kind);
+        self.steps.sort_unstable_by_key(|step| (step.kind, step.nearness.to_bits(), step.target));
         round.finish()
     }
 
     /// The rest of the step that `cursor` is in, unless it is at the end.
     pub fn items_at(&self, cursor: Cursor) -> Option<Items<'_>> {
-        let &Step { kind, target, ref items } = self.steps.get(cursor.step)?;
-        let rest = items.start + cursor.item..items.end;
-        let (numbers, distances) = (&self.numbers[rest.clone()], &self.distances[rest]);
+        let &Step { kind, target, ref items, ref distances, .. } = self.steps.get(cursor.step)?;
+        let numbers = &self.numbers[items.clone()][cursor.item..];
+        let done = if kind == Kind::Strips { 0 } else { cursor.item };
+        let distances = &self.distances[distances.clone()][done..];
         Some(Items { kind, target, numbers, distances })
     }
 
@@ -100,7 +117,7 @@ impl Plan {
 
     /// How many items it has room for.
     pub fn capacity(&self) -> usize {
-        self.numbers.capacity()
+        self.distances.capacity()
     }
 
     fn add(&mut self, number: usize, target: &Target<'_>) -> Result<(), ReadError> {
@@ -108,11 +125,14 @@ impl Plan {
         let most = MAX_LISTED_MATCHES.max(MAX_LISTED_PER_CLUSTER * clusters);
         self.listed.clear();
         self.measured.clear();
+        prefetch(target.index.directory.starts.as_bytes());
         if target.matches <= most {
             target.list_all(&mut self.listed)?;
             if self.listed.len() <= LIST_LEEWAY * most {
                 let measuring = target.measure_for_rows(&self.listed, &mut self.measured);
-                self.push(Kind::Rows, number, |_| true);
+                // Distances are lacking if centroids were, and then nothing is scored by this plan.
+                self.measured.resize(self.listed.len(), 0.0);
+                self.push_rows(Kind::Rows, number, 0.0);
                 return measuring;
             }
             self.listed.clear();
@@ -121,45 +141,98 @@ impl Plan {
     }
 
     fn add_clusters(&mut self, number: usize, target: &Target<'_>) -> Result<(), ReadError> {
-        let directory = &target.index.directory;
-        target.list_occupied_clusters(&mut self.listed)?;
-        let measure = |numbers: &[u32], distances: &mut _| target.measure(numbers, distances);
-        if let Err(error) = self.start.find(&directory.groups, directory.clusters(), measure) {
-            self.push(Kind::OtherClusters, number, |_| true);
-            return Err(error);
+        target.list_occupied_clusters(&mut self.listed).inspect_err(|_| target.want_centroids())?;
+        let start = self.distances.len();
+        let clusters = start..start + target.index.directory.clusters() as usize;
+        let is_sifted = target.tile(0)?.is_some();
+        let nearness = self.add_nearest(number, target, clusters.clone(), is_sifted);
+        if nearness.is_err() {
+            self.distances.truncate(clusters.start);
+            self.distances.resize(clusters.end, 0.0);
         }
-        let mut nearest = [u32::MAX; NEAREST_CLUSTERS];
-        let places = self.start.nearest(NEAREST_CLUSTERS);
-        let count = places.len();
-        nearest[..count].copy_from_slice(places);
-        nearest[..count].iter_mut().for_each(|it| *it = self.start.clusters[*it as usize]);
 
-        let measuring = if directory.groups.count() == 0 {
-            // Without groups, the start has measured every centroid.
-            let distances = self.listed.iter().map(|&it| self.start.distances[it as usize]);
-            self.measured.extend(distances);
-            Ok(())
-        } else {
-            target.measure(&self.listed, &mut self.measured)
-        };
-        self.push(Kind::NearestClusters, number, |cluster| nearest.contains(&cluster));
-        self.push(Kind::OtherClusters, number, |cluster| !nearest.contains(&cluster));
-        measuring
+        let strips = (0..).zip(target.words()?.chunks(STRIP_WORDS));
+        self.listed.clear();
+        self.listed
+            .extend(strips.filter(|(_, words)| words.iter().any(|&it| it != 0)).map(|it| it.0));
+        self.siftable += if is_sifted { target.matches } else { 0 };
+        self.push(Kind::Strips, number, *nearness.as_ref().unwrap_or(&0.0), clusters);
+        nearness.map(drop)
     }
 
-    /// Adds a step with those of the listed items that it `takes`.
-    fn push(&mut self, kind: Kind, target: usize, takes: impl Fn(u32) -> bool) {
-        // Distances are lacking if centroids were, and then nothing is scored by this plan.
-        self.measured.resize(self.listed.len(), 0.0);
-        let start = self.numbers.len();
-        for (&number, &distance) in self.listed.iter().zip(&self.measured) {
-            if takes(number) {
-                self.numbers.push(number);
-                self.distances.push(distance);
-            }
+    /// Measures the listed clusters into the distances at `clusters`, and adds the rows of the nearest.
+    /// It returns the least distance.
+    fn add_nearest(
+        &mut self,
+        number: usize,
+        target: &Target<'_>,
+        clusters: Range<usize>,
+        is_sifted: bool,
+    ) -> Result<f32, ReadError> {
+        target.measure(&self.listed, &mut self.measured)?;
+        self.distances.resize(clusters.end, f32::INFINITY);
+        let distances = &mut self.distances[clusters];
+        self.listed.iter().zip(&self.measured).for_each(|(&at, &it)| distances[at as usize] = it);
+        let mut nearest = Recycled::default();
+        least(distances, NEAREST_CLUSTERS, &mut nearest);
+        // Without groups, the home is the nearest cluster of all.
+        if is_sifted
+            && target.index.directory.groups.count() > 0
+            && let Some(home) = find_home(&mut self.start, target, distances)?
+            && let Err(place) = nearest.binary_search(&home)
+        {
+            nearest.insert(place, home);
         }
-        if self.numbers.len() > start {
-            self.steps.push(Step { kind, target, items: start..self.numbers.len() });
+
+        let (words, mut nearness) = (target.words()?, f32::INFINITY);
+        self.listed.clear();
+        self.measured.clear();
+        for &cluster in nearest.iter() {
+            let distance = std::mem::replace(&mut distances[cluster as usize], f32::INFINITY);
+            let Range { start, end } = target.index.rows_of(cluster);
+            let rows = start as usize..end as usize;
+            self.words.clear();
+            self.words.extend(
+                (rows.start / 64..rows.end.div_ceil(64)).map(|at| words[at] & mask_of(&rows, at)),
+            );
+            list_bits(&self.words, start / 64 * 64, &mut self.listed);
+            self.measured.resize(self.listed.len(), distance);
+            nearness = nearness.min(distance);
+        }
+        self.push_rows(Kind::NearestRows, number, nearness);
+        Ok(nearness)
+    }
+
+    /// Adds a step with the listed rows, and the measured distances.
+    fn push_rows(&mut self, kind: Kind, target: usize, nearness: f32) {
+        let start = self.distances.len();
+        self.distances.extend(&self.measured);
+        self.push(kind, target, nearness, start..self.distances.len());
+    }
+
+    /// Adds a step with the listed items.
+    fn push(&mut self, kind: Kind, target: usize, nearness: f32, distances: Range<usize>) {
+        let items = self.numbers.len()..self.numbers.len() + self.listed.len();
+        self.numbers.extend(&self.listed);
+        if !items.is_empty() {
+            self.steps.push(Step { kind, target, nearness, items, distances });
         }
     }
+}
+
+/// The query's home, given the `distances` of all clusters.
+fn find_home(
+    start: &mut Start,
+    target: &Target<'_>,
+    distances: &[f32],
+) -> Result<Option<u32>, ReadError> {
+    let directory = &target.index.directory;
+    start.find(&directory.groups, directory.clusters(), |numbers, measured| {
+        if numbers.first() >= Some(&directory.clusters()) {
+            return target.measure(numbers, measured);
+        }
+        measured.extend(numbers.iter().map(|&cluster| distances[cluster as usize]));
+        Ok(())
+    })?;
+    Ok(start.home().map(|(home, _)| home))
 }

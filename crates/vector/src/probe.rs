@@ -1,7 +1,7 @@
-//! Approximate search of the segments: it scores every matching row, and gives a shortlist.
+//! Approximate search of the segments: it tests every matching row, and gives a shortlist.
 //!
-//! It follows its [plan](crate::plan) whichever codes are in memory, so a cold search makes the same
-//! effort as a warm one. Codes that are missing are asked for a *window* at a time, and let go of once
+//! It follows its [plan](crate::plan) whichever codes are in memory, so a cold search has the
+//! recall of a warm one. Codes that are missing are asked for a *window* at a time, and let go of once
 //! they are scored. So they may be many times the size of memory.
 //!
 //! Rows are ruled out against the least estimates so far. Among very many rows that are almost equally far,
@@ -19,10 +19,12 @@ use crate::target::Target;
 use crate::top_k::TopK;
 
 /// The standard deviations by which a row's estimate may exceed the answer's last distance, for the row
-/// still to be measured in full. This misses about 1 in 1,400 of the rows that only just belong in an
-/// answer, which is enough for the highest recall target. It is the same for every search on every
-/// replica, since two pages that allowed for different errors could share a row, or skip one.
-const DEVIATIONS: f32 = 3.2;
+/// still to be measured in full. This misses about 1 in 160 of the rows that only just belong in an
+/// answer, and far fewer of the others. With the [sieve](crate::sieve)'s misses, that is under 1 in 100.
+const DEVIATIONS: f32 = 2.5;
+
+/// Measuring a row early costs about as much as it saves on this many rows that pass through a sieve.
+const SIFTED_ROWS_PER_EARLY_ROW: usize = 500;
 
 /// A search of up to this many candidates, in segments of up to this many rows, is exact: it can
 /// afford to measure every row whose estimate is within so many deviations of the answer's.
@@ -48,6 +50,8 @@ thread_local! {
 pub struct Probe {
     progress: Option<Box<Progress>>,
     second_pass: Option<Box<SecondPass>>,
+    /// Its candidates are made up, so it must offer none.
+    is_trial: bool,
 }
 
 struct SecondPass {
@@ -71,12 +75,18 @@ struct Progress {
 pub enum Probed {
     /// The rows that are likely to be nearest: at least as many as were asked for, or all there are.
     /// The others were ruled out on the assumption that the answer lies within `assumed`.
-    Shortlist { entries: Vec<Entry>, assumed: Cutoff },
+    /// The first `measured` of them have been offered already.
+    Shortlist { entries: Vec<Entry>, measured: usize, assumed: Cutoff },
     /// It has let go of a window of codes. Run it again with new targets, since these still hold them.
     WindowOver,
 }
 
 impl Probe {
+    /// A search that only notes the codes which it lacks.
+    pub fn trial() -> Self {
+        Self { is_trial: true, ..Self::default() }
+    }
+
     /// A search for the rows that a measured `cutoff` allows, but for those `tried`. It assumes nothing.
     pub fn again(cutoff: Cutoff, tried: &[Entry], reader: &Reader) -> Self {
         if reader.pinned_bytes() > MAX_KEPT_BYTES {
@@ -84,14 +94,22 @@ impl Probe {
         }
         let mut tried = Vec::from_iter(tried.iter().map(|it| (it.segment, it.row)));
         tried.sort_unstable();
-        Self { progress: None, second_pass: Some(Box::new(SecondPass { cutoff, tried })) }
+        Self { second_pass: Some(Box::new(SecondPass { cutoff, tried })), ..Self::default() }
     }
 
     /// Goes on as far as the blocks in memory allow. Call it again for the same segments and candidates
     /// after [`ReadError::Missing`].
-    pub fn run<'a>(&mut self, targets: &'a [Target<'a>], best: &TopK) -> Result<Probed, ReadError> {
+    pub fn run<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        best: &mut TopK,
+    ) -> Result<Probed, ReadError> {
         if targets.is_empty() {
-            return Ok(Probed::Shortlist { entries: Vec::new(), assumed: Cutoff::NONE });
+            return Ok(Probed::Shortlist {
+                entries: Vec::new(),
+                measured: 0,
+                assumed: Cutoff::NONE,
+            });
         }
         let fixed = self.second_pass.as_ref().map(|pass| pass.cutoff);
         let progress = self.progress.get_or_insert_with(|| {
@@ -102,11 +120,12 @@ impl Probe {
             progress.window_end = None;
             progress
         });
-        if !progress.score(targets)? {
+        if !progress.score(targets, best, !self.is_trial && fixed.is_none())? {
             return Ok(Probed::WindowOver);
         }
         let shortlist = &mut progress.tally.shortlist;
         let (mut entries, mut assumed) = (shortlist.finish(), shortlist.cutoff());
+        let measured = shortlist.measured.len();
         if let Some(pass) = &self.second_pass {
             entries.retain(|it| pass.tried.binary_search(&(it.segment, it.row)).is_err());
             assumed = Cutoff::NONE;
@@ -114,17 +133,26 @@ impl Probe {
         let is_small =
             |it: &Progress| it.tally.capacity().max(it.plan.capacity()) <= MAX_KEPT_ITEMS;
         SPARE.set(self.progress.take().filter(|progress| is_small(progress)));
-        Ok(Probed::Shortlist { entries, assumed })
+        Ok(Probed::Shortlist { entries, measured, assumed })
     }
 }
 
 impl Progress {
     /// Scores the rest of the plan. False if it has stopped to let go of a window.
-    fn score<'a>(&mut self, targets: &'a [Target<'a>]) -> Result<bool, ReadError> {
-        let reader = targets[0].reader;
-        let mut scorer = Scorer::new(&targets[0], &mut self.tally);
+    fn score<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        best: &mut TopK,
+        may_measure: bool,
+    ) -> Result<bool, ReadError> {
+        let (reader, count) = (targets[0].reader, best.count);
+        let mut scorer = Scorer::new(&targets[0], &mut self.tally, best);
         if !self.is_planned {
+            scorer.tally.listed.reset();
             self.is_planned = scorer.round.attempt(self.plan.make(targets))?.is_some();
+            scorer.tally.measures_early = may_measure
+                && self.plan.siftable / SIFTED_ROWS_PER_EARLY_ROW >= count
+                && targets.iter().all(|target| target.index.has_rows_at_hand(reader));
         }
         let mut cursor = self.next;
         while let Some(items) = self.plan.items_at(cursor) {

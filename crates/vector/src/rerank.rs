@@ -12,10 +12,11 @@
 
 use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
 
+use crate::Part;
 use crate::index::Index;
+use crate::kernels::{prefetch, prefetch_start};
 use crate::shortlist::{Cutoff, Entry};
 use crate::top_k::TopK;
-use crate::{Part, kernels};
 
 /// How many full vectors are loaded from memory together.
 const BATCH_ROWS: usize = 16;
@@ -35,6 +36,8 @@ const MAX_WINDOW_ROWS: usize = 1 << 16;
 /// The progress of re-ranking.
 pub struct Rerank {
     entries: Vec<Entry>,
+    /// So many of the first were measured early.
+    measured: usize,
     /// The first entry that has not been tried.
     next: usize,
     /// Entries before that, whose vectors were missing.
@@ -64,8 +67,8 @@ impl Pending {
 }
 
 impl Rerank {
-    pub fn new(entries: Vec<Entry>) -> Self {
-        Self { entries, next: 0, waiting: Vec::new(), rest: Vec::new() }
+    pub fn new(entries: Vec<Entry>, measured: usize) -> Self {
+        Self { entries, measured, next: 0, waiting: Vec::new(), rest: Vec::new() }
     }
 
     /// The shortlist.
@@ -80,7 +83,8 @@ impl Rerank {
         best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
-        let Self { entries, next, waiting, rest } = self;
+        let Self { entries, measured, next, waiting, rest } = self;
+        let entries = &entries[*measured..];
         let extra = if rest.is_empty() { MAX_BYTES_PER_ROW * best.count as u64 } else { 0 };
         let window = reader.window(MAX_WINDOW_BYTES + extra.min(MAX_WINDOW_BYTES));
         let has_room = |waiting: &[Pending]| {
@@ -133,6 +137,24 @@ impl Rerank {
     }
 }
 
+/// Offers `best` those `entries` of one index whose full vectors are in memory. It returns the ascending
+/// places of the others.
+pub fn measure_at_hand(
+    entries: &[Entry],
+    index: &Index,
+    best: &mut TopK,
+    reader: &Reader,
+) -> Result<Vec<usize>, ReadError> {
+    let mut waiting = Vec::new();
+    for start in (0..entries.len()).step_by(BATCH_ROWS) {
+        let batch = (start..entries.len().min(start + BATCH_ROWS)).map(Pending::new);
+        offer(batch, entries, |_| index, best, reader, &mut waiting)?;
+    }
+    let mut missing = Vec::from_iter(waiting.iter().map(|it| it.at as usize));
+    missing.sort_unstable();
+    Ok(missing)
+}
+
 /// How far down the shortlist a wave goes that starts at `start`, for an answer of `count` rows.
 fn wave_end(start: usize, count: usize) -> usize {
     match start {
@@ -182,30 +204,40 @@ fn offer<'a>(
     waiting: &mut Vec<Pending>,
 ) -> Result<(), ReadError> {
     let (cutoff, mut widened) = (Cutoff::of_measured(best), Vec::new());
-    // Three passes, each of which starts the loads from memory that the next one needs.
-    let (mut found, mut loaded) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
-    for (place, mut pending) in batch.filter(|it| cutoff.admits(it.entry(entries))).enumerate() {
+    // A row is at the end of a chain of loads from memory. Each link is a short loop over all the rows,
+    // so that the processor sees many of their loads at once.
+    let mut located = [None; BATCH_ROWS];
+    for (slot, mut pending) in
+        located.iter_mut().zip(batch.filter(|it| cutoff.admits(it.entry(entries))))
+    {
         let entry = pending.entry(entries);
         let index = index_of(entry.segment);
         if pending.row.is_none() {
             pending.row = Round::default().attempt(index.row_at(entry.row, reader))?;
         }
         if let Some(row) = pending.row {
-            let row = index.rows.find(row, reader)?;
-            kernels::prefetch(row.extent_bytes());
-            found[place] = Some((pending, index, row));
+            index.rows.layout_bytes(row).into_iter().for_each(prefetch_start);
+            *slot = Some((pending, index, row));
         } else {
             waiting.push(pending);
         }
     }
-    for ((pending, index, found), slot) in found.into_iter().flatten().zip(&mut loaded) {
-        let (row, record) = (found.row, index.rows.read(found, RowRecord::Vector, reader));
-        if let Some(record) = Round::default().attempt(record)? {
-            kernels::prefetch(&record[index.directory.place_in_record()]);
-            *slot = Some((pending.entry(entries), row, index, record));
-        } else {
-            waiting.push(pending);
+    let (mut found, mut loaded) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
+    for (&(_, index, row), slot) in located.iter().flatten().zip(&mut found) {
+        *slot = Some(index.rows.find(row, reader)?);
+    }
+    found.iter().flatten().for_each(|row| prefetch_start(row.extent_bytes()));
+    for ((&(pending, index, row), found), slot) in
+        located.iter().flatten().zip(found.into_iter().flatten()).zip(&mut loaded)
+    {
+        match Round::default().attempt(index.rows.read(found, RowRecord::Vector, reader))? {
+            Some(record) => *slot = Some((pending.entry(entries), row, index, record)),
+            None => waiting.push(pending),
         }
+    }
+    loaded.iter().flatten().for_each(|(.., record)| prefetch_start(record));
+    for (.., index, record) in loaded.iter().flatten() {
+        prefetch(&record[index.directory.place_in_record()]);
     }
     for (entry, row, index, record) in loaded.iter().flatten() {
         // The rows before it may have tightened the bound.

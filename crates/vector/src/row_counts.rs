@@ -9,6 +9,8 @@ thread_local! {
 /// Running totals of the rows that searches have looked at.
 #[derive(Clone, Copy, Debug)]
 pub struct RowCounts {
+    /// Signs that were read from sieves.
+    pub signs: u64,
     /// Rows and centroids whose distance was estimated from their codes.
     pub scored: u64,
     /// Of those, the centroids.
@@ -19,7 +21,7 @@ pub struct RowCounts {
 
 impl RowCounts {
     /// No work at all.
-    pub const NONE: Self = Self { scored: 0, centroids: 0, reranked: 0 };
+    pub const NONE: Self = Self { signs: 0, scored: 0, centroids: 0, reranked: 0 };
 
     /// The totals since the calling thread started.
     pub fn of_this_thread() -> Self {
@@ -29,6 +31,7 @@ impl RowCounts {
     /// What has been added since the totals were `earlier`.
     pub fn since(self, earlier: Self) -> Self {
         Self {
+            signs: self.signs - earlier.signs,
             scored: self.scored - earlier.scored,
             centroids: self.centroids - earlier.centroids,
             reranked: self.reranked - earlier.reranked,

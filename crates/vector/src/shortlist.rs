@@ -5,6 +5,7 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
+use freshet_format::ReadError;
 use freshet_governor::{hold, release};
 
 use crate::ranking::least;
@@ -16,8 +17,8 @@ const CAUTION: f32 = 1.1;
 
 /// How many times its uncertainty a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
-const MEASURED_FIRST_UNCERTAINTIES: f32 = 1.85;
-const ESTIMATED_FIRST_UNCERTAINTIES: f32 = 2.2;
+const MEASURED_FIRST_UNCERTAINTIES: f32 = 1.4;
+const ESTIMATED_FIRST_UNCERTAINTIES: f32 = 1.6;
 // Otherwise the shortlist would have dropped rows that re-ranking still wants.
 const _: () = assert!(MEASURED_FIRST_UNCERTAINTIES <= ESTIMATED_FIRST_UNCERTAINTIES);
 
@@ -52,9 +53,10 @@ impl Entry {
         radius > allowed && self.estimate + self.slack < radius * (radius - allowed)
     }
 
-    /// Whether it is very likely further than `radius`.
-    fn is_beyond(&self, radius: f32) -> bool {
-        self.estimate - self.slack > radius * (radius + self.uncertainty)
+    /// Whether it is very likely further than `inner_radius`, and has an estimate under `limit`.
+    fn is_promising(&self, inner_radius: Option<f32>, limit: f32) -> bool {
+        let is_beyond = |radius| self.estimate - self.slack > radius * (radius + self.uncertainty);
+        self.estimate < limit && inner_radius.is_none_or(is_beyond)
     }
 
     /// A key that orders entries by their estimates.
@@ -125,6 +127,10 @@ pub struct Shortlist {
     /// Whether the cutoff was given, so that estimates do not tighten it.
     is_fixed: bool,
     entries: Vec<Entry>,
+    /// Where the latest batch starts among them.
+    latest: usize,
+    /// Those that have left it to be measured early.
+    pub measured: Vec<Entry>,
     /// When there are this many entries, those that the cutoff has since passed are dropped.
     prune_at: usize,
     charged_bytes: u64,
@@ -141,13 +147,14 @@ impl Shortlist {
         self.cutoff = fixed.unwrap_or(Cutoff::NONE);
         self.is_fixed = fixed.is_some();
         self.entries.clear();
+        self.measured.clear();
         self.prune_at = MIN_PRUNED_ENTRIES;
         self.charged_bytes = 0;
     }
 
     /// How many entries it has room for.
     pub fn capacity(&self) -> usize {
-        self.entries.capacity()
+        self.entries.capacity().max(self.measured.capacity())
     }
 
     pub fn cutoff(&self) -> Cutoff {
@@ -156,32 +163,58 @@ impl Shortlist {
 
     /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
     pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
+        if self.entries.len() >= self.prune_at {
+            keep_admitted(&mut self.entries, 0, self.cutoff);
+            self.prune_at = MIN_PRUNED_ENTRIES.max(2 * self.entries.len());
+        }
         let start = self.entries.len();
+        self.latest = start;
         match self.inner_radius {
             None => self.entries.extend(entries),
             Some(radius) => self.entries.extend(entries.filter(|it| !it.is_within(radius))),
         }
         keep_admitted(&mut self.entries, start, self.cutoff);
-        let more = charged_bytes(self.entries.len()).saturating_sub(self.charged_bytes);
+        let more = self.due_bytes().saturating_sub(self.charged_bytes);
         hold(more);
         self.charged_bytes += more;
         if self.is_fixed {
             return;
         }
-        let added = self.entries[start..].iter();
-        match self.inner_radius {
-            None => self.least.extend(added.map(Entry::raised)),
-            Some(radius) => {
-                self.least.extend(added.filter(|it| it.is_beyond(radius)).map(Entry::raised));
-            }
-        }
-        if self.entries.len() > start && self.least.len() >= self.count {
+        // An estimate beyond the cutoff cannot tighten it, however little it is raised.
+        let (limit, known) = (self.cutoff.radius.powi(2), self.least.len());
+        let counts = |entry: &&Entry| entry.is_promising(self.inner_radius, limit);
+        let raised = self.entries[start..].iter().filter(counts).map(Entry::raised);
+        self.least.extend(raised.filter(|&raised| raised < limit));
+        if self.least.len() > known && self.least.len() >= self.count {
             self.tighten_cutoff();
         }
-        if self.entries.len() >= self.prune_at {
-            keep_admitted(&mut self.entries, 0, self.cutoff);
-            self.prune_at = MIN_PRUNED_ENTRIES.max(2 * self.entries.len());
+    }
+
+    /// Hands `measure` those of the latest batch that will probably be in the answer so far. It returns
+    /// the ascending places of those that it could not measure, and those stay. True if there were none.
+    pub fn measure_promising(
+        &mut self,
+        measure: impl FnOnce(&[Entry]) -> Result<Vec<usize>, ReadError>,
+    ) -> Result<bool, ReadError> {
+        let (limit, inner_radius, start) =
+            (self.cutoff.radius.powi(2), self.inner_radius, self.measured.len());
+        let is_promising = |entry: &mut Entry| entry.is_promising(inner_radius, limit);
+        self.measured.extend(self.entries.extract_if(self.latest.., is_promising));
+        if self.measured.len() - start > self.count {
+            self.measured[start..].select_nth_unstable_by_key(self.count, Entry::order);
+            self.entries.extend(self.measured.drain(start + self.count..));
         }
+        let missing = measure(&self.measured[start..])?;
+        self.entries
+            .extend(missing.iter().rev().map(|place| self.measured.swap_remove(start + place)));
+        Ok(missing.is_empty())
+    }
+
+    /// Lowers its cutoff to another, as far as that is lower.
+    pub fn tighten(&mut self, other: Cutoff) {
+        let Cutoff { radius, nearest_radius, .. } = self.cutoff;
+        let by_first = if other.nearest_radius < nearest_radius { other } else { self.cutoff };
+        self.cutoff = Cutoff { radius: radius.min(other.radius), ..by_first };
     }
 
     /// Cuts the cautious estimates down to the least, and sets the cutoff by them.
@@ -195,20 +228,25 @@ impl Shortlist {
         }
         self.least.truncate(self.places.len());
         if self.least.len() == self.count {
-            self.cutoff = Cutoff::of_estimates(radius_of(last), radius_of(first));
+            self.tighten(Cutoff::of_estimates(radius_of(last), radius_of(first)));
         }
     }
 
-    /// The entries, best first. Their [charge](charged_bytes) is the caller's to release.
+    /// The entries that are [measured](Self::measured), and then the others, best first. Their [charge](charged_bytes) is the caller's to release.
     pub fn finish(&mut self) -> Vec<Entry> {
         keep_admitted(&mut self.entries, 0, self.cutoff);
-        release(self.charged_bytes.saturating_sub(charged_bytes(self.entries.len())));
+        release(self.charged_bytes.saturating_sub(self.due_bytes()));
         // Integers sort several times faster than entries do.
         let keys = self.entries.iter().zip(0u64..);
         self.order.clear();
         self.order.extend(keys.map(|(entry, place)| u64::from(entry.order()) << 32 | place));
         self.order.sort_unstable();
-        self.order.iter().map(|&key| self.entries[key as u32 as usize]).collect()
+        let ranked = self.order.iter().map(|&key| self.entries[key as u32 as usize]);
+        self.measured.iter().copied().chain(ranked).collect()
+    }
+
+    fn due_bytes(&self) -> u64 {
+        charged_bytes(self.entries.len() + self.measured.len())
     }
 }
 

@@ -4,13 +4,15 @@ use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
+use zerocopy::IntoBytes;
 
 use crate::candidates::{Candidates, list_range};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
-use crate::kernels::{Batch, CodeLayout, CodeRows, runs};
+use crate::kernels::{Batch, CodeLayout, CodeRows, prefetch, runs};
 use crate::paged_array::PagedArray;
 use crate::recycled::Recycled;
+use crate::sieve::Sifter;
 use crate::top_k::TopK;
 
 pub struct Target<'a> {
@@ -20,6 +22,8 @@ pub struct Target<'a> {
     /// Roughly how many those are.
     pub matches: usize,
     pub query: RoundedQuery,
+    words: OnceCell<Recycled<u64>>,
+    sifter: OnceCell<Box<Sifter>>,
     /// Each block of codes is looked up at most once.
     blocks: Vec<OnceCell<CodeBlock<'a>>>,
     pub reader: &'a Reader,
@@ -43,6 +47,7 @@ impl<'a> Target<'a> {
         best: &TopK,
         reader: &'a Reader,
     ) -> Self {
+        prefetch(index.directory.frame.center.as_bytes());
         let mut query = RoundedQuery::default();
         let mut point = Recycled::<f32>::default();
         point.resize(index.directory.code_shape().dimensions(), 0.0);
@@ -54,7 +59,33 @@ impl<'a> Target<'a> {
         );
         let blocks = vec![OnceCell::new(); index.codes.block_count()];
         let matches = candidates.estimate() as usize;
-        Self { segment, index, candidates, matches, query, blocks, reader }
+        let (words, sifter) = Default::default();
+        Self { segment, index, candidates, matches, query, words, sifter, blocks, reader }
+    }
+
+    /// The bitmap of all its candidates.
+    pub fn words(&self) -> Result<&[u64], ReadError> {
+        if let Some(words) = self.words.get() {
+            return Ok(words);
+        }
+        let (mut words, rows) = (Recycled::<u64>::default(), self.index.directory.rows());
+        words.resize(rows.div_ceil(64) as usize, 0);
+        self.candidates.fill(0, &mut words)?;
+        if let Some(last) = words.last_mut() {
+            *last &= u64::MAX >> (rows.wrapping_neg() % 64);
+        }
+        Ok(self.words.get_or_init(|| words))
+    }
+
+    /// A tile of its sieve, if there is one in memory.
+    pub fn tile(&self, number: u32) -> Result<Option<Cow<'a, Block>>, Damaged> {
+        let Some(sieve) = &self.index.directory.sieve else { return Ok(None) };
+        self.reader.find(self.index.object, sieve.tiles[number as usize])
+    }
+
+    pub fn sifter(&self) -> &Sifter {
+        self.sifter
+            .get_or_init(|| Sifter::new(&self.query, self.index.directory.code_shape()).into())
     }
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
@@ -70,8 +101,11 @@ impl<'a> Target<'a> {
             }
         }
         // Which others will be needed depends on these, so all are fetched in one round.
-        let want = |block| self.reader.want(self.index.object, block);
-        round.finish().inspect_err(|_| array.blocks().for_each(want))
+        round.finish().inspect_err(|_| self.want_centroids())
+    }
+
+    pub fn want_centroids(&self) {
+        self.index.centroids.blocks().for_each(|block| self.reader.want(self.index.object, block));
     }
 
     /// Appends every candidate.
@@ -85,23 +119,19 @@ impl<'a> Target<'a> {
         Ok(())
     }
 
-    /// Appends the clusters that have a candidate. It takes one pass over the filter's whole bitmap.
+    /// Sets `clusters` to those that have a candidate.
     pub fn list_occupied_clusters(&self, clusters: &mut Vec<u32>) -> Result<(), ReadError> {
-        let directory = &self.index.directory;
-        if self.matches >= directory.rows() as usize / 2 {
-            // Few can be empty, and to visit those costs less than to find them.
-            clusters.extend(0..directory.clusters());
-            return Ok(());
-        }
-        let starts = &directory.starts;
-        let mut words = Recycled::<u64>::default();
-        words.resize(directory.rows().div_ceil(64) as usize, 0);
-        self.candidates.fill(0, &mut words)?;
-        let (mut before, mut occupied) =
-            (Recycled::<u32>::default(), vec![false; starts.len() - 1]);
+        let (words, mut before) = (self.words()?, Recycled::<u32>::default());
         before.resize(words.len(), 0);
-        runs::any_bits(&words, &starts[1..], &mut before, &mut occupied);
-        clusters.extend((0..).zip(occupied).filter(|it| it.1).map(|(cluster, _)| cluster));
+        self.index.directory.starts[1..].clone_into(clusters);
+        runs::rank_bits(words, clusters, &mut before);
+        let (mut counted, mut kept) = (0, 0);
+        for cluster in 0..clusters.len() {
+            let count = std::mem::replace(&mut counted, clusters[cluster]);
+            clusters[kept] = cluster as u32;
+            kept += usize::from(counted > count);
+        }
+        clusters.truncate(kept);
         Ok(())
     }
 
@@ -134,27 +164,22 @@ impl<'a> Target<'a> {
         Ok(())
     }
 
-    /// Sets `batch` to the codes of ascending `rows`.
-    pub fn gather<'t>(&'t self, rows: &[u32], batch: &mut Batch<'t>) -> Result<(), ReadError> {
+    /// Appends to `batch` the codes of a `run` of ascending rows that share a block.
+    pub fn gather<'t>(&'t self, run: &[u32], batch: &mut Batch<'t>) -> Result<(), ReadError> {
         let (array, shape) = (&self.index.codes, self.index.directory.code_shape());
-        let mut round = Round::default();
-        batch.reset(shape);
-        for run in array.runs(rows) {
-            let cell = &self.blocks[array.block_number(run[0])];
-            let block = match cell.get() {
-                Some(block) => block,
-                None => self.look_up(run[0]).map(|block| cell.get_or_init(|| block))?,
-            };
-            round.attempt(match block {
-                CodeBlock::Whole(block) => {
-                    batch.push_with_gaps(view(array, shape, run[0], block), array.gaps(), run);
-                    Ok(())
-                }
-                CodeBlock::InPieces(pieces) => self.gather_pieces(pieces, run, batch),
-                CodeBlock::Missing => Err(ReadError::Missing),
-            })?;
+        let cell = &self.blocks[array.block_number(run[0])];
+        let block = match cell.get() {
+            Some(block) => block,
+            None => self.look_up(run[0]).map(|block| cell.get_or_init(|| block))?,
+        };
+        match block {
+            CodeBlock::Whole(block) => {
+                batch.push_with_gaps(view(array, shape, run[0], block), array.gaps(), run);
+                Ok(())
+            }
+            CodeBlock::InPieces(pieces) => self.gather_pieces(pieces, run, batch),
+            CodeBlock::Missing => Err(ReadError::Missing),
         }
-        round.finish()
     }
 
     /// Finds the block that holds the code of `row`, or decides how to ask for it.

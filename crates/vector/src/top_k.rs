@@ -137,13 +137,6 @@ impl TopK {
         (radius * (1.0 + ROUNDING)) as f32
     }
 
-    fn distance_at(&self, radius: f64) -> f64 {
-        match self.metric {
-            Metric::EuclideanSquared => radius * radius,
-            Metric::Cosine => radius * radius / 2.0,
-        }
-    }
-
     fn prune(&mut self) {
         let limit = self.limit();
         self.found.retain(|neighbor| neighbor.distance <= limit);

@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 pub use self::write::RowWriter;
 use crate::{
@@ -81,6 +81,7 @@ impl FoundRow<'_> {
 #[derive(Debug)]
 pub struct RowTable {
     object: ObjectId,
+    rows: u32,
     layout: RowLayout,
 }
 
@@ -95,7 +96,7 @@ impl RowTable {
             && offsets.len() == first_rows.len()
             && offsets.is_sorted_by(|left, right| sizes.contains(&right.saturating_sub(*left)));
         if sound {
-            Ok(Self { object, layout })
+            Ok(Self { object, rows, layout })
         } else {
             Err(Damaged::new("inconsistent row table"))
         }
@@ -103,7 +104,7 @@ impl RowTable {
 
     /// How many rows it has.
     pub fn rows(&self) -> u32 {
-        self.layout.first_rows[self.layout.first_rows.len() - 1]
+        self.rows
     }
 
     /// The size of each row's vector.
@@ -141,6 +142,14 @@ impl RowTable {
         reader: &'r Reader,
     ) -> Result<Record<'r>, ReadError> {
         self.read(self.find(row, reader)?, record, reader)
+    }
+
+    /// The bytes from which on finding `row` will probably read first.
+    #[inline]
+    pub fn layout_bytes(&self, row: u32) -> [&[u8]; 2] {
+        let (RowLayout { first_rows, offsets, .. }, guess) =
+            (&self.layout, self.likely_block(row.min(self.rows)));
+        [first_rows[guess..].as_bytes(), offsets[guess..].as_bytes()]
     }
 
     /// The first half of [`Self::get`]. Each half waits for memory, so a caller with several rows
@@ -288,7 +297,19 @@ impl RowTable {
         if row >= self.rows() {
             return Err(Damaged::new("row beyond the end of its segment"));
         }
-        Ok(self.layout.first_rows.partition_point(|&start| start <= row) - 1)
+        // A binary search of all would wait for memory several times.
+        let (first_rows, guess) = (&self.layout.first_rows, self.likely_block(row));
+        let near = guess.saturating_sub(2)..(guess + 3).min(first_rows.len() - 1);
+        let is_near = first_rows[near.start] <= row && row < first_rows[near.end];
+        let among = if is_near { near } else { 0..first_rows.len() };
+        Ok(among.start + first_rows[among].partition_point(|&start| start <= row) - 1)
+    }
+
+    /// The number of the block that would hold `row` if all rows had one size.
+    #[inline]
+    fn likely_block(&self, row: u32) -> usize {
+        (u64::from(row) * (self.layout.first_rows.len() as u64 - 1) / u64::from(self.rows.max(1)))
+            as usize
     }
 
     #[inline]

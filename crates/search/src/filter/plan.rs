@@ -136,30 +136,21 @@ impl Plan {
     /// Clears the rows that do not match from `mask`, the words from `first_word` on.
     pub(super) fn refine(&self, first_word: usize, mask: &mut [u64]) {
         if mask.len() <= FEW_WORDS {
-            self.keep::<FEW_WORDS>(Words::From(first_word), mask);
+            self.keep::<FEW_WORDS>(first_word, mask);
         } else if !self.is_constant(true) {
             let batches = mask.chunks_mut(BATCH_WORDS).zip((first_word..).step_by(BATCH_WORDS));
-            batches.for_each(|(batch, first)| self.keep::<BATCH_WORDS>(Words::From(first), batch));
-        }
-    }
-
-    /// The same for the words that have these `numbers`, which never descend.
-    pub(super) fn refine_each(&self, numbers: &[u32], mask: &mut [u64]) {
-        if !self.is_constant(true) {
-            for (batch, numbers) in mask.chunks_mut(BATCH_WORDS).zip(numbers.chunks(BATCH_WORDS)) {
-                self.keep::<BATCH_WORDS>(Words::Each(numbers), batch);
-            }
+            batches.for_each(|(batch, first)| self.keep::<BATCH_WORDS>(first, batch));
         }
     }
 
     pub(super) fn contains(&self, row: u32) -> bool {
         let mut mask = [1 << (row % 64)];
-        self.keep::<1>(Words::From(row as usize / 64), &mut mask);
+        self.keep::<1>(row as usize / 64, &mut mask);
         mask[0] != 0
     }
 
     /// As [`Self::refine`], for at most `WORDS` words.
-    fn keep<const WORDS: usize>(&self, words: Words<'_>, mask: &mut [u64]) {
+    fn keep<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
         // A rule takes a few nanoseconds for each word.
         freshet_governor::spend(4 * mask.len() as u64);
         let mut room = [0; WORDS];
@@ -168,83 +159,41 @@ impl Plan {
             Rule::Constant(true) => {}
             Rule::Constant(false) => mask.fill(0),
             Rule::Listed(rows) => {
-                words.set_listed(rows, other);
+                set_listed(rows, first_word, other);
                 bitmap::intersect(mask, other);
             }
             Rule::Parity { marked, stored } => {
-                words.flip(marked, stored, other);
+                stored.iter().for_each(|set| set.flip_in(first_word, other));
+                bitmap::flip_all(other, marked.get(first_word..).unwrap_or_default());
                 bitmap::intersect(mask, other);
             }
-            Rule::Deferred(plan, _) => plan.keep::<WORDS>(words, mask),
-            Rule::And(parts) => parts.iter().for_each(|it| it.keep::<WORDS>(words, mask)),
+            Rule::Deferred(plan, _) => plan.keep::<WORDS>(first_word, mask),
+            Rule::And(parts) => parts.iter().for_each(|it| it.keep::<WORDS>(first_word, mask)),
             Rule::Or(parts) => {
                 other.copy_from_slice(mask);
-                parts.iter().for_each(|part| part.remove::<WORDS>(words, other));
+                parts.iter().for_each(|part| part.remove::<WORDS>(first_word, other));
                 bitmap::subtract(mask, other);
             }
-            Rule::Not(inner) => inner.remove::<WORDS>(words, mask),
+            Rule::Not(inner) => inner.remove::<WORDS>(first_word, mask),
         }
     }
 
     /// Clears the rows that do match.
-    fn remove<const WORDS: usize>(&self, words: Words<'_>, mask: &mut [u64]) {
+    fn remove<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
         let mut room = [0; WORDS];
         let matched = &mut room[..mask.len()];
         matched.copy_from_slice(mask);
-        self.keep::<WORDS>(words, matched);
+        self.keep::<WORDS>(first_word, matched);
         bitmap::subtract(mask, matched);
     }
 }
 
-/// The words of a segment that a mask stands for.
-#[derive(Clone, Copy)]
-enum Words<'a> {
-    /// Consecutive ones, from this number on.
-    From(usize),
-    /// Those that have these numbers, which never descend.
-    Each(&'a [u32]),
-}
-
-impl Words<'_> {
-    /// Sets those of the ascending `rows` that `mask` stands for.
-    #[inline]
-    fn set_listed(self, mut rows: &[u32], mask: &mut [u64]) {
-        let mut set_from = |first_word: u32, mask: &mut [u64]| {
-            let (first_row, length) = (first_word * 64, mask.len() * 64);
-            rows = &rows[rows.partition_point(|row| *row < first_row)..];
-            rows.iter()
-                .map(|row| row - first_row)
-                .take_while(|row| (*row as usize) < length)
-                .for_each(|row| bitmap::set(mask, row));
-        };
-        match self {
-            Self::From(first_word) => set_from(first_word as u32, mask),
-            Self::Each(numbers) => {
-                let mut done = 0;
-                for run in numbers.chunk_by(|left, right| left + 1 == *right) {
-                    set_from(run[0], &mut mask[done..][..run.len()]);
-                    done += run.len();
-                }
-            }
-        }
-    }
-
-    /// Flips in `mask` the rows of `marked`, which may be empty, and those of each of `stored`.
-    #[inline]
-    fn flip(self, marked: &[u64], stored: &[LoadedBitmap], mask: &mut [u64]) {
-        match self {
-            Self::From(first_word) => {
-                stored.iter().for_each(|set| set.flip_in(first_word, mask));
-                bitmap::flip_all(mask, marked.get(first_word..).unwrap_or_default());
-            }
-            Self::Each(numbers) => {
-                stored.iter().for_each(|set| set.flip_each_in(numbers, mask));
-                if !marked.is_empty() {
-                    mask.iter_mut()
-                        .zip(numbers)
-                        .for_each(|(word, &at)| *word ^= marked[at as usize]);
-                }
-            }
-        }
-    }
+/// Sets those of the ascending `rows` that are in `mask`, the words from `first_word` on.
+fn set_listed(rows: &[u32], first_word: usize, mask: &mut [u64]) {
+    let (first_row, length) = (first_word as u32 * 64, mask.len() * 64);
+    rows[rows.partition_point(|row| *row < first_row)..]
+        .iter()
+        .map(|row| row - first_row)
+        .take_while(|row| (*row as usize) < length)
+        .for_each(|row| bitmap::set(mask, row));
 }

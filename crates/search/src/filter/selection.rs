@@ -213,12 +213,6 @@ impl Candidates for Matches<'_> {
         Ok(())
     }
 
-    fn fill_each(&self, numbers: &[u32], words: &mut [u64]) -> Result<(), ReadError> {
-        self.hidden.fill_each_live(numbers, words);
-        self.plan.refine_each(numbers, words);
-        Ok(())
-    }
-
     fn list(&self, rows: &mut Vec<u32>) -> Result<bool, ReadError> {
         Ok(self.list_if_short(rows))
     }

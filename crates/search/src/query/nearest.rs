@@ -134,7 +134,7 @@ impl ByDistance {
 
     /// While filter data is missing, lets a throwaway search over made-up candidates note the
     /// codes that the real one is likely to read, so that they come in the same round.
-    fn read_ahead(&self, scope: &Scope, reader: &Reader) -> Option<()> {
+    fn read_ahead(&mut self, scope: &Scope, reader: &Reader) -> Option<()> {
         let live = scope.snapshot.live_segments();
         let estimates = scope.selections.iter().zip(live).map(|(it, live)| it.estimate(live));
         let estimates: Vec<u32> = estimates.collect::<Option<_>>()?;

@@ -6,11 +6,16 @@
 mod chunk;
 
 use freshet_format::Damaged;
-use freshet_model::{Document, Id, Size};
+use freshet_model::{Document, Field, Id, Size};
 
 pub use self::chunk::Chunk;
+use crate::index::column::TailColumns;
 use crate::predicate::Prepared;
 use crate::{Hidden, bitmap};
+
+/// A filter starts to load the columns of so many chunks together, for at most so many attributes.
+const PREFETCHED_CHUNKS: usize = 16;
+const MAX_PREFETCHED_ATTRIBUTES: usize = 4;
 
 /// A chunk, and which of its rows later chunks hide.
 #[derive(Clone)]
@@ -103,12 +108,19 @@ impl Tail {
         let word_counts = self.chunks.iter().map(|live| bitmap::words_for(live.chunk.rows()));
         let mut words = vec![0; word_counts.sum()];
         let mut rest = words.as_mut_slice();
-        for LiveChunk { chunk, hidden } in &self.chunks {
-            let mask;
-            (mask, rest) = rest.split_at_mut(bitmap::words_for(chunk.rows()));
-            hidden.fill_live(chunk.rows(), 0, mask);
-            if let Some(filter) = filter {
-                chunk.refine(filter, mask)?;
+        let compared = filter.map_or(&[][..], |filter| &filter.compared);
+        for chunks in self.chunks.chunks(PREFETCHED_CHUNKS) {
+            for &attribute in compared.iter().take(MAX_PREFETCHED_ATTRIBUTES) {
+                let columns = chunks.iter().map(|live| &live.chunk.indexes().columns);
+                TailColumns::prefetch(columns, Field::Attribute(attribute));
+            }
+            for LiveChunk { chunk, hidden } in chunks {
+                let mask;
+                (mask, rest) = rest.split_at_mut(bitmap::words_for(chunk.rows()));
+                hidden.fill_live(chunk.rows(), 0, mask);
+                if let Some(filter) = filter {
+                    chunk.refine(filter, mask)?;
+                }
             }
         }
         Ok(TailMatches(words))

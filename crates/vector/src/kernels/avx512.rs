@@ -269,44 +269,27 @@ pub unsafe fn nearest(
     })
 }
 
-/// Where words have few bits, [`list_bits`] takes this many at a time.
-const SPARSE_BITS: usize = 3;
-
-/// See [`super::list_scattered_bits`].
-#[target_feature(enable = "avx512f,popcnt,bmi1")]
-pub fn list_bits(
-    words: &[u64],
-    firsts: impl Iterator<Item = u32>,
-    rows: &mut Vec<u32>,
-    mut note_start: impl FnMut(usize, u32),
-) {
-    let total: u32 = words.iter().map(|word| word.count_ones()).sum();
-    rows.reserve(total as usize + 16);
-    let (start, mut length) = (rows.as_mut_ptr(), rows.len());
-    // SAFETY: there is room for every bit and a register more. Each store starts where the rows
-    // that are listed end, and initialises what it counts.
-    unsafe {
-        if total as usize <= words.len() {
-            for (place, (&word, first)) in words.iter().zip(firsts).enumerate() {
-                note_start(place, length as u32);
-                let (count, mut rest) = (word.count_ones() as usize, word);
-                // A fixed number of steps is nearly always enough, so the branch is predictable.
-                for written in (0..count.max(1)).step_by(SPARSE_BITS) {
-                    for slot in written..written + SPARSE_BITS {
-                        start.add(length + slot).write(first.wrapping_add(rest.trailing_zeros()));
-                        rest &= rest.wrapping_sub(1);
-                    }
-                }
-                length += count;
+/// See [`super::list_bits`]. `rows` has room for them all, and 16 more.
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
+pub fn list_bits(words: &[u64], first: u32, rows: &mut [u32]) {
+    let places: __m512i =
+        zerocopy::transmute!(std::array::from_fn::<u8, 64, _>(|place| place as u8));
+    let (mut firsts, mut length) = (_mm512_set1_epi32(first as i32), 0);
+    for &word in words {
+        let (mut set, end) =
+            (_mm512_mask_compress_epi8(places, word, places), length + word.count_ones() as usize);
+        loop {
+            let sixteen =
+                _mm512_add_epi32(_mm512_cvtepu8_epi32(_mm512_castsi512_si128(set)), firsts);
+            let sixteen: [u32; 16] = zerocopy::transmute!(sixteen);
+            rows[length..][..16].copy_from_slice(&sixteen);
+            length += 16;
+            if length >= end {
+                break;
             }
-        } else {
-            for (place, (&word, first)) in words.iter().zip(firsts).enumerate() {
-                note_start(place, length as u32);
-                let masks = [0, 16, 32, 48].map(|bit| (word >> bit) as u16);
-                length += write_ones(masks.into_iter(), first, start.add(length));
-            }
+            set = _mm512_alignr_epi32::<4>(set, set);
         }
-        rows.set_len(length);
+        (firsts, length) = (_mm512_add_epi32(firsts, _mm512_set1_epi32(64)), end);
     }
 }
 

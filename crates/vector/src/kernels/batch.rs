@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
 use super::layout::{CodeLayout, CodeRows, Factors, Weights, prefetch, split_row};
-use super::simd::{Simd, vectorised};
+use super::simd::vectorised;
 use crate::recycled::Recycled;
 
 /// The kernels take this many rows at a time.
@@ -90,7 +90,7 @@ impl<'a> Batch<'a> {
 
     #[inline(always)]
     pub(super) fn rows_ahead(&self) -> usize {
-        (PREFETCH_BYTES / self.shape.row_bytes()).max(4)
+        (PREFETCH_BYTES / self.shape.row_bytes()).clamp(4, 64)
     }
 
     /// Scores four rows at a time, given their fields' dot products with the weights.

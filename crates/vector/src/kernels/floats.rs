@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use super::simd::{Simd, vectorised};
+use super::simd::vectorised;
 
 /// Sums are kept in this many independent lanes, whatever the width of the registers.
 pub const LANES: usize = 16;
@@ -31,13 +31,10 @@ fn sum<A: Copy, B: Copy, T: Copy + Default + Add<Output = T>>(
 #[inline(always)]
 fn add_lanes<T: Copy + Add<Output = T>>(lanes: [T; LANES]) -> T {
     // Without this barrier the compiler narrows the caller's loop to suit the additions below.
-    let mut lanes = std::hint::black_box(lanes);
-    for half in [8, 4, 2, 1] {
-        for lane in 0..half {
-            lanes[lane] = lanes[lane] + lanes[lane + half];
-        }
-    }
-    lanes[0]
+    let lanes = std::hint::black_box(lanes);
+    let eight: [T; 8] = std::array::from_fn(|lane| lanes[lane] + lanes[lane + 8]);
+    let four: [T; 4] = std::array::from_fn(|lane| eight[lane] + eight[lane + 4]);
+    (four[0] + four[2]) + (four[1] + four[3])
 }
 
 #[inline(always)]
@@ -103,6 +100,11 @@ vectorised! {
         }
     }
 
+    /// `values *= factor`.
+    pub fn scale(values: &mut [f32], factor: f32) {
+        values.iter_mut().for_each(|value| *value *= factor);
+    }
+
     /// `sums += scale * values`.
     pub fn add_scaled(sums: &mut [f32], values: &[f32], scale: f32) {
         sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum += scale * value);
@@ -145,6 +147,11 @@ vectorised! {
             *odd = 2.0 * (rank - ROUNDER) - top;
             *code |= (rank.to_bits() << (shift & 7)) as u8;
         }
+    }
+
+    /// Sets `bit` in the `marks` of the negative `values`.
+    pub fn mark_negative(values: &[f32], bit: u16, marks: &mut [u16]) {
+        marks.iter_mut().zip(values).for_each(|(mark, &value)| *mark |= if value < 0.0 { bit } else { 0 });
     }
 
     /// Negates the values whose bits are set in `words`. Their number is a multiple of [`LANES`].

@@ -116,13 +116,22 @@ pub struct Weights<'a> {
     pub gain: f32,
 }
 
-/// Starts to load `bytes` into the processor's cache.
+/// Starts to load `value` into the processor's cache, but not what it points to.
 #[inline(always)]
-pub fn prefetch(bytes: &[u8]) {
-    for line in 0..bytes.len().div_ceil(LINE_BYTES) + 1 {
-        let at = (line * LINE_BYTES).min(bytes.len().saturating_sub(1));
-        prefetch_line(bytes.as_ptr().wrapping_add(at));
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let before = start.addr() % LINE_BYTES;
+    // An empty slice may point anywhere, and looking its page up would take long.
+    let bytes = if size_of_val(value) == 0 { 0 } else { before + size_of_val(value) };
+    for line in 0..bytes.div_ceil(LINE_BYTES) {
+        prefetch_line(start.wrapping_sub(before).wrapping_add(line * LINE_BYTES));
     }
+}
+
+/// The same for the first of `bytes` alone.
+#[inline(always)]
+pub fn prefetch_start(bytes: &[u8]) {
+    prefetch_line(bytes.as_ptr());
 }
 
 /// The same for the one line that holds `byte`.
@@ -134,6 +143,11 @@ pub(super) fn prefetch_line(byte: *const u8) {
         // SAFETY: a prefetch is only a hint, and SSE is part of the baseline.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(byte.cast()) };
     }
-    #[cfg(not(target_arch = "x86_64"))]
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch is only a hint, whatever the address.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) byte, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
     let _ = byte;
 }

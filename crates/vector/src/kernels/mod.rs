@@ -12,18 +12,24 @@ mod batch;
 mod bisection;
 pub mod floats;
 mod layout;
+#[cfg(target_arch = "aarch64")]
+mod neon;
 pub mod order;
 mod panel;
 pub mod runs;
 mod score;
 mod select;
-mod simd;
+pub mod sift;
+pub mod simd;
 #[cfg(test)]
 mod tests;
 
 pub use batch::{Batch, Gaps};
-pub use layout::{CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch};
+pub use layout::{
+    CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch, prefetch_start,
+};
 pub use panel::Panel;
-pub use select::{list_bits, list_scattered_bits, select};
+pub use select::{list_bits, select};
 #[cfg(test)]
 pub use simd::for_each_instruction_set;
+pub(crate) use simd::vectorised;

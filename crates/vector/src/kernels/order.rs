@@ -18,7 +18,21 @@ pub fn limit_of_least(keys: &[f32], count: usize) -> f32 {
     }
 }
 
+/// How many [`minima`] there are.
+pub const MINIMA: usize = 64;
+
 vectorised! {
+    /// The least of every 64th key, from each of the first 64 places on. Keys beyond the last whole 64 are left out.
+    pub fn minima(keys: &[f32]) -> [f32; MINIMA] {
+        let mut minima = [f32::INFINITY; MINIMA];
+        for keys in keys.as_chunks::<MINIMA>().0 {
+            for (least, &key) in minima.iter_mut().zip(keys) {
+                *least = if key < *least { key } else { *least };
+            }
+        }
+        minima
+    }
+
     /// How many keys are at most `limit`.
     pub fn count_within(keys: &[f32], limit: f32) -> usize {
         keys.iter().map(|&key| u32::from(key <= limit)).sum::<u32>() as usize

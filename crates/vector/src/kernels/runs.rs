@@ -6,55 +6,40 @@
 use std::ops::Range;
 
 use super::floats::LANES;
-use super::simd::{Simd, vectorised};
+use super::simd::vectorised;
 
 vectorised! {
-    /// Sets each run of `numbers` to those of the words of a bitmap that its element of `rows` spans.
-    pub fn number_words(numbers: &mut [u32], ends: &[u32], rows: &[Range<u32>]) {
-        let mut start = 0;
-        for (&end, rows) in ends.iter().zip(rows) {
-            let mut first = rows.start / 64;
-            loop {
-                let next: [u32; LANES] = std::array::from_fn(|lane| first + lane as u32);
-                numbers[start..][..LANES].copy_from_slice(&next);
-                (start, first) = (start + LANES, first + LANES as u32);
-                if start >= end as usize {
-                    break;
-                }
-            }
-            start = end as usize;
-        }
-    }
-
-    /// Sets `any` to whether a bit is set in each run of the bits of `words`, of which none is empty.
-    /// `before` is room for a number for each word.
-    pub fn any_bits(words: &[u64], ends: &[u32], before: &mut [u32], any: &mut [bool]) {
+    /// Replaces each of `ends`, which are places among the bits of `words` and not 0, by how many bits
+    /// are set before it. `before` is room for a number for each word.
+    pub fn rank_bits(words: &[u64], ends: &mut [u32], before: &mut [u32]) {
         let mut total = 0;
         for (word, before) in words.iter().zip(&mut *before) {
             *before = total;
             total += word.count_ones();
         }
-        let mut counted = 0;
-        for (&end, any) in ends.iter().zip(any) {
-            let last = (end - 1) as usize / 64;
-            let count = before[last] + (words[last] << (end.wrapping_neg() % 64)).count_ones();
-            *any = count > counted;
-            counted = count;
+        for end in ends {
+            let last = (*end - 1) as usize / 64;
+            *end = before[last] + (words[last] << (end.wrapping_neg() % 64)).count_ones();
         }
     }
 
-    /// Sets each run of `values` to its element of `fills`. The runs end at the ascending `ends`.
-    pub fn fill(values: &mut [f32], ends: &[u32], fills: &[f32]) {
+    /// Sets `values` to one `part` of an array in which each run is its element of `fills`. The runs end
+    /// at the ascending `ends`, none of which is before the part.
+    pub fn fill(values: &mut [f32], part: Range<u32>, ends: &[u32], fills: &[f32]) {
         let mut start = 0;
         for (&end, &fill) in ends.iter().zip(fills) {
+            let stop = (end.min(part.end) - part.start) as usize;
             loop {
                 values[start..][..LANES].copy_from_slice(&[fill; LANES]);
                 start += LANES;
-                if start >= end as usize {
+                if start >= stop {
                     break;
                 }
             }
-            start = end as usize;
+            if end >= part.end {
+                return;
+            }
+            start = stop;
         }
     }
 }

@@ -36,6 +36,9 @@ impl Batch<'_> {
             Simd::Portable => self.score_fours(weights, scores, |codes| {
                 codes.map(|code| portable_dot::<FIELDS>(weights.values, code))
             }),
+            // SAFETY: the processor has dot products, and `score_on` checked the lengths.
+            #[cfg(target_arch = "aarch64")]
+            Simd::Neon => unsafe { super::neon::score::<FIELDS>(self, weights, scores) },
             // SAFETY: the processor has AVX2, and `score_on` checked the lengths.
             #[cfg(target_arch = "x86_64")]
             Simd::Avx2 => unsafe { super::avx2::score::<FIELDS>(self, weights, scores) },

@@ -2,48 +2,50 @@
 
 #[cfg(target_arch = "x86_64")]
 use super::avx512;
-use super::simd::Simd;
+use super::floats::LANES;
+use super::simd::{Simd, vectorised};
 
 /// Appends `first` plus the position of each bit that is set in `words`.
 pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
-    list_bits_on(Simd::fastest(), words, (first..).step_by(64), rows, |_, _| {});
+    list_bits_on(Simd::fastest(), words, first, rows);
 }
 
-/// The same for the words of a bitmap that have these `numbers`. It sets `before` to the length that
-/// `rows` had before each word, and after the last.
-pub fn list_scattered_bits(
-    words: &[u64],
-    numbers: &[u32],
-    before: &mut [u32],
-    rows: &mut Vec<u32>,
-) {
-    let firsts = numbers.iter().map(|number| number * 64);
-    list_bits_on(Simd::fastest(), words, firsts, rows, |place, start| before[place] = start);
-    before[words.len()] = rows.len() as u32;
-}
-
-pub(super) fn list_bits_on(
-    simd: Simd,
-    words: &[u64],
-    firsts: impl Iterator<Item = u32>,
-    rows: &mut Vec<u32>,
-    mut note_start: impl FnMut(usize, u32),
-) {
+pub(super) fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec<u32>) {
+    let (start, count) = (rows.len(), count_bits(words));
+    rows.resize(start + count + LANES, 0);
     match simd {
-        // SAFETY: the processor has AVX-512, and with it POPCNT and BMI1.
+        // SAFETY: the processor has AVX-512 with VBMI2, and with it POPCNT.
         #[cfg(target_arch = "x86_64")]
-        Simd::Avx512 => unsafe { avx512::list_bits(words, firsts, rows, note_start) },
-        _ => {
-            // As much room as the wide kernel makes, so that both allocate alike.
-            rows.reserve(words.iter().map(|word| word.count_ones() as usize).sum::<usize>() + 16);
-            for (place, (mut word, first)) in words.iter().copied().zip(firsts).enumerate() {
-                note_start(place, rows.len() as u32);
-                rows.extend((0..word.count_ones()).map(|_| {
-                    let bit = word.trailing_zeros();
-                    word &= word - 1;
-                    first + bit
-                }));
+        Simd::Avx512 if std::is_x86_feature_detected!("avx512vbmi2") => unsafe {
+            avx512::list_bits(words, first, &mut rows[start..]);
+        },
+        _ => list_by_fours(words, first, &mut rows[start..]),
+    }
+    rows.truncate(start + count);
+}
+
+vectorised! {
+    /// How many bits are set.
+    pub fn count_bits(words: &[u64]) -> usize {
+        words.iter().fold(0usize, |count, word| count.wrapping_add(word.count_ones() as usize))
+    }
+
+    /// See [`list_bits`]. Four steps are usually enough for a word, so the branch is predictable.
+    pub fn list_by_fours(words: &[u64], first: u32, rows: &mut [u32]) {
+        let (mut first, mut length) = (first, 0);
+        for mut word in words.iter().copied() {
+            let end = length + word.count_ones() as usize;
+            loop {
+                for row in &mut rows[length..][..4] {
+                    *row = first.wrapping_add(word.trailing_zeros());
+                    word &= word.wrapping_sub(1);
+                }
+                length += 4;
+                if word == 0 {
+                    break;
+                }
             }
+            (first, length) = (first.wrapping_add(64), end);
         }
     }
 }

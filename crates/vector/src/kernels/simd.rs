@@ -4,13 +4,16 @@ use std::sync::LazyLock;
 
 /// An instruction set that this processor has. Only [`Simd::available`] makes one.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Simd {
+pub enum Simd {
     /// Plain loops that the compiler vectorises for the target's baseline: NEON or SSE2.
     Portable,
     #[cfg(target_arch = "x86_64")]
     Avx2,
     #[cfg(target_arch = "x86_64")]
     Avx512,
+    /// With the dot products of Armv8.2.
+    #[cfg(target_arch = "aarch64")]
+    Neon,
 }
 
 impl Simd {
@@ -28,6 +31,10 @@ impl Simd {
             if has_avx2 {
                 found.push(Self::Avx2);
             }
+        }
+        #[cfg(target_arch = "aarch64")]
+        if std::arch::is_aarch64_feature_detected!("dotprod") {
+            found.push(Self::Neon);
         }
         found.push(Self::Portable);
         found
@@ -72,25 +79,28 @@ pub fn for_each_instruction_set(mut test: impl FnMut()) {
 macro_rules! vectorised {
     ($($(#[$doc:meta])* pub fn $name:ident($($arg:ident: $type:ty),* $(,)?) $(-> $out:ty)? $body:block)*) => {$(
         $(#[$doc])*
+        #[allow(unsafe_code, reason = "it calls only what the processor has")]
         pub fn $name($($arg: $type),*) $(-> $out)? {
             #[inline(always)]
             fn portable($($arg: $type),*) $(-> $out)? $body
             #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx2,popcnt")]
+            #[target_feature(enable = "avx2,popcnt,bmi1")]
             fn avx2($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
             #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx512f,avx512bw,avx512vl,popcnt")]
+            #[target_feature(enable = "avx512f,avx512bw,avx512vl,popcnt,bmi1")]
             fn avx512($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
-            match Simd::fastest() {
-                Simd::Portable => portable($($arg),*),
+            match $crate::kernels::simd::Simd::fastest() {
+                $crate::kernels::simd::Simd::Portable => portable($($arg),*),
+                #[cfg(target_arch = "aarch64")]
+                $crate::kernels::simd::Simd::Neon => portable($($arg),*),
                 // SAFETY: the processor has AVX2.
                 #[cfg(target_arch = "x86_64")]
-                Simd::Avx2 => unsafe { avx2($($arg),*) },
+                $crate::kernels::simd::Simd::Avx2 => unsafe { avx2($($arg),*) },
                 // SAFETY: the processor has AVX-512.
                 #[cfg(target_arch = "x86_64")]
-                Simd::Avx512 => unsafe { avx512($($arg),*) },
+                $crate::kernels::simd::Simd::Avx512 => unsafe { avx512($($arg),*) },
             }
         }
     )*};
 }
-pub(super) use vectorised;
+pub(crate) use vectorised;

@@ -5,6 +5,7 @@ use zerocopy::IntoBytes;
 
 use super::layout::split_row;
 use super::select::{list_bits_on, select_on};
+use super::sift::{Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, Octet, Signs};
 use super::simd::Simd;
 use super::*;
 
@@ -128,7 +129,7 @@ fn every_instruction_set_lists_the_same_bits() {
         let expected: Vec<u32> = [7].into_iter().chain(set.map(|bit| bit + 640)).collect();
         for simd in Simd::available() {
             let mut rows = vec![7];
-            list_bits_on(simd, &words, (640..).step_by(64), &mut rows, |_, _| {});
+            list_bits_on(simd, &words, 640, &mut rows);
             assert_eq!(rows, expected, "{simd:?}");
         }
     }
@@ -138,8 +139,57 @@ fn every_instruction_set_lists_the_same_bits() {
 fn runs_of_any_length_are_filled_apart() {
     for_each_instruction_set(|| {
         let (ends, mut values) = ([1, 1, 17, 20, 60], [-9.0; 60 + floats::LANES]);
-        runs::fill(&mut values, &ends, &[5.0, 4.0, 3.0, 2.0, 1.0]);
+        runs::fill(&mut values, 0..60, &ends, &[5.0, 4.0, 3.0, 2.0, 1.0]);
         let runs = [(1, 5.0), (16, 3.0), (3, 2.0), (40, 1.0)];
         assert_eq!(values[..60], runs.map(|(length, value)| vec![value; length]).concat());
     });
+}
+
+#[test]
+fn a_part_of_some_runs_is_filled_from_its_own_start() {
+    for_each_instruction_set(|| {
+        let mut values = [-9.0; 30 + floats::LANES];
+        runs::fill(&mut values, 10..40, &[17, 20, 60, 90], &[3.0, 2.0, 1.0, 0.0]);
+        assert_eq!(values[..30], [vec![3.0; 7], vec![2.0; 3], vec![1.0; 20]].concat());
+    });
+}
+
+vectorised! {
+    pub fn sifted(signs: Signs<'_>, octets: &[Octet], limits: &[u8; LINE_BUNDLES], rows: Bits) -> Bits {
+        let mut rows = rows;
+        sift::sift_line((signs, octets), (signs, octets), limits, &mut rows);
+        rows
+    }
+}
+
+#[test]
+fn every_instruction_set_sifts_as_scalar_code_does() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let bit = |bits: &Bits, row: usize| bits.0[row / 64] >> (row % 64) & 1;
+    for depth in (1..=MAX_OCTETS).cycle().take(100) {
+        let lines = Vec::from_iter((0..3 * 256).map(|_| Bits(random.random())));
+        let octets = Vec::from_iter((0..depth).map(|_| Octet {
+            coordinates: random.random::<[u8; 8]>().map(u16::from),
+            signs: random.random::<[bool; 8]>().map(|it| u64::from(it).wrapping_neg()),
+            doublings: random.random_range(0..12u8).saturating_sub(9),
+        }));
+        let count = |row: usize| {
+            octets.iter().fold(0u8, |count, Octet { coordinates, signs, doublings }| {
+                let differs = |at: &usize| {
+                    bit(&lines[3 * usize::from(coordinates[*at])], row) != signs[*at] & 1
+                };
+                (count << doublings).wrapping_add((0..8).filter(differs).count() as u8)
+            })
+        };
+        let (rows, limits) = (Bits(random.random()), std::array::from_fn(|it| count(16 * it)));
+        for_each_instruction_set(|| {
+            let left = sifted(Signs { lines: &lines, stride: 3 }, &octets, &limits, rows);
+            for row in 0..LINE_ROWS {
+                assert_eq!(
+                    bit(&left, row),
+                    bit(&rows, row) & u64::from(count(row) <= limits[row / 16])
+                );
+            }
+        });
+    }
 }

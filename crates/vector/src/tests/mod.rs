@@ -2,7 +2,7 @@
 
 mod crowded;
 mod exactness;
-mod fixture;
+pub mod fixture;
 mod large;
 mod long;
 mod needles;

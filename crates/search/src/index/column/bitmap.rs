@@ -50,33 +50,4 @@ impl LoadedBitmap {
             done += PAGE_WORDS - skip;
         }
     }
-
-    /// The same for the words that have these `numbers`, which never descend.
-    pub fn flip_each_in(&self, mut numbers: &[u32], mut words: &mut [u64]) {
-        while let Some(&first) = numbers.first() {
-            let index = first as usize / PAGE_WORDS;
-            let length = numbers.partition_point(|&number| number as usize / PAGE_WORDS == index);
-            let page: &[u64] = self.0[index].array().expect("its size was checked");
-            for (word, &number) in words.iter_mut().zip(&numbers[..length]) {
-                *word ^= page[number as usize % PAGE_WORDS];
-            }
-            (numbers, words) = (&numbers[length..], &mut words[length..]);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn scattered_words_are_read_across_pages() {
-        let all = Vec::from_iter(0..2 * PAGE_WORDS as u64 + 10);
-        let pages = all.chunks(PAGE_WORDS).map(|page| Block::copy_of(page.as_bytes()));
-        let last = PAGE_WORDS as u32 - 1;
-        let numbers = [0, 0, last, last + 1, last + 1, 2 * last + 11];
-        let mut words = [1; 6];
-        LoadedBitmap(pages.collect()).flip_each_in(&numbers, &mut words);
-        assert_eq!(words, numbers.map(|number| u64::from(number) ^ 1));
-    }
 }

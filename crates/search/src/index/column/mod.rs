@@ -17,7 +17,7 @@ use freshet_model::{AttributeId, Document, Schema};
 pub(crate) use self::bitmap::{LoadedBitmap, StoredBitmap};
 use self::build::ColumnsBuilder;
 pub(crate) use self::stored::{Bitmaps, Column, Frequent, Step};
-use self::tail::TailColumns;
+pub(crate) use self::tail::TailColumns;
 use super::kind::{Kind, NewRows, Source};
 use crate::blocks::ensure;
 use crate::dictionary::Dictionary;

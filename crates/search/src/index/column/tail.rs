@@ -7,10 +7,12 @@ use std::ops::Range;
 
 use freshet_format::Damaged;
 use freshet_model::{AttributeId, Document, Field, Schema};
+use freshet_vector::prefetch;
 use smallvec::{SmallVec, smallvec};
+use zerocopy::IntoBytes;
 
 use crate::bitmap;
-use crate::key::{Cut, Key, Side};
+use crate::key::{Cut, Key, Keys, Side};
 use crate::postings::Postings;
 use crate::predicate::{Predicate, Test};
 
@@ -27,13 +29,17 @@ const MIN_STRIDE: usize = 32;
 const RARE_ONE_IN: usize = 16;
 /// What a column of one row takes, with its lists.
 const LEAST_COLUMN_BYTES: usize = 320;
+/// Loading all of an array this long takes about as long as one wait for memory.
+const MAX_PREFETCHED_BYTES: usize = 4 << 10;
 /// Roughly what it takes to find a key.
 const LOOKUP_NANOS: u64 = 50;
 
 /// A chunk's columns.
 pub(crate) struct TailColumns {
-    /// Ascending by field. A field that is null throughout has none.
-    columns: Vec<(Field, Column)>,
+    /// Ascending. A field that is null throughout is left out.
+    fields: SmallVec<[Field; 12]>,
+    /// One for each of those.
+    columns: Vec<Column>,
     /// The attributes that were not filterable then, and so have no column. Ascending.
     unindexed: Vec<AttributeId>,
 }
@@ -87,7 +93,9 @@ impl TailColumns {
             }
             (cells[0].0, Column::new(Postings::new(pairs), present))
         });
-        Self { columns: columns.collect(), unindexed }
+        let (fields, mut columns): (_, Vec<_>) = columns.unzip();
+        columns.shrink_to_fit();
+        Self { fields, columns, unindexed }
     }
 
     /// What they take however few rows they have. In an entry of one wide row, that is nearly all.
@@ -98,6 +106,26 @@ impl TailColumns {
     /// Whether a filter on the ascending `attributes` can be answered from these columns.
     pub fn cover(&self, attributes: &[AttributeId]) -> bool {
         self.unindexed.iter().all(|id| attributes.binary_search(id).is_err())
+    }
+
+    fn get(&self, field: Field) -> Option<&Column> {
+        self.fields.binary_search(&field).ok().map(|index| &self.columns[index])
+    }
+
+    /// Starts to load the columns that several chunks have for `field`. A test of a small chunk is mostly
+    /// a chain of waits for memory, and this takes each link for all the chunks at once.
+    pub fn prefetch<'a>(chunks: impl Iterator<Item = &'a Self> + Clone, field: Field) {
+        chunks.clone().for_each(prefetch);
+        let columns = chunks.filter_map(|columns| columns.get(field));
+        columns.clone().for_each(prefetch);
+        for Column { postings: Postings { keys, starts, rows }, .. } in columns {
+            let (keys, ends) = match keys.view() {
+                Keys::Numbers(numbers) => (numbers.as_bytes(), &[][..]),
+                Keys::Bytes { ends, bytes } => (bytes, ends),
+            };
+            let arrays = [keys, ends.as_bytes(), starts.as_bytes(), rows.as_bytes()];
+            arrays.into_iter().filter(|it| it.len() <= MAX_PREFETCHED_BYTES).for_each(prefetch);
+        }
     }
 
     /// Clears from `mask` the rows that fail `predicate`.
@@ -121,13 +149,11 @@ impl TailColumns {
             }
             Predicate::Not(inner) => self.remove(inner, otherwise, mask)?,
             Predicate::Tokens(..) | Predicate::Value(..) => otherwise(predicate, mask)?,
-            Predicate::Test(test) => {
-                match self.columns.binary_search_by_key(&test.field, |it| it.0) {
-                    Ok(index) => self.columns[index].1.refine(test, mask)?,
-                    Err(_) if test.null => {}
-                    Err(_) => mask.fill(0),
-                }
-            }
+            Predicate::Test(test) => match self.get(test.field) {
+                Some(column) => column.refine(test, mask)?,
+                None if test.null => {}
+                None => mask.fill(0),
+            },
         }
         Ok(())
     }

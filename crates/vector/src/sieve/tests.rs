@@ -1,0 +1,184 @@
+use std::sync::Arc;
+
+use freshet_format::{Block, ObjectId, ReadError};
+use freshet_model::Metric;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use zerocopy::IntoBytes;
+
+use super::limits::STEPS;
+use super::*;
+use crate::codes::RoundedQuery;
+use crate::kernels::sift::{BUNDLE_ROWS, LINE_ROWS, MAX_OCTETS};
+use crate::kernels::{CodeLayout, Width, floats, for_each_instruction_set};
+use crate::tests::fixture::*;
+use crate::{Index, Rotation, RowCounts};
+
+/// The share of rotations under which a row fails that has just the cosine of `step`, at the worst depth.
+/// The query and the row lie in the plane of two unit vectors that are `across` each other.
+fn worst_failure_rate(across: &[Vec<f32>; 2], steps: &[usize]) -> f64 {
+    const ROTATIONS: u32 = 8000;
+    let mut failures = vec![[0u32; MAX_OCTETS]; steps.len()];
+    for id in 0..ROTATIONS {
+        let [query, other] = across.clone().map(|mut point| {
+            Rotation::drawn_for(ObjectId(id.into())).apply(&mut point);
+            point
+        });
+        let sifter =
+            Sifter::new(&RoundedQuery::new(&query), CodeLayout::new(Width::Two, query.len()));
+        for (&step, failures) in steps.iter().zip(&mut failures) {
+            let (cosine, mut count) = (step as f32 / STEPS as f32, 0);
+            let row = |at: usize| cosine * query[at] + (1.0 - cosine * cosine).sqrt() * other[at];
+            for (last, octet) in sifter.octets.iter().enumerate() {
+                let differs = |at: &usize| {
+                    (row(octet.coordinates[*at].into()) < 0.0) != (octet.signs[*at] != 0)
+                };
+                count = (count << octet.doublings) + (0..8).filter(differs).count();
+                failures[last] += u32::from(count > sifter.limits.counts[last][step].into());
+            }
+        }
+    }
+    f64::from(*failures.as_flattened().iter().max().unwrap()) / f64::from(ROTATIONS)
+}
+
+#[test]
+fn a_row_on_the_edge_of_an_answer_rarely_fails_however_few_coordinates_it_uses() {
+    for (dimensions, used) in [(128, 1), (128, 2), (128, 64), (192, 1), (768, 1), (768, 384)] {
+        let unit = |start: usize| {
+            let mut vector = vec![0.0; dimensions];
+            vector[start..start + used].fill((used as f32).powf(-0.5));
+            vector
+        };
+        let rate =
+            worst_failure_rate(&[unit(0), unit(dimensions - used)], &[1, 12, 24, 36, 48, 60]);
+        // It aims at 0.0035. This is the worst of 96 samples, each of which is off by about 0.0007.
+        assert!((0.002..0.006).contains(&rate), "{rate} with {used} of {dimensions}");
+    }
+}
+
+#[test]
+fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
+    let (mut random, shape) =
+        (Xoshiro256PlusPlus::seed_from_u64(1), CodeLayout::new(Width::Two, 128));
+    for spread in [0.01, 0.5, 12.0] {
+        let mut scaled = |mut vector: Vec<f32>| {
+            let size = 10_f32.powf(random.random_range(-spread..spread));
+            floats::scale(&mut vector, if random.random_bool(0.01) { 0.0 } else { size });
+            vector
+        };
+        let pairs = noise(LINE_ROWS, 128, 1).into_iter().zip(noise(LINE_ROWS, 128, 2));
+        let rows =
+            Vec::from_iter(pairs.map(|(residual, centroid)| (scaled(residual), scaled(centroid))));
+        let mut builder = TileBuilder::new(shape, LINE_ROWS);
+        rows.iter().for_each(|(residual, centroid)| builder.push(residual, centroid));
+        let block = Block::copy_of(builder.finish().as_bytes());
+        let bounds = Tile::new(&block, 1, shape).unwrap().bounds_of(0);
+        for (row, (residual, centroid)) in rows.iter().enumerate() {
+            let square = floats::squared_error(residual, centroid, -1.0);
+            for gap in [-2.0, -1.0, -0.9, -0.1, 0.0, 0.1, 1.0, 1e3].map(|it| it * square) {
+                let truth = (f64::from(square) + f64::from(gap))
+                    / floats::wide_dot(residual, residual).sqrt();
+                let bound = f64::from(bounds(row / BUNDLE_ROWS).at(gap));
+                assert!(bound.max(0.0) <= truth.max(0.0), "{bound} for {truth}");
+            }
+        }
+    }
+}
+
+/// One segment of a tile and a part of another.
+fn sifted_topics(dimensions: usize, metric: Metric) -> Fixture {
+    let rows = TILE_ROWS as usize + 9001;
+    Fixture::new(attribute(dimensions, metric), topics(rows, dimensions, 3), &[rows])
+}
+
+#[test]
+fn it_spares_most_codes_and_holds_the_highest_recall_target() {
+    for (dimensions, metric) in [(100, Metric::EuclideanSquared), (768, Metric::Cosine)] {
+        let (fixture, queries) = (sifted_topics(dimensions, metric), topics(60, dimensions, 4));
+        let distances = Vec::from_iter(queries.iter().map(|query| fixture.distances(query)));
+        for (count, one_in) in [(1, 1), (10, 1), (10, 3), (100, 1)] {
+            let (before, filter) =
+                (RowCounts::of_this_thread(), |at: usize| at.is_multiple_of(one_in));
+            let recalls = queries
+                .iter()
+                .zip(&distances)
+                .map(|it| fixture.recall((it.0, it.1), count, false, &filter));
+            let recall = recalls.sum::<f64>() / queries.len() as f64;
+            let scored = RowCounts::of_this_thread().since(before).scored as usize / queries.len();
+            assert!(recall >= 0.99, "{recall} at top {count} of {dimensions} dimensions");
+            assert!(scored < fixture.vectors.len() / one_in / 4, "{scored} at top {count}");
+        }
+    }
+}
+
+#[test]
+fn every_instruction_set_leaves_the_same_rows() {
+    let (fixture, mut outcomes) = (sifted_topics(128, Metric::Cosine), Vec::new());
+    for_each_instruction_set(|| {
+        let before = RowCounts::of_this_thread();
+        let search = |query: &Vec<f32>| fixture.search(query, 10, false, &|_| true).unwrap().rows;
+        let answers = Vec::from_iter(topics(10, 128, 4).iter().map(search));
+        let RowCounts { signs, scored, .. } = RowCounts::of_this_thread().since(before);
+        outcomes.push((answers, signs, scored));
+    });
+    assert!(outcomes[0].1 > 0 && outcomes.iter().all(|outcome| *outcome == outcomes[0]));
+}
+
+#[test]
+fn a_tile_that_is_not_in_memory_is_done_without() {
+    let mut fixture = sifted_topics(128, Metric::Cosine);
+    let (index, query) = (&fixture.segments[0].0, fixture.vectors[0].clone());
+    for tile in &index.directory.sieve.as_ref().unwrap().tiles {
+        let mut blocks = (*fixture.blocks).clone();
+        blocks.remove(&tile.key(index.object));
+        fixture.cached = Arc::new(blocks);
+        assert!(fixture.search(&query, 10, false, &|_| true).unwrap().rounds.is_empty());
+        assert_eq!(fixture.recall((&query, &fixture.distances(&query)), 10, false, &|_| true), 1.0);
+    }
+}
+
+#[test]
+fn rows_that_cannot_be_measured_early_are_measured_once_at_the_end() {
+    let mut fixture = sifted_topics(128, Metric::Cosine);
+    let (index, mut blocks) = (&fixture.segments[0].0, (*fixture.blocks).clone());
+    index
+        .rows
+        .blocks()
+        .skip(1)
+        .step_by(2)
+        .for_each(|it| drop(blocks.remove(&it.key(index.object))));
+    fixture.cached = Arc::new(blocks);
+    let recall = |it: &Vec<f32>| fixture.recall((it, &fixture.distances(it)), 10, false, &|_| true);
+    assert!(topics(40, 128, 4).iter().map(recall).sum::<f64>() / 40.0 >= 0.99);
+}
+
+#[test]
+fn a_damaged_sieve_never_causes_a_panic() {
+    let mut fixture = sifted_topics(128, Metric::Cosine);
+    let (index, mut random) = (&fixture.segments[0].0, Xoshiro256PlusPlus::seed_from_u64(1));
+    let key = index.directory.sieve.as_ref().unwrap().tiles[0].key(index.object);
+    let (mut blocks, length) = ((*fixture.blocks).clone(), fixture.blocks[&key].len());
+    for garbage in
+        [vec![0; length], vec![255; length], (0..length).map(|_| random.random()).collect()]
+    {
+        blocks.insert(key, Block::copy_of(&garbage));
+        fixture.cached = Arc::new(blocks.clone());
+        assert_eq!(
+            fixture.search(&fixture.vectors[0], 10, false, &|_| true).unwrap().rows.len(),
+            10
+        );
+    }
+
+    let open = |change: fn(&mut SieveLayout)| {
+        let mut directory = index.directory.clone();
+        change(directory.sieve.as_mut().unwrap());
+        Index::open(index.object, index.rows.clone(), directory)
+    };
+    assert!(open(|sieve| sieve.tiles.truncate(1)).is_err());
+    assert!(open(|sieve| sieve.centroid_squares.truncate(1)).is_err());
+    fixture.segments[0].0 = open(|sieve| sieve.tiles[0].payload_bytes = 640).unwrap();
+    blocks.insert(key, Block::copy_of(&[0; 640]));
+    fixture.cached = Arc::new(blocks);
+    let found = fixture.search(&fixture.vectors[0], 10, false, &|_| true);
+    assert!(matches!(found, Err(ReadError::Damaged(_))));
+}
