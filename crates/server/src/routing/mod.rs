@@ -28,7 +28,6 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Role, Standing, View};
 use freshet_host::{Instant, planted};
 use freshet_model::Name;
-use freshet_namespace::SNAPSHOT_LOST;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -114,7 +113,10 @@ impl Router {
             {
                 return progress.give_up(error.to_string());
             }
-            let route = self.routes.get(&request.name);
+            let mut route = self.routes.get(&request.name);
+            if may_spread && route.as_ref().is_none_or(|it| it.set.followers.is_empty()) {
+                route = self.learn_from_own_follower(&request.name).or(route);
+            }
             // Only once, since a follower that could not answer has already waited for its proof.
             if let Some(route) =
                 route.as_ref().filter(|it| may_spread && !it.set.followers.is_empty())
@@ -148,6 +150,14 @@ impl Router {
             note(&self.refusals, request.tenant, &request.name, host.now());
         }
         reply
+    }
+
+    /// A node that follows `name` knows its replicas before any reply has named them.
+    fn learn_from_own_follower(&self, name: &Name) -> Option<Arc<Route>> {
+        let namespaces = &self.owner.namespaces;
+        let set = namespaces.is_ready_follower(name).then(|| namespaces.replica_set(name))??;
+        self.routes.learn(name, (*set).clone());
+        self.routes.get(name)
     }
 
     /// The node that we were `told` of, or else the `remembered` one, while that is a member. Otherwise
@@ -265,7 +275,7 @@ impl Router {
             }
             // The owner is away, and its last writes could change this query's answer.
             Outcome::Elsewhere(_) => {}
-            Outcome::Unavailable(reason) if reason == SNAPSHOT_LOST => {}
+            Outcome::SnapshotLost => {}
             Outcome::NotAReplica => self.routes.forget(&request.name, node),
             Outcome::Unavailable(_) | Outcome::Unsettled(_) => {
                 self.peers.lock().note_no_reply(node, sent, host.now());
@@ -446,7 +456,7 @@ impl Router {
     /// so long for its last requests, and announces its exit before it drops them.
     fn is_cut_short(&self, outcome: &Outcome, node: Incarnation) -> bool {
         match outcome {
-            Outcome::Unavailable(reason) => reason == SNAPSHOT_LOST,
+            Outcome::SnapshotLost => true,
             Outcome::Unsettled(_) => self.suspects.survivors().known().contains(&node),
             _ => false,
         }
