@@ -35,7 +35,9 @@ pub unsafe fn score<const FIELDS: usize>(
             }
         }
         let dots = vpaddq_s32(vpaddq_s32(sums[0], sums[1]), vpaddq_s32(sums[2], sums[3]));
-        zerocopy::transmute!(vaddq_s32(dots, vdupq_n_s32(i32::from(taken) * weights.sum)))
+        let dots = vaddq_s32(dots, vdupq_n_s32(i32::from(taken) * weights.sum));
+        // SAFETY: the register is four integers.
+        unsafe { std::mem::transmute::<int32x4_t, [i32; 4]>(dots) }
     });
 }
 
