@@ -19,6 +19,10 @@ Stored by coordinate, signs are added by carry-save adders, 512 rows at a time. 
 The sieve is stored in the segment. So the cache charges and evicts it like any block, and no query builds it. Only segments with a rotation of their own get one:
 under the fixed rotation, the prototype failed 7% of the edge rows that used two coordinates. Over 8,000 drawn rotations, the worst of 96 depths and cosines fails 0.26% to 0.44%, for dense and for sparse vectors alike. The aim is 0.35%.
 
+The first version took signs of the same residual as the codes, which is measured from the *coded* centroid. That was wrong: the coding error is a function of the rotated coordinates, so the residual was not independent of the rotation.
+In a simulation with 2-bit centroids and a radius of half the centroid's length, edge rows failed 6% of the time for a query at a cosine of 0.9 with the centroid, and 61% at 1, at the worst depth. The depths that searches really chose
+hid it: 7 of 24,000 edge rows failed, against 6 now. Signs are now measured from the uncoded centroid, and each cluster has a margin for the difference.
+
 A bound is kept for each 16 rows, and not for each row, which takes 3 bits a row for 8. A cluster's rows are sorted so that neighbours have like bounds.
 
 ## What it gives up

@@ -18,7 +18,7 @@ use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
 use crate::points::{Points, map_tasks};
 use crate::rotation::Rotation;
-use crate::sieve::{SieveLayout, TILE_ROWS, TileBuilder};
+use crate::sieve::{SieveLayout, TILE_ROWS, TileBuilder, centroid_margin};
 use crate::{home, kmeans};
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
@@ -79,6 +79,8 @@ pub struct IndexBuilder<'a> {
     centroid_codes: Codes,
     /// The centroids exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
+    /// The same before they were coded.
+    uncoded_centroids: Vec<Vec<f32>>,
     directory: Directory,
 }
 
@@ -119,7 +121,7 @@ impl<'a> IndexBuilder<'a> {
         };
         drop(points);
         let centroids = clusters.iter().map(|cluster| &cluster.centroid).chain(&centres);
-        let (mut centroid_codes, decoded) = encode_centroids(&directory, centroids);
+        let (mut centroid_codes, points) = encode_centroids(&directory, centroids);
 
         // The centroids are final now, so each row can go where its own search will look.
         let homes = home::gather(&directory, &centroid_codes, &clusters, vectors);
@@ -127,7 +129,10 @@ impl<'a> IndexBuilder<'a> {
         directory.groups.keep(&kept);
         centroid_codes.keep(&kept);
         let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
-        for (mut rows, centroid) in homes.into_iter().zip(decoded).filter(|it| !it.0.is_empty()) {
+        let mut uncoded_centroids = Vec::new();
+        for (mut rows, [uncoded, centroid]) in
+            homes.into_iter().zip(points).filter(|it| !it.0.is_empty())
+        {
             // Up and down in turn, so that neighbours are alike where two clusters meet too.
             rows.sort_unstable_by_key(|&(row, ratio)| (ratio.to_bits(), row));
             if centroids.len() % 2 == 1 {
@@ -136,8 +141,16 @@ impl<'a> IndexBuilder<'a> {
             order.extend(rows.into_iter().map(|(row, _)| row));
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
+            uncoded_centroids.push(uncoded);
         }
-        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, directory }
+        Self {
+            vectors: vectors.to_vec(),
+            order,
+            centroid_codes,
+            centroids,
+            uncoded_centroids,
+            directory,
+        }
     }
 
     /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
@@ -204,14 +217,32 @@ impl<'a> IndexBuilder<'a> {
         let rows = self.directory.rows();
         let starts = (0..rows).step_by(TILE_ROWS as usize);
         let ranges = starts.map(|start| start..rows.min(start.saturating_add(TILE_ROWS)));
-        let tiles = self.in_blocks(ranges, Self::encode_tile).map(|it| writer.push(it.as_bytes()));
-        self.directory.sieve = Some(SieveLayout { tiles: tiles.collect(), centroid_squares });
+        let (mut tiles, mut radii) = (Vec::new(), Vec::with_capacity(rows as usize));
+        for (tile, lengths) in self.in_blocks(ranges, Self::encode_tile) {
+            tiles.push(writer.push(tile.as_bytes()));
+            radii.extend(lengths);
+        }
+        let margin = |(cluster, ends): (usize, &[u32])| {
+            let radii = radii[ends[0] as usize..ends[1] as usize].iter().copied();
+            let least_radius = radii.fold(f32::INFINITY, f32::min);
+            centroid_margin(
+                &self.uncoded_centroids[cluster],
+                &self.centroids[cluster],
+                least_radius,
+            )
+        };
+        let centroid_margins = self.directory.starts.windows(2).enumerate().map(margin).collect();
+        self.directory.sieve = Some(SieveLayout { tiles, centroid_squares, centroid_margins });
     }
 
-    fn encode_tile(&self, rows: Range<u32>) -> Vec<Bits> {
+    /// The tile of `rows`, and how far each row is from its uncoded centroid.
+    fn encode_tile(&self, rows: Range<u32>) -> (Vec<Bits>, Vec<f32>) {
         let mut tile = TileBuilder::new(self.directory.code_shape(), rows.len());
-        self.for_each_residual(rows, |residual, centroid, _| tile.push(residual, centroid));
-        tile.finish()
+        let mut radii = Vec::with_capacity(rows.len());
+        self.for_each_residual(rows, &self.uncoded_centroids, |residual, centroid, _| {
+            radii.push(tile.push(residual, centroid));
+        });
+        (tile.finish(), radii)
     }
 
     fn codes_in_front(&self) -> bool {
@@ -270,7 +301,7 @@ impl<'a> IndexBuilder<'a> {
     fn encode(&self, rows: Range<u32>) -> (Codes, Vec<f32>) {
         let mut radii = Vec::with_capacity(rows.len());
         let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
-        self.for_each_residual(rows, |residual, centroid, extra_distance| {
+        self.for_each_residual(rows, &self.centroids, |residual, centroid, extra_distance| {
             codes.push(residual, |squared_length, scale, odd| {
                 radii.push(squared_length.sqrt());
                 squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
@@ -281,7 +312,12 @@ impl<'a> IndexBuilder<'a> {
 
     /// Visits each of `rows` with its residual, its centroid, and what is [added](Frame::place) to its
     /// distances.
-    fn for_each_residual(&self, rows: Range<u32>, mut visit: impl FnMut(&[f32], &[f32], f32)) {
+    fn for_each_residual(
+        &self,
+        rows: Range<u32>,
+        centroids: &[Vec<f32>],
+        mut visit: impl FnMut(&[f32], &[f32], f32),
+    ) {
         let Directory { frame, starts, .. } = &self.directory;
         let mut point = vec![0.0; self.directory.code_shape().dimensions()];
         let mut cluster = starts.partition_point(|&start| start <= rows.start) - 1;
@@ -290,7 +326,7 @@ impl<'a> IndexBuilder<'a> {
                 super::kernels::prefetch(self.vector(row + 2).as_bytes());
             }
             cluster += usize::from(row == starts[cluster + 1]);
-            let centroid = &self.centroids[cluster];
+            let centroid = &centroids[cluster];
             let extra_distance = frame.place(self.vector(row), &mut point);
             self.directory.rotation.apply(&mut point);
             floats::add_scaled(&mut point, centroid, -1.0);
@@ -299,12 +335,12 @@ impl<'a> IndexBuilder<'a> {
     }
 }
 
-/// The codes of the rotated `centroids`, and the points that those stand for. Each centroid is
-/// replaced by that point, so that coding it adds no error to any row.
+/// The codes of the rotated `centroids`, and each one beside the point that its code stands for. Rows are
+/// coded relative to that point, so that coding a centroid adds no error to theirs.
 fn encode_centroids<'c>(
     directory: &Directory,
     centroids: impl Iterator<Item = &'c Vec<f32>>,
-) -> (Codes, Vec<Vec<f32>>) {
+) -> (Codes, Vec<[Vec<f32>; 2]>) {
     let shape = directory.centroid_shape();
     let mut codes = Codes::with_capacity(shape, centroids.size_hint().0);
     let decode = |centroid: &Vec<f32>| {
@@ -315,7 +351,7 @@ fn encode_centroids<'c>(
             floats::add_scaled(&mut decoded, odd, scale);
             floats::dot(&decoded, &decoded)
         });
-        decoded
+        [rotated, decoded]
     };
     let decoded = centroids.map(decode).collect();
     (codes, decoded)

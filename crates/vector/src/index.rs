@@ -201,7 +201,7 @@ impl Index {
             && directory.mapping.as_ref().is_none_or(|pages| pages.fit(rows.rows()))
             && starts.is_sorted_by(|left, right| left < right)
             && directory.sieve.as_ref().is_none_or(|it| {
-                it.centroid_squares.len() == starts.len() - 1
+                [it.centroid_squares.len(), it.centroid_margins.len()] == [starts.len() - 1; 2]
                     && it.tiles.len() == rows.rows().div_ceil(TILE_ROWS) as usize
             })
             && directory.groups.is_sound(starts.len() - 1)

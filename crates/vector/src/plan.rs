@@ -10,7 +10,6 @@
 use std::ops::Range;
 
 use freshet_format::{ReadError, Round};
-use zerocopy::IntoBytes;
 
 use crate::home::Start;
 use crate::kernels::{list_bits, prefetch};
@@ -125,7 +124,7 @@ impl Plan {
         let most = MAX_LISTED_MATCHES.max(MAX_LISTED_PER_CLUSTER * clusters);
         self.listed.clear();
         self.measured.clear();
-        prefetch(target.index.directory.starts.as_bytes());
+        prefetch(&target.index.directory.starts[..]);
         if target.matches <= most {
             target.list_all(&mut self.listed)?;
             if self.listed.len() <= LIST_LEEWAY * most {

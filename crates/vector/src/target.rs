@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
-use zerocopy::IntoBytes;
 
 use crate::candidates::{Candidates, list_range};
 use crate::codes::RoundedQuery;
@@ -47,7 +46,7 @@ impl<'a> Target<'a> {
         best: &TopK,
         reader: &'a Reader,
     ) -> Self {
-        prefetch(index.directory.frame.center.as_bytes());
+        prefetch(&index.directory.frame.center[..]);
         let mut query = RoundedQuery::default();
         let mut point = Recycled::<f32>::default();
         point.resize(index.directory.code_shape().dimensions(), 0.0);

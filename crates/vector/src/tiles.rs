@@ -120,11 +120,11 @@ impl<'v, 'a> Visit<'v, 'a> {
         let rows = tile * TILE_ROWS..directory.rows().min((tile + 1).saturating_mul(TILE_ROWS));
         let first = directory.starts.partition_point(|&start| start <= rows.start) - 1;
         let clusters = first..directory.starts.partition_point(|&start| start < rows.end);
-        prefetch(directory.outer_radii[clusters.clone()].as_bytes());
-        directory
-            .sieve
-            .iter()
-            .for_each(|it| prefetch(it.centroid_squares[clusters.clone()].as_bytes()));
+        prefetch(&directory.outer_radii[clusters.clone()]);
+        if let Some(sieve) = &directory.sieve {
+            prefetch(&sieve.centroid_squares[clusters.clone()]);
+            prefetch(&sieve.centroid_margins[clusters.clone()]);
+        }
         let radius = radius + target.query.error + NEGLIGIBLE_LENGTH;
         Self { target, rows, distances: &distances[clusters.clone()], clusters, radius }
     }
@@ -162,8 +162,12 @@ impl<'v, 'a> Visit<'v, 'a> {
         let tile = Tile::new(&block, lines.len(), directory.code_shape())?;
         tile.prefetch_bounds(0);
         let mut gaps = [f32::INFINITY; TILE_BUNDLES + LANES];
-        let squares = &layout.centroid_squares[self.clusters.clone()];
-        for ((span, &distance), square) in self.spans().zip(self.distances).zip(squares) {
+        let length = self.target.query.squared_length.sqrt();
+        for ((span, &distance), cluster) in
+            self.spans().zip(self.distances).zip(self.clusters.clone())
+        {
+            let square =
+                layout.centroid_squares[cluster] + 2.0 * length * layout.centroid_margins[cluster];
             let gap = self.lowered(distance) - square - self.radius * self.radius;
             // A bundle that several clusters share takes the least of their gaps.
             let first = span.start / BUNDLE_ROWS;

@@ -26,6 +26,7 @@ impl Meter {
         let mut totals = std::mem::take(&mut *self.0.lock());
         totals.insert("allocations", allocated.count_total);
         totals.insert("allocated_bytes", allocated.bytes_total);
+        totals.insert("signs_read", rows.signs - rows_before.signs);
         totals.insert("rows_scored", rows.scored - rows_before.scored);
         totals.insert("rows_reranked", rows.reranked - rows_before.reranked);
         let totals = totals.into_iter().filter(|(_, total)| *total > 0);

@@ -6,15 +6,29 @@
 //! mean, variance and skew of the count. Nothing in them depends on the data.
 
 use crate::kernels::sift::{MAX_OCTETS, OCTET};
-use crate::kernels::vectorised;
+use crate::kernels::{floats, vectorised};
 
 /// A count may be this many standard deviations above its mean. That fails about 1 in 290 of the rows
 /// that only just belong in an answer, and far fewer of the others.
 const DEVIATIONS: f32 = 2.7;
 /// Cosines from 0 to 1 are rounded down to this many *steps*.
 pub const STEPS: usize = 64;
+/// No row is tested for a greater cosine than this. Up to there, the cosine that a count points to has
+/// at least this deviation, at any depth.
+pub const LAST_STEP: u8 = 56;
+const LEAST_SPREAD: f32 = 0.03;
 /// The usual spread of the cosines of the rows that are not near. It steers only the time.
 const USUAL_SPREAD: f32 = 0.09;
+
+/// How much further along a query's direction an `uncoded` centroid is taken to lie than its `coded` one.
+///
+/// A search knows only the coded centroid. The difference points in a random direction, and is independent
+/// of a row's signs. So their variances add, and beside a long residual it hardly counts.
+pub fn centroid_margin(uncoded: &[f32], coded: &[f32], least_radius: f32) -> f32 {
+    let variance = floats::squared_error(uncoded, coded, 1.0) / coded.len() as f32;
+    let spread = LEAST_SPREAD * least_radius;
+    DEVIATIONS * ((spread * spread + variance).sqrt() - spread)
+}
 
 /// What the limits need to know of an octet of the query's coordinates.
 #[derive(Clone, Copy, Default)]

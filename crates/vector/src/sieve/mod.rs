@@ -9,6 +9,9 @@
 //! after a random rotation depends on their cosine alone. So a row with too many fails, and the chance
 //! of failing wrongly comes from the segment's own [rotation](crate::rotation), whatever the data.
 //!
+//! That needs `r` to be fixed before the rotation is drawn. So it is measured from the centroid itself,
+//! and not from the centroid's code, whose errors follow the rotated coordinates.
+//!
 //! Signs are stored by coordinate, as a column store would. A search reads only the coordinates in which
 //! its query is largest. Of 128, the largest 32 tell about as much as 90 that were fixed beforehand.
 //!
@@ -20,5 +23,6 @@ mod sifter;
 mod tests;
 mod tile;
 
+pub use limits::centroid_margin;
 pub use sifter::{Sifter, is_worth_sifting};
 pub use tile::{Bounds, SieveLayout, TILE_ROWS, Tile, TileBuilder};

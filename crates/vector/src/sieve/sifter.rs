@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use super::limits::{Limits, STEPS, Strength, floor_within, limits_for};
+use super::limits::{LAST_STEP, Limits, STEPS, Strength, floor_within, limits_for};
 use super::tile::{MAX_SIGN_PLANES, Tile, sign_planes};
 use crate::codes::{NEGLIGIBLE_LENGTH, RoundedQuery};
 use crate::kernels::sift::{Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, OCTET, Octet, sift_line};
@@ -105,7 +105,7 @@ impl Sifter {
         let (bounds, mut steps) = (tile.bounds_of(line), [0u16; LINE_BUNDLES]);
         for (bundle, step) in steps.iter_mut().enumerate() {
             let needed = self.gain * bounds(bundle).at(gaps[bundle]);
-            *step = floor_within(if needed > 0.0 { needed } else { 0.0 }, STEPS as u8 - 1).into();
+            *step = floor_within(if needed > 0.0 { needed } else { 0.0 }, LAST_STEP).into();
         }
         let (steps, mut sum, mut occupied) = (std::hint::black_box(&steps), 0u16, 0u16);
         for (bundle, &rows) in rows.bundles().iter().enumerate() {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use freshet_format::{Block, ObjectId, ReadError};
-use freshet_model::Metric;
+use freshet_format::{Block, ObjectId, ReadError, Reader};
+use freshet_model::{Metric, Vector};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use zerocopy::IntoBytes;
@@ -11,7 +11,10 @@ use super::*;
 use crate::codes::RoundedQuery;
 use crate::kernels::sift::{BUNDLE_ROWS, LINE_ROWS, MAX_OCTETS};
 use crate::kernels::{CodeLayout, Width, floats, for_each_instruction_set};
+use crate::target::Target;
 use crate::tests::fixture::*;
+use crate::tiles::{Listed, STRIP_WORDS};
+use crate::top_k::TopK;
 use crate::{Index, Rotation, RowCounts};
 
 /// The share of rotations under which a row fails that has just the cosine of `step`, at the worst depth.
@@ -56,6 +59,43 @@ fn a_row_on_the_edge_of_an_answer_rarely_fails_however_few_coordinates_it_uses()
     }
 }
 
+/// How many rows the sieve fails, when each in turn is exactly on the edge of an answer. Rows lie around
+/// subjects by `spread`, and each query is so far on the way from a subject to its row.
+fn failures_on_the_edge(dimensions: usize, spread: f32, way: f32, trials: usize) -> usize {
+    const ROWS: usize = 20_000;
+    let (subjects, own) = (noise(ROWS / 80, dimensions, 1), noise(ROWS, dimensions, 2));
+    let point = |number: usize, share: f32| {
+        let mut point = subjects[number % subjects.len()].clone();
+        floats::add_scaled(&mut point, &own[number], share * spread);
+        point
+    };
+    let vectors = (0..ROWS).map(|number| point(number, 1.0)).collect();
+    let fixture = Fixture::new(attribute(dimensions, Metric::Cosine), vectors, &[ROWS]);
+    let ((index, numbers), reader) = (&fixture.segments[0], Reader::new(fixture.blocks.clone()));
+    let fails = |&row: &usize| {
+        let mut best = TopK::new(Metric::Cosine, Vector(point(numbers[row], way).into()), 1);
+        best.offer(crate::Part::Segment(0), 0, &fixture.vectors[numbers[row]]).unwrap();
+        let target = Target::new(0, index, &Everything(ROWS as u32), &best, &reader);
+        let (mut distances, mut listed) = (Vec::new(), Listed::default());
+        target.measure(&Vec::from_iter(0..index.directory.clusters()), &mut distances).unwrap();
+        listed
+            .add_strip(&target, (row / 64 / STRIP_WORDS) as u32, &distances, best.radius())
+            .unwrap();
+        !listed.rows.contains(&(row as u32))
+    };
+    (0..ROWS).step_by(ROWS / trials).filter(fails).count()
+}
+
+#[test]
+fn a_row_on_the_edge_rarely_fails_however_tight_its_cluster_and_near_the_query() {
+    for (dimensions, spread, way) in [(768, 0.56, 0.6), (128, 0.35, 1.5), (128, 0.02, 50.0)] {
+        let before = RowCounts::of_this_thread();
+        let failures = failures_on_the_edge(dimensions, spread, way, 4000);
+        assert!(RowCounts::of_this_thread().since(before).signs > 0);
+        assert!(failures <= 20, "{failures} at {dimensions} dimensions, {spread} and {way}");
+    }
+}
+
 #[test]
 fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
     let (mut random, shape) =
@@ -70,7 +110,7 @@ fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
         let rows =
             Vec::from_iter(pairs.map(|(residual, centroid)| (scaled(residual), scaled(centroid))));
         let mut builder = TileBuilder::new(shape, LINE_ROWS);
-        rows.iter().for_each(|(residual, centroid)| builder.push(residual, centroid));
+        rows.iter().for_each(|(residual, centroid)| _ = builder.push(residual, centroid));
         let block = Block::copy_of(builder.finish().as_bytes());
         let bounds = Tile::new(&block, 1, shape).unwrap().bounds_of(0);
         for (row, (residual, centroid)) in rows.iter().enumerate() {

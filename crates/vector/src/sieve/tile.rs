@@ -25,8 +25,9 @@ const LENGTH_ROUNDING: f32 = 1e-4;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SieveLayout {
     pub tiles: Vec<BlockRef>,
-    /// The squared length of each cluster's centroid.
+    /// The squared length of each cluster's centroid, as it is coded, and its [margin](super::centroid_margin).
     pub centroid_squares: Vec<f32>,
+    pub centroid_margins: Vec<f32>,
 }
 
 /// How many coordinates have planes, beside codes of this `shape`.
@@ -140,15 +141,17 @@ impl TileBuilder {
         Self { block, lines, rows: 0, bounds: Bounds::OF_NO_ROW, signs }
     }
 
-    /// Appends the row `centroid + residual`.
-    pub fn push(&mut self, residual: &[f32], centroid: &[f32]) {
+    /// Appends the row `centroid + residual`, and returns the length of the residual.
+    pub fn push(&mut self, residual: &[f32], centroid: &[f32]) -> f32 {
         let square = floats::squared_error(residual, centroid, -1.0);
-        self.bounds.include(square, floats::dot(residual, residual).sqrt());
+        let radius = floats::dot(residual, residual).sqrt();
+        self.bounds.include(square, radius);
         floats::mark_negative(residual, 1 << (self.rows % BUNDLE_ROWS), &mut self.signs);
         self.rows += 1;
         if self.rows.is_multiple_of(BUNDLE_ROWS) {
             self.end_bundle();
         }
+        radius
     }
 
     fn end_bundle(&mut self) {

@@ -56,7 +56,7 @@ pub fn distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
 pub struct Matches(Vec<bool>, Cell<usize>);
 
 /// All of so many rows.
-struct Everything(u32);
+pub struct Everything(pub u32);
 
 impl Candidates for Everything {
     fn estimate(&self) -> u32 {
