@@ -8,7 +8,6 @@ use freshet_namespace::Settings;
 use freshet_server::IndexerNode;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 
-use super::sponsors::SponsorArguments;
 use super::{Member, MemberArguments};
 use crate::{process, units};
 
@@ -55,8 +54,7 @@ impl IndexerArguments {
             .prepare(Role::Indexer, WEIGHT, memory_bytes, NetworkThreads::start(2)?)
             .await?;
         // It takes no sponsors, but is one, and gives and leaves evidence.
-        let config =
-            ClusterConfig { sponsors: SponsorArguments::default().settings(None), ..config };
+        let config = ClusterConfig { sponsors: self.member.sponsors.settings(None), ..config };
         let transport = Arc::new(Peers::new(host.clone(), threads));
         Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))
     }

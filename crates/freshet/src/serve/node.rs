@@ -13,7 +13,6 @@ use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
 
 use super::budget::{Budget, check_size, default_cache_bytes};
-use super::sponsors::SponsorArguments;
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
 
@@ -25,8 +24,6 @@ const CORES_FOR_A_TASK_THREAD: usize = 4;
 pub struct NodeArguments {
     #[command(flatten)]
     member: MemberArguments,
-    #[command(flatten)]
-    sponsors: SponsorArguments,
     /// A folder for the disk cache, which may be lost at any time. Without it, only memory is used.
     // The disk serves data that does not fit in memory: with memory for a tenth of it, a query's
     // p50 was 1.8 ms, before queries waited for the roster. The gain over having no disk was not
@@ -157,8 +154,8 @@ impl NodeArguments {
             max_body_bytes: self.max_body,
             requires_idempotency_key: self.require_idempotency_key,
         };
-        self.sponsors.advise(config.lease);
-        let sponsors = self.sponsors.settings(self.cache_dir.as_deref());
+        self.member.sponsors.advise(config.lease);
+        let sponsors = self.member.sponsors.settings(self.cache_dir.as_deref());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };

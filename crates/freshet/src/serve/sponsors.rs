@@ -14,10 +14,10 @@ const USUAL_SPONSORS: u8 = 3;
 /// Each further one is one more whose word a takeover needs.
 const MAX_SPONSORS: i64 = 5;
 
-#[derive(Default, clap::Args)]
+#[derive(clap::Args)]
 pub(super) struct SponsorArguments {
-    /// Promise that this node starts only when every earlier process of its name has ended, as under
-    /// systemd or in a StatefulSet. It then takes sponsors.
+    /// Promise that this process starts only when every earlier one of its name has ended, as under
+    /// systemd or in a StatefulSet. A node then takes sponsors.
     // Sponsors spare each warm query a round trip to the bucket. It is off because only the operator
     // can make the promise, and without one a cluster that loses most of its machines would wait for
     // `freshet fence`. Turn it on wherever names are stable. See journal/evidence.md.
@@ -25,13 +25,13 @@ pub(super) struct SponsorArguments {
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     exclusive_name: bool,
     /// Take a lost process for dead this long after its eviction, and at least 4s. Safe unless a node
-    /// and two of its sponsors are frozen with their clocks. This node then takes sponsors.
+    /// and two of its sponsors are frozen with their clocks. A node then takes sponsors.
     // With it a cluster recovers from any loss with no operator. It is off because it trusts clocks.
     // Turn it on where lost machines never return, as in an autoscaling group. See journal/evidence.md.
     #[arg(long, env = "FRESHET_PRESUME_DEAD_AFTER", value_name = "DURATION")]
     #[arg(value_parser = units::lease)]
     presume_dead_after: Option<Duration>,
-    /// How many other processes this node asks whether it has been replaced. With 0 and no lease, each
+    /// How many other processes a node asks whether it has been replaced. With 0 and no lease, each
     /// query waits for the bucket [default: 3 under --exclusive-name or --presume-dead-after, else 0].
     #[arg(long, env = "FRESHET_SPONSORS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(..=MAX_SPONSORS))]
