@@ -35,6 +35,9 @@ pub struct Arguments {
     /// The nodes' lease. With 0, pauses stop clocks too [default: 0 or 1000, at random]
     #[arg(long, value_name = "MS")]
     lease: Option<u64>,
+    /// How many sponsors each node takes. Unless it is 0, the lease then defaults to 0
+    #[arg(long, env = "FRESHET_SPONSORS", default_value_t = 0)]
+    sponsors: usize,
     /// How many nodes to start
     #[arg(long, default_value_t = 4)]
     nodes: usize,
@@ -53,8 +56,9 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<PathBuf> {
     let mut setup = Setup::new(Vec::new(), LATE_WINDOW_MS);
     let data = arguments.data.join(&setup.run);
-    let lease_ms = arguments.lease.unwrap_or_else(|| if rand::random() { 0 } else { 1000 });
-    println!("the lease is {lease_ms} ms");
+    let any_lease = || if arguments.sponsors > 0 || rand::random() { 0 } else { 1000 };
+    let lease_ms = arguments.lease.unwrap_or_else(any_lease);
+    println!("the lease is {lease_ms} ms, and nodes ask for {} sponsors", arguments.sponsors);
     let options = options(&arguments, lease_ms, data.clone())?;
     let clocks = (lease_ms == 0).then(|| Clocks::build(&data.join("clocks"), &options.binary));
     let clocks =
@@ -101,6 +105,7 @@ fn options(arguments: &Arguments, lease_ms: u64, data: PathBuf) -> Result<Option
         nodes: arguments.nodes,
         indexers: arguments.indexers,
         latency: Latency::REFERENCE,
+        environment: vec![("FRESHET_SPONSORS".into(), arguments.sponsors.to_string())],
         node_flags: words(&format!("{NODE_FLAGS} --backlog-limit {BACKLOG_LIMIT} {lease}")),
         indexer_flags: words(&format!("{INDEXER_FLAGS} {lease}")),
         ..Options::new(arguments.freshet.clone().map_or_else(build_freshet, Ok)?, data)

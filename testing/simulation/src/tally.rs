@@ -16,6 +16,7 @@ const MARKS: &[&str] = &[
     "ends presumed",
     "ends shown by evidence",
     "fences by an operator",
+    "owners marooned at a change of sponsors",
     "owners frozen with sponsors",
     "freshet_sponsor_calls_total",
     "follow-ups true",

@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Strike;
-use crate::world::{Cut, Place, ms};
+use crate::world::{Cut, Passage, Phase, Place, Step, ms};
 
 /// Every other fault has ended by then, and the vanished have been evicted.
 const OPERATORS_PATIENCE: Duration = ms(120_000);
+const MAX_WAIT_FOR_SWAP: Duration = ms(8_000);
 /// A process stays fit to answer for this long after its last read of the roster, by its own clock.
 const FIT_FOR: Duration = ms(1_000);
 
@@ -20,15 +21,48 @@ impl Strike {
     /// The owner and some of its sponsors lose the bucket, and are frozen while the others try to replace
     /// it. They wake still cut off, believing that no time has passed, and clients ask them at once.
     pub(super) async fn maroon(&self) {
-        let (world, dice) = (self.world(), &self.world().dice);
         let group = self.with_some_sponsors();
-        let cuts = self.cut_off(&group);
+        match group.get(1).filter(|_| self.world().dice.chance(0.4)) {
+            Some(&leaver) => {
+                tokio::join!(biased; self.maroon_while_replacing(leaver), self.stop(leaver));
+            }
+            None => self.maroon_now(&group, ()).await,
+        }
+    }
+
+    /// Strikes just before or after the swap that takes a stopping sponsor out of the owner's record.
+    async fn maroon_while_replacing(&self, leaver: usize) {
+        let (world, owner) = (self.world(), self.victim);
+        let phase = world.dice.pick(&[Phase::Before, Phase::After, Phase::After]);
+        let is_swap = move |it: &Passage| {
+            it.step == Step::RosterSwap
+                && (it.sender == owner || it.sender == leaver && phase == Phase::After)
+        };
+        let is_named = || world.sponsors_of(owner).is_some_and(|it| it.0.contains(&leaver));
+        let catch = async {
+            loop {
+                let caught = world.trap(phase, is_swap).await;
+                if phase == Phase::Before || !is_named() {
+                    return caught;
+                }
+            }
+        };
+        if let Ok(caught) = timeout(MAX_WAIT_FOR_SWAP, catch).await {
+            metrics::counter!("owners marooned at a change of sponsors").increment(1);
+            self.maroon_now(&self.with_all_that_no_fence_needs(), caught).await;
+        }
+    }
+
+    /// What is `held` back stays so for as long as the group is cut off.
+    async fn maroon_now(&self, group: &[usize], held: impl Sized) {
+        let (world, dice) = (self.world(), &self.world().dice);
+        let cuts = (self.cut_off(group), held);
         self.evict_victim();
         group[1..].iter().filter(|_| dice.chance(0.3)).for_each(|it| world.evict(*it));
         self.probed(async {
             // Meanwhile a claimant may get the word of a sponsor that it still reaches.
             sleep(dice.pick(&[Duration::ZERO, dice.millis(0..=600)])).await;
-            self.freeze_and_ask(&group).await;
+            self.freeze_and_ask(group).await;
             // Not after the probe, which may be waiting for them to return.
             drop(cuts);
         })
@@ -72,12 +106,27 @@ impl Strike {
 
     /// The victim, and then a quorum of its sponsors, or one more or fewer.
     fn with_some_sponsors(&self) -> Vec<usize> {
-        let (dice, nodes) = (&self.world().dice, self.fleet.node_addresses());
-        let (mut sponsors, quorum) = self.world().sponsors_of(self.victim).unwrap_or_default();
-        // Indexers come first, so that a node is left to take over.
-        sponsors.sort_by_cached_key(|it| (nodes.contains(it), dice.bits()));
+        let (dice, (mut sponsors, quorum)) = (&self.world().dice, self.sponsors());
         sponsors.truncate(dice.pick(&[quorum.saturating_sub(1), quorum, quorum, quorum + 1]));
         [vec![self.victim], sponsors].concat()
+    }
+
+    /// The victim, and every process but the fewest sponsors that can fence it. So it has beside it any
+    /// process that it wrongly counts.
+    fn with_all_that_no_fence_needs(&self) -> Vec<usize> {
+        let (sponsors, quorum) = self.sponsors();
+        let outside = sponsors.get(quorum.saturating_sub(1)..).unwrap_or_default();
+        let others =
+            self.fleet.addresses().filter(|it| *it != self.victim && !outside.contains(it));
+        [self.victim].into_iter().chain(others).collect()
+    }
+
+    /// The victim's, and its quorum. Indexers come first, so that a node is left to take over.
+    fn sponsors(&self) -> (Vec<usize>, usize) {
+        let (dice, nodes) = (&self.world().dice, self.fleet.node_addresses());
+        let (mut sponsors, quorum) = self.world().sponsors_of(self.victim).unwrap_or_default();
+        sponsors.sort_by_cached_key(|it| (nodes.contains(it), dice.bits()));
+        (sponsors, quorum)
     }
 
     /// None of `group` reaches the bucket. Its first, and most of the rest, reach only one another.

@@ -146,7 +146,7 @@ impl Plan {
         Self { other_setups, ..plan }
     }
 
-    fn has_sponsors(&self) -> bool {
+    pub(crate) fn has_sponsors(&self) -> bool {
         self.sponsors > 0 && self.lease.is_zero()
     }
 

@@ -50,7 +50,12 @@ impl Fates {
 
 impl Evidence for Fates {
     fn has_ended(&self, process: &Missing) -> bool {
-        let has_ended = self.of(&process.member) == Some(Fate::Ended);
+        let has_ended = match self.of(&process.member) {
+            Some(Fate::Ended) => true,
+            Some(Fate::Vanished) => false,
+            // As under `--exclusive-name`. A test may start on the objects that another world left.
+            Some(Fate::Runs) | None => process.is_earlier_namesake,
+        };
         metrics::counter!("ends shown by evidence").increment(has_ended.into());
         has_ended
     }

@@ -12,6 +12,7 @@ mod crowding;
 mod cut_links;
 mod damage;
 mod deadly_requests;
+mod fencing;
 mod followers;
 mod given_up;
 mod health;
@@ -59,6 +60,7 @@ fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
             adjust(&mut plan);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
+            client.fleet.await_sponsors().await;
             story(&client).await;
             client.fleet.replace_all().await;
             client.perform(NAME, READ).await;
