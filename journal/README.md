@@ -18,6 +18,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Settling conditional writes](settled-outcomes.md)
 - [Fencing](fencing.md)
 - [Freshness: one roster read vouches for a whole node](freshness.md)
+- [Evidence that a lost node has ended](evidence.md)
 - [Failure detection and roster changes](failure-detection.md)
 - [Handover, failover and outages under load](handover.md)
 - [Replica and owner](roles.md)
