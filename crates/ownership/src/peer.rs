@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Service, Standing};
+use freshet_cluster::{Incarnation, Rpc, Service, Standing};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
 use freshet_namespace::{
@@ -93,6 +93,10 @@ impl Stored for Message {
     const MAGIC: [u8; 4] = *b"FRNM";
 }
 
+impl Rpc for Message {
+    const SERVICE: Service = Service::Namespace;
+}
+
 impl Stored for Reply {
     const MAGIC: [u8; 4] = *b"FRNR";
 }
@@ -125,20 +129,20 @@ pub(crate) async fn ask(
     node: Incarnation,
     message: Message,
 ) -> Result<Reply, Error> {
-    let body = envelope::encode(&message);
-    let reply = match message {
+    let way = match message {
         // Only the owner can answer these. For the others, another node or the bucket will do.
         Message::Describe { .. } | Message::Hold(..) | Message::Visit(..) => {
-            context.cluster.call_by_any_way(node, Service::Namespace, body).await
+            context.cluster.way_to(node)
         }
-        _ => context.cluster.call(node, Service::Namespace, body).await,
+        _ => node.into(),
     };
+    let reply = context.cluster.ask(way, message).await;
     // Clients are not told the transport's reasons, which name addresses inside the cluster.
     let reply = reply.map_err(|error| {
         tracing::debug!(%error, "a call to another node failed");
         unavailable("another node cannot be reached")
     })?;
-    match envelope::decode(&reply).map_err(unavailable)? {
+    match reply {
         Reply::Failed(reason) => Err(unavailable(reason)),
         reply => Ok(reply),
     }

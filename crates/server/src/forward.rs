@@ -1,27 +1,18 @@
 //! What routers and owners say to each other: a few encoded fields, then a body left as it is.
-//!
-//! A message is `length of the fields (4) | fields | body`. The fields are in the same
-//! [`encoding`] as stored objects, so they can change in the same ways.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster};
-use freshet_format::{Damaged, DecodeError, encoding};
+use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
 use freshet_model::{Error, Name};
 use freshet_namespace::Failure;
 use freshet_storage::receipts::RequestHash;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::Operation;
 use crate::keys::{Grant, Tenant};
 use crate::reply::Reply;
-
-/// Room for the encoded fields of a usual message.
-const FIELDS_BYTES: usize = 320;
-const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// A client's request to one namespace, already authorised.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,8 +61,14 @@ pub(crate) struct Attempt {
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "nearly all are requests, which a box would slow")]
 pub(crate) enum Message {
-    /// Answered with an [`Outcome`]: the receiver's own, or that of `onward`.
-    Request { request: Request, attempt: Attempt, onward: Option<Incarnation> },
+    /// Answered with an [`Outcome`].
+    Request {
+        request: Request,
+        attempt: Attempt,
+        /// How a router without `format-5` asks for a detour, while a cluster is being upgraded.
+        #[serde(default, skip_serializing)]
+        onward: Option<Incarnation>,
+    },
     /// Answered with nothing.
     Probe,
     /// Answered with the node's report for the cluster's status.
@@ -80,8 +77,8 @@ pub(crate) enum Message {
     Note(Note),
     /// The sender has lived to see the end of these, its own incarnations. Answered with nothing.
     Outlived(Vec<Incarnation>),
-    /// Answered with the [`Steps`] of the query that has this id, here or at the `onward` node.
-    Steps { request: u64, onward: Option<Incarnation> },
+    /// Answered with the [`Steps`] of the query that has this id.
+    Steps { request: u64 },
 }
 
 /// How far a query has come.
@@ -203,35 +200,8 @@ impl From<Failure> for Outcome {
     }
 }
 
-/// A value that crosses between nodes.
-pub(crate) trait Wire: Serialize + DeserializeOwned {
-    /// The bytes that follow the encoded fields.
-    fn body(&mut self) -> Option<&mut Bytes> {
-        None
-    }
-
-    fn encode(mut self) -> Bytes {
-        let body = self.body().map(std::mem::take).unwrap_or_default();
-        let mut bytes = Vec::with_capacity(LENGTH_BYTES + FIELDS_BYTES + body.len());
-        bytes.resize(LENGTH_BYTES, 0);
-        encoding::write(&self, &[], &mut bytes);
-        let length = u32::try_from(bytes.len() - LENGTH_BYTES).expect("fields are far below 4 GiB");
-        bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        bytes.extend_from_slice(&body);
-        bytes.into()
-    }
-
-    fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
-        let (fields, rest) = bytes
-            .split_first_chunk()
-            .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
-            .ok_or_else(|| Damaged::new("truncated message"))?;
-        let mut value: Self = encoding::read(fields, &[])?;
-        if let Some(body) = value.body() {
-            *body = bytes.slice_ref(rest);
-        }
-        Ok(value)
-    }
+impl Rpc for Message {
+    const SERVICE: Service = Service::Forward;
 }
 
 impl Wire for Message {

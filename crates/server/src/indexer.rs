@@ -5,13 +5,16 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
+use freshet_cluster::{
+    Callee, Cluster, ClusterConfig, Detour, Incarnation, JoinError, Service, Transport,
+};
 use freshet_host::Host;
 use freshet_storage::indexer::Indexer;
 
 /// A running indexer. Cheap to clone.
 #[derive(Clone)]
 pub struct IndexerNode {
+    host: Host,
     cluster: Cluster,
     indexer: Indexer,
 }
@@ -27,7 +30,7 @@ impl IndexerNode {
     ) -> Result<Self, JoinError> {
         let config = ClusterConfig { memory_bytes: Some(memory_bytes), ..config };
         let cluster = Cluster::join(host.clone(), bucket.clone(), transport, config).await?;
-        Ok(Self { cluster, indexer: Indexer::new(host, bucket, memory_bytes) })
+        Ok(Self { cluster, indexer: Indexer::new(host.clone(), bucket, memory_bytes), host })
     }
 
     /// Its membership.
@@ -47,12 +50,13 @@ impl Callee for IndexerNode {
         if self.cluster.view().me != Some(to) {
             return None;
         }
-        if let Some(reply) = self.cluster.pass_on(service, &body).await {
-            return Some(reply);
+        if let Some(detour) = Detour::asked_by(&body) {
+            return Some(self.cluster.pass_on(service, detour, self.host.now()).await);
         }
         match service {
             Service::Cluster => Some(self.cluster.handle(body).await),
             Service::Job => Some(self.indexer.handle(body, &self.cluster.view().roster).await),
+            Service::Echo => Some(body),
             Service::Forward | Service::Namespace => None,
         }
     }

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use freshet_cluster::{Cluster, Member, Role, Service, View};
+use freshet_cluster::{Cluster, Member, Role, View, Wire};
 use freshet_host::Host;
 use freshet_ownership::Status;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::forward::{Message, Wire};
+use crate::forward::Message;
 use crate::meters::Recent;
 
 /// A member that takes longer is shown as not reporting.
@@ -77,8 +77,8 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
         if member.role != Role::Node {
             return None;
         }
-        let call = cluster.call(member.incarnation, Service::Forward, Message::Report.encode());
-        Report::decode(&host.timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?).ok()
+        let call = cluster.ask::<Report, _>(member.incarnation, Message::Report);
+        host.timeout(REPORT_TIMEOUT, call).await.ok()?.ok()
     };
     let reports = join_all(view.roster.members.iter().map(ask)).await;
     let (mut nodes, mut indexers, mut namespaces) = (Vec::new(), Vec::new(), Vec::new());

@@ -13,12 +13,10 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
-use crate::{Incarnation, Member, Role, View};
+use crate::{Incarnation, Role, View};
 
 /// A reading that is older leaves too much room for the drift of clocks.
 pub(crate) const MAX_READING_AGE: Duration = Duration::from_secs(1);
-/// A reading is renewed in the first round that finds it this old, and so before it is too old.
-pub(crate) const RENEWAL_AGE: Duration = Duration::from_millis(400);
 /// Bounds the calls of one round. It is more than the busy nodes that a cluster without a lease can have.
 const MAX_RENEWED: usize = 64;
 /// What a freeze of a second still shows of itself, after drift and round trips are allowed for.
@@ -67,19 +65,15 @@ impl PeerClocks {
         best.map(|(peer, _)| *peer)
     }
 
-    /// The nodes whose clocks are due to be read, among those that follow us in the roster.
-    pub(crate) fn due<'a>(&self, view: &'a View, now: Instant) -> Vec<&'a Member> {
+    /// Forgets those who have left. Gives the nodes whose clocks to read: the next in the roster.
+    pub(super) fn on_view(&mut self, view: &View) -> Vec<Incarnation> {
+        self.0.retain(|peer, _| view.member(*peer).is_some());
         let nodes = view.roster.members.iter().filter(|it| it.role == Role::Node);
-        let Some(place) = nodes.clone().position(|it| Some(it.incarnation) == view.me) else {
+        let nodes = nodes.map(|node| node.incarnation);
+        let Some(place) = nodes.clone().position(|it| Some(it) == view.me) else {
             return Vec::new();
         };
-        let others = nodes.clone().skip(place + 1).chain(nodes.take(place)).take(MAX_RENEWED);
-        let age = |node: &Member| self.0.get(&node.incarnation).map(|it| now - it.asked);
-        others.filter(|node| age(node).is_none_or(|age| age >= RENEWAL_AGE)).collect()
-    }
-
-    pub(crate) fn on_view(&mut self, view: &View) {
-        self.0.retain(|peer, _| view.member(*peer).is_some());
+        nodes.clone().skip(place + 1).chain(nodes.take(place)).take(MAX_RENEWED).collect()
     }
 }
 

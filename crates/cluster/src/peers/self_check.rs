@@ -6,9 +6,9 @@
 //!
 //! It compares itself with the peers that it pings, since trouble that they share is not its own. It
 //! does not withdraw while one of them has, which leaves about two thirds of the ring at work.
-//! If the bucket refuses it, it resigns all the same, since it can then serve nothing.
+//! If the bucket refuses it, it resigns all the same, since it can then serve nothing. So it does if
+//! it alone loses large packets, as with a wrong MTU, since a handover's messages would be lost too.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_host::Instant;
@@ -23,6 +23,9 @@ const TIMES_A_PEERS: u32 = 3;
 /// One ping counts for at most this, and for one part in so many of the average.
 const MAX_SAMPLE: Duration = Duration::from_millis(600);
 const AVERAGED_PINGS: u32 = 5;
+/// A link drops large packets once it has lost this many large pings in a row. By then a peer that shares
+/// the trouble has lost one too, and has said so.
+const MAX_LOST_LARGE_PINGS: u32 = 3;
 /// What a peer has said is believed for this long.
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
 /// The same for its delay to the bucket. This is less than symptoms must last, so that a figure from
@@ -48,6 +51,9 @@ pub(crate) struct Signs {
     /// would only pass the overload on.
     pub(crate) lacks_cpu: bool,
     pub(crate) is_withdrawn: bool,
+    /// Its last large ping to some peer came back.
+    #[serde(default)]
+    pub(crate) passes_large_packets: bool,
 }
 
 /// What the process should do about its health.
@@ -56,7 +62,7 @@ pub(crate) enum Verdict {
     #[default]
     Work,
     Withdraw,
-    /// Handing a namespace over needs the bucket. So it leaves the roster, which lets the others take
+    /// Handing a namespace over needs the bucket and the network. So it leaves the roster, which lets the others take
     /// over, and comes back withdrawn.
     Resign,
 }
@@ -73,7 +79,6 @@ impl Verdict {
 
 #[derive(Default)]
 pub(crate) struct SelfCheck {
-    peers: BTreeMap<Incarnation, Peer>,
     pub(crate) lacks_cpu: bool,
     ailing_since: Option<Instant>,
     /// While it is withdrawn, when it may return.
@@ -83,49 +88,75 @@ pub(crate) struct SelfCheck {
     returned_at: Instant,
 }
 
-struct Peer {
+/// The check's part of a peer's row in the [table](super::table).
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Vitals {
     round_trip: Duration,
     signs: Signs,
     heard_at: Instant,
+    /// How many in a row. `None` until one has ended.
+    lost_large_pings: Option<u32>,
+}
+
+/// The peers to compare ourselves with.
+type Peers = [(Incarnation, Vitals)];
+
+impl Vitals {
+    /// A ping `took` this long to be answered with `signs`.
+    pub(super) fn after(before: Option<Self>, signs: Signs, took: Duration, now: Instant) -> Self {
+        let before = before.filter(|it| it.is_believed(now)).unwrap_or_default();
+        let mut vitals = Self { signs, heard_at: now, ..before };
+        vitals.note_round_trip(took);
+        vitals
+    }
+
+    pub(super) fn note_round_trip(&mut self, took: Duration) {
+        let sum = self.round_trip * (AVERAGED_PINGS - 1) + took.min(MAX_SAMPLE);
+        self.round_trip = sum / AVERAGED_PINGS;
+    }
+
+    pub(super) fn note_large(&mut self, has_passed: bool) {
+        let lost = self.lost_large_pings.unwrap_or(0).saturating_add(1);
+        self.lost_large_pings = Some(if has_passed { 0 } else { lost });
+    }
+
+    pub(super) fn is_believed(&self, now: Instant) -> bool {
+        now - self.heard_at < BELIEVED_FOR
+    }
+}
+
+/// The peers that have withdrawn, but that the bucket serves.
+pub(crate) fn reserves(peers: &Peers) -> Vec<Incarnation> {
+    let is_reserve = |it: &Vitals| it.signs.is_withdrawn && !it.signs.is_bucket_failing;
+    peers.iter().filter(|(_, peer)| is_reserve(peer)).map(|(peer, _)| *peer).collect()
+}
+
+/// Whether large packets pass between other members, and between us and none.
+fn is_alone_in_losing_large_packets(peers: &Peers) -> bool {
+    let is_lost_only_to_us = |peer: &Vitals| {
+        peer.lost_large_pings >= Some(MAX_LOST_LARGE_PINGS) && peer.signs.passes_large_packets
+    };
+    !passes_large_packets(peers) && peers.iter().any(|(_, peer)| is_lost_only_to_us(peer))
+}
+
+fn passes_large_packets(peers: &Peers) -> bool {
+    peers.iter().any(|(_, peer)| peer.lost_large_pings == Some(0))
 }
 
 impl SelfCheck {
-    /// A ping `took` this long to be answered with `signs`, or to time out.
-    pub(crate) fn on_ping(
-        &mut self,
-        peer: Incarnation,
-        took: Duration,
-        signs: Option<Signs>,
-        now: Instant,
-    ) {
-        if let Some(signs) = signs {
-            let round_trip = self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.round_trip);
-            self.peers.insert(peer, Peer { round_trip, signs, heard_at: now });
-        }
-        if let Some(Peer { round_trip, .. }) = self.peers.get_mut(&peer) {
-            *round_trip =
-                (*round_trip * (AVERAGED_PINGS - 1) + took.min(MAX_SAMPLE)) / AVERAGED_PINGS;
-        }
-    }
-
-    pub(crate) fn signs(&self, bucket: freshet_bucket::Health) -> Signs {
+    pub(crate) fn signs(&self, bucket: freshet_bucket::Health, peers: &Peers) -> Signs {
         Signs {
             bucket_delay: bucket.delay,
             is_bucket_failing: bucket.is_failing,
-            round_trip: self.peers.values().map(|peer| peer.round_trip).min().unwrap_or_default(),
+            round_trip: peers.iter().map(|(_, peer)| peer.round_trip).min().unwrap_or_default(),
             lacks_cpu: self.lacks_cpu,
             is_withdrawn: self.is_withdrawn(),
+            passes_large_packets: passes_large_packets(peers),
         }
     }
 
     pub(crate) fn is_withdrawn(&self) -> bool {
         self.returns_at.is_some()
-    }
-
-    /// The peers that have withdrawn, but that the bucket serves.
-    pub(crate) fn reserves(&self) -> Vec<Incarnation> {
-        let is_reserve = |it: &Peer| it.signs.is_withdrawn && !it.signs.is_bucket_failing;
-        self.peers.iter().filter(|(_, peer)| is_reserve(peer)).map(|(peer, _)| *peer).collect()
     }
 
     /// Whether a peer that seems silent may be so only to us.
@@ -138,18 +169,20 @@ impl SelfCheck {
     pub(crate) fn update(
         &mut self,
         bucket: freshet_bucket::Health,
+        peers: &Peers,
         has_weight: bool,
         now: Instant,
     ) -> Verdict {
-        self.peers.retain(|_, peer| now - peer.heard_at < BELIEVED_FOR);
-        let own = self.signs(bucket);
-        let peers = self.peers.values().map(|peer| {
+        let own = self.signs(bucket, peers);
+        let is_in_black_hole = is_alone_in_losing_large_packets(peers) && !own.lacks_cpu;
+        let peers = peers.iter().map(|(_, peer)| {
             let is_recent = now - peer.heard_at < DELAY_BELIEVED_FOR;
             let bucket_delay = if is_recent { peer.signs.bucket_delay } else { own.bucket_delay };
             Signs { bucket_delay, ..peer.signs }
         });
         let may_withdraw = own.is_withdrawn || peers.clone().all(|peer| !peer.is_withdrawn);
         let worst = peers.map(|peer| compare(own, peer)).max();
+        let worst = worst.max(is_in_black_hole.then_some(Verdict::Resign));
         let mut verdict =
             worst.filter(|it| may_withdraw || *it == Verdict::Resign).unwrap_or_default();
 

@@ -19,10 +19,12 @@ pub enum Service {
     Namespace,
     /// A job for an indexer.
     Job,
+    /// A large ping, which comes back as it is. It travels with other large messages.
+    Echo,
 }
 
 /// Why a call has no reply.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
     /// The callee did not run it, and never will.
     #[error("the peer was not reached: {0}")]

@@ -8,10 +8,10 @@ use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
+use super::calls::ask;
 use super::messages::{Reply, Request};
 use super::roster_floor;
 use super::state::Shared;
-use super::watcher::ask;
 use crate::freshness::SponsorCall;
 use crate::{Evidence, Incarnation, Unfenced};
 

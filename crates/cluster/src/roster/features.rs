@@ -45,7 +45,12 @@ impl Roster {
 
     /// Whether a *message* may need `feature`. It outlives no member, so the feature need not be on.
     pub fn all_have(&self, feature: Feature) -> bool {
-        self.is_on(feature) || self.members_without(feature.name).next().is_none()
+        self.is_on(feature) || self.members.iter().all(|member| self.has(member, feature))
+    }
+
+    /// Whether `member` can read a message that needs `feature`.
+    pub(crate) fn has(&self, member: &Member, feature: Feature) -> bool {
+        self.is_on(feature) || member.features.contains(feature.name)
     }
 
     /// The members that keep the feature of this name from being turned on.

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_cluster::{CallError, Cluster, Incarnation, Member, Service};
+use freshet_cluster::{CallError, Cluster, Incarnation, Member, Service, Wire};
 use freshet_host::Host;
 
-use crate::forward::{Message, Recalled, Request, Wire};
+use crate::forward::{Message, Recalled, Request};
 
 /// For a witness to answer, or a node to show that it is alive.
 pub(super) const CALL_LIMIT: Duration = Duration::from_millis(250);

@@ -1,7 +1,7 @@
 //! Gets a request to a node that can answer it, and holds it while there is none.
 //!
 //! One loop makes the attempts. It goes by two tables, both learned from replies: the [`routes`] of
-//! namespaces, and the health of [`peers`]. A query to a namespace that has followers first goes to
+//! namespaces, and the load of [`peers`]. A query to a namespace that has followers first goes to
 //! the best one or two of its replicas. Every other attempt goes to the owner.
 //!
 //! The router only guesses where the owner is: the head decides, so a wrong guess costs time and
@@ -13,7 +13,7 @@ mod losses;
 mod overtime;
 mod peers;
 mod progress;
-mod relay;
+pub(crate) mod relay;
 mod routes;
 mod survivors;
 mod suspects;
@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Role, Standing, View};
+use freshet_cluster::{Incarnation, Role, Standing, View, Way};
 use freshet_host::{Instant, planted};
 use freshet_model::Name;
 use futures::FutureExt;
@@ -35,8 +35,6 @@ use parking_lot::Mutex;
 use self::peers::{Choice, Here, Peers};
 pub(crate) use self::progress::Arrival;
 use self::progress::{Next, Progress, QUERY_OVERRUN};
-use self::relay::Relay;
-pub(crate) use self::relay::Way;
 use self::routes::{Route, Routes};
 use self::suspects::{Suspects, Verdict};
 use crate::admission::{Refusals, too_many_queries};
@@ -58,13 +56,12 @@ const DEADLY: &str = "two nodes died while they had this request, so it is not s
 
 pub(crate) struct Router {
     pub(crate) owner: Owner,
-    pub(crate) relay: Relay,
     pub(crate) suspects: Suspects,
     /// The process has been told to stop.
     pub(crate) is_stopping: AtomicBool,
     started: Instant,
     routes: Routes,
-    peers: Arc<Mutex<Peers>>,
+    peers: Mutex<Peers>,
     refusals: Refusals,
 }
 
@@ -79,15 +76,13 @@ struct Target {
 
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
-        let peers = Arc::<Mutex<Peers>>::default();
         Self {
-            relay: Relay::new(owner.host.clone(), owner.cluster.clone(), peers.clone()),
             suspects: Suspects::new(owner.host.clone(), owner.cluster.clone()),
             started: owner.host.now(),
             owner,
             is_stopping: AtomicBool::new(false),
             routes: Routes::default(),
-            peers,
+            peers: Mutex::default(),
             refusals: Refusals::default(),
         }
     }
@@ -205,9 +200,15 @@ impl Router {
         route: &Route,
         view: &View,
     ) -> Option<Reply> {
-        let Self { owner: Owner { host, .. }, peers, .. } = self;
+        let Self { owner: Owner { host, cluster, .. }, peers, .. } = self;
         let members = Vec::from_iter(route.set.nodes().filter(|node| view.member(*node).is_some()));
-        let here = || Here { node: view.me, search_delay: host.search_delay(), now: host.now() };
+        let bad_links = &cluster.bad_links(&members);
+        let here = || Here {
+            node: view.me,
+            bad_links,
+            search_delay: host.search_delay(),
+            now: host.now(),
+        };
         let ask = |node| self.ask_replica(request, progress, route, node, view);
         let (began, random) = (here(), host.random());
         let mut choice: Choice = peers.lock().first(&route.set, &members, began, random)?;
@@ -394,11 +395,18 @@ impl Router {
         if planted("claim-while-evicted") && view.me.is_none() {
             is_local = true;
         }
-        let way = (!is_local).then(|| self.relay.way_to(target.node));
+        let cluster = &self.owner.cluster;
+        let way = (!is_local).then(|| cluster.way_to(target.node));
         let held_since = if planted("route-after-pause") { now } else { progress.connected };
+        let change_held_since = request.operation.changes_state().then_some(held_since);
         let mut sending = pin!(match way {
             None => Either::Left(self.owner.attempt(request, attempt, progress.received).boxed()),
-            Some(way) => Either::Right(self.relay.send(request, attempt, way, held_since)),
+            Some(way) => Either::Right(relay::send(
+                cluster,
+                request,
+                attempt,
+                Way { change_held_since, ..way }
+            )),
         });
         let outcome = match host.until(limit.min(now + USUAL_WAIT), &mut sending).await {
             Ok(outcome) => outcome,

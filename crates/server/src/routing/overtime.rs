@@ -7,11 +7,12 @@
 
 use std::time::Duration;
 
+use freshet_cluster::Way;
 use freshet_host::Instant;
 
 use super::Router;
 use super::progress::MAX_QUERY_TIME;
-use super::relay::Way;
+use crate::forward::{Message, Steps};
 
 /// How often it asks, and how long it waits to be told.
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,7 +69,14 @@ impl Router {
 
     async fn steps_of(&self, request: u64, way: Option<Way>) -> Option<u32> {
         match way {
-            Some(way) => self.relay.steps(request, way).await,
+            Some(way) => {
+                self.owner
+                    .cluster
+                    .ask::<Steps, _>(way, Message::Steps { request })
+                    .await
+                    .ok()?
+                    .taken
+            }
             None => self.owner.running.steps_of(request),
         }
     }

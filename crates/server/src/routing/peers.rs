@@ -1,4 +1,4 @@
-//! What a router knows of each node's health, and the choice of a replica by that. It is told the time.
+//! How each node has lately served this router's queries, and the choice of a replica by that. It is told the time.
 //!
 //! A node is judged by how long its searches wait for a thread, which comes with each reply, by its
 //! refusals, by the link to it, and by how long it has been silent. Silence is what keeps queries away
@@ -39,24 +39,14 @@ struct Health {
     silent_since: Option<Instant>,
     next_trial: Instant,
     has_refused: bool,
-    link: Link,
-}
-
-/// The direct way from this node to a peer.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Link {
-    /// Requests go through a third node.
-    pub is_bad: bool,
-    /// A task is pinging the peer.
-    pub is_watched: bool,
-    /// A request has been sent since that task last looked.
-    pub is_used: bool,
 }
 
 /// The router's own node.
 #[derive(Clone, Copy)]
-pub(super) struct Here {
+pub(super) struct Here<'a> {
     pub node: Option<Incarnation>,
+    /// The replicas that it reaches only by a detour.
+    pub bad_links: &'a [Incarnation],
     pub search_delay: Duration,
     pub now: Instant,
 }
@@ -133,13 +123,7 @@ impl Peers {
         now: Instant,
     ) {
         let health = self.health(node);
-        *health = Health {
-            search_delay,
-            has_refused,
-            last_heard: now,
-            link: health.link,
-            ..Health::default()
-        };
+        *health = Health { search_delay, has_refused, last_heard: now, ..Health::default() };
     }
 
     /// Whether `node` has just refused a query, so that another would only be refused too.
@@ -147,10 +131,6 @@ impl Peers {
         self.nodes
             .get(&node)
             .is_some_and(|it| it.has_refused && now - it.last_heard < DELAY_BELIEVED_FOR)
-    }
-
-    pub fn link(&mut self, node: Incarnation) -> &mut Link {
-        &mut self.health(node).link
     }
 
     /// A query that was sent at `sent` has failed, or is overdue.
@@ -174,7 +154,9 @@ impl Peers {
         let health = self.nodes.get(&node).copied().unwrap_or_default();
         match health.silent_since {
             Some(since) => MIN_SILENT_COST + (here.now - since),
-            None if health.link.is_bad || self.is_refusing(node, here.now) => TROUBLED_COST,
+            None if here.bad_links.contains(&node) || self.is_refusing(node, here.now) => {
+                TROUBLED_COST
+            }
             None if Some(node) == here.node => here.search_delay,
             None if here.now - health.last_heard < DELAY_BELIEVED_FOR => health.search_delay,
             None => Duration::ZERO,

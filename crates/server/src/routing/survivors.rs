@@ -7,13 +7,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use freshet_cluster::{Cluster, Incarnation, Role, Service};
+use freshet_cluster::{Ack, Cluster, Incarnation, Role};
 use freshet_host::{Host, Task};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::losses::CALL_LIMIT;
-use crate::forward::{Message, Wire};
+use crate::forward::Message;
 
 /// Several times as many as a view remembers lost nodes.
 const REMEMBERED: usize = 64;
@@ -66,9 +66,9 @@ async fn announce_returns(host: Host, cluster: Cluster) {
 }
 
 async fn announce(cluster: &Cluster, outlived: Vec<Incarnation>) {
-    let (view, message) = (cluster.view(), Message::Outlived(outlived).encode());
-    let tell = async |node| {
-        let call = || cluster.call(node, Service::Forward, message.clone());
+    let view = cluster.view();
+    let tell = async |node: Incarnation| {
+        let call = || cluster.ask::<Ack, _>(node, Message::Outlived(outlived.clone()));
         // The first may only find that an old link has broken.
         if call().await.is_err() {
             let _ = call().await;

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{Cluster, Incarnation, Role, Service};
+use freshet_cluster::{Ack, Cluster, Incarnation, Role};
 use freshet_host::Host;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 use super::losses::{CALL_LIMIT, Fate, earlier_victims, fate_of_lost, loss_of};
 use super::survivors::Survivors;
 use super::witness::Witness;
-use crate::forward::{Message, Note, Recalled, Request, Stage, Wire};
+use crate::forward::{Message, Note, Recalled, Request, Stage};
 
 /// The namespace's best-ranked nodes. Enough that some outlive the request's two victims.
 const WITNESSES: usize = 4;
@@ -96,8 +96,7 @@ impl Suspects {
         if view.own_incarnations.contains(&node) {
             return true;
         }
-        view.member(node).is_some()
-            && cluster.call(node, Service::Forward, Message::Probe.encode()).await.is_ok()
+        view.member(node).is_some() && cluster.ask::<Ack, _>(node, Message::Probe).await.is_ok()
     }
 
     pub(super) async fn is_alive(&self, node: Incarnation) -> bool {
@@ -302,8 +301,8 @@ impl Shared {
         if Some(witness) == self.cluster.view().me {
             return Some(self.witness(note));
         }
-        let call = self.cluster.call(witness, Service::Forward, Message::Note(note).encode());
-        Recalled::decode(&self.host.timeout(CALL_LIMIT, call).await.ok()?.ok()?).ok()
+        let call = self.cluster.ask(witness, Message::Note(note));
+        self.host.timeout(CALL_LIMIT, call).await.ok()?.ok()
     }
 
     /// Tells the witnesses news. If that speaks for the request, it is repeated to those that miss it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{FORMAT_5, Roster};
+use freshet_cluster::{FORMAT_5, Roster, Rpc, Service};
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
 use freshet_model::{Error, Name, Schema};
@@ -161,6 +161,10 @@ impl From<JobError> for Error {
 
 impl Stored for Job {
     const MAGIC: [u8; 4] = *b"FRJB";
+}
+
+impl Rpc for Job {
+    const SERVICE: Service = Service::Job;
 }
 
 impl Stored for JobReply {

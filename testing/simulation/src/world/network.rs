@@ -140,6 +140,11 @@ impl Network {
         self.black_holes.lock().push(address);
     }
 
+    /// Ends that for all processes. What was dropped stays lost.
+    pub fn pass_large_packets(&self) {
+        self.black_holes.lock().clear();
+    }
+
     /// Never completes if `message` is too large for either of its `ends`.
     async fn fit_through(&self, ends: [usize; 2], message: &[u8]) {
         let is_narrow = ends.iter().any(|end| self.black_holes.lock().contains(end));
@@ -278,7 +283,7 @@ impl Dialer {
     /// Takes a call past any trap or obstruction. The failure detector's calls meet none.
     async fn pass(&self, service: Service, body: &[u8], phase: Phase) -> Result<(), CallError> {
         let step = match service {
-            Service::Cluster => return Ok(()),
+            Service::Cluster | Service::Echo => return Ok(()),
             Service::Forward => Step::Forward,
             Service::Namespace => match subject(body) {
                 Subject::Preparation => Step::Prepare,

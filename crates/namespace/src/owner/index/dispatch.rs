@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_cluster::{CallError, Role, Service};
-use freshet_format::envelope;
+use freshet_cluster::{CallError, Role};
 use freshet_model::Name;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
@@ -104,9 +103,8 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, JobE
         return Err(unavailable("a smaller indexer has joined since the job was planned").into());
     }
     let indexer = indexer.incarnation;
-    let reply =
-        context.cluster.call_by_any_way(indexer, Service::Job, envelope::encode(&job)).await;
-    let reply = reply.map_err(|error| match error {
+    let reply = context.cluster.ask(context.cluster.way_to(indexer), job).await;
+    let JobReply(result) = reply.map_err(|error| match error {
         // A process that dies breaks its links at once. One that is evicted first is only out of reach.
         CallError::NoReply(_) if context.cluster.view().member(indexer).is_some() => JobError::Lost,
         // A copy's client may be told this, and the transport's reasons name addresses inside the cluster.
@@ -115,6 +113,5 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, JobE
             unavailable("an indexer cannot be reached").into()
         }
     })?;
-    let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;
     Ok(result?)
 }
