@@ -228,6 +228,8 @@ fn compare(own: Signs, peer: Signs) -> Verdict {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use freshet_bucket::Health;
 
     use super::Verdict::{Resign, Withdraw, Work};
@@ -248,17 +250,24 @@ mod tests {
         round_trip: ms(1),
         lacks_cpu: false,
         is_withdrawn: false,
+        passes_large_packets: true,
     };
 
     /// A process that pings two peers ten times a second, and whose roster does as it asks.
     #[derive(Default)]
     struct Story {
         check: SelfCheck,
+        peers: BTreeMap<Incarnation, Vitals>,
         milliseconds: u64,
         verdict: Verdict,
     }
 
     impl Story {
+        fn hear(&mut self, peer: Incarnation, took: Duration, signs: Signs, now: Instant) {
+            self.peers
+                .insert(peer, Vitals::after(self.peers.get(&peer).copied(), signs, took, now));
+        }
+
         fn live(
             &mut self,
             seconds: u64,
@@ -270,9 +279,11 @@ mod tests {
                 self.milliseconds += 100;
                 let now = at(self.milliseconds);
                 for (peer, took) in (0..).zip(round_trips_ms) {
-                    self.check.on_ping(founder(peer), ms(took), Some(peers), now);
+                    self.hear(founder(peer), ms(took), peers, now);
                 }
-                self.verdict = self.check.update(bucket, self.verdict == Work, now);
+                self.peers.retain(|_, peer| peer.is_believed(now));
+                let peers = Vec::from_iter(self.peers.clone());
+                self.verdict = self.check.update(bucket, &peers, self.verdict == Work, now);
             }
             self.verdict
         }
@@ -305,7 +316,7 @@ mod tests {
         let as_slow = Signs { bucket_delay: SLOW.delay, ..WELL };
         assert_eq!(Story::default().live(4, SLOW, [1, 1], as_slow), Work);
         let story = &mut Story::default();
-        story.check.on_ping(founder(2), ms(1), Some(WELL), at(0));
+        story.hear(founder(2), ms(1), WELL, at(0));
         assert_eq!(story.live(4, SLOW, [1, 1], as_slow), Work);
     }
 

@@ -202,8 +202,13 @@ mod tests {
         Instant::after_boot(Duration::from_millis(millisecond))
     }
 
-    fn here(token: u64, millisecond: u64) -> Here {
-        Here { node: Some(node(token)), search_delay: Duration::ZERO, now: at(millisecond) }
+    fn here(token: u64, millisecond: u64) -> Here<'static> {
+        Here {
+            node: Some(node(token)),
+            bad_links: &[],
+            search_delay: Duration::ZERO,
+            now: at(millisecond),
+        }
     }
 
     /// The nodes that get any of many queries, among the first `replicas`. Node 0 is the owner.
@@ -264,8 +269,7 @@ mod tests {
         peers.note_reply(node(0), Duration::ZERO, true, at(0));
         assert_eq!(chosen(peers, 2, here(9, 1)), [1]);
         assert_eq!(chosen(peers, 2, here(9, 200)), [0]);
-        peers.link(node(0)).is_bad = true;
-        assert_eq!(chosen(peers, 2, here(9, 200)), [1]);
+        assert_eq!(chosen(peers, 2, Here { bad_links: &[node(0)], ..here(9, 200) }), [1]);
     }
 
     #[test]

@@ -240,9 +240,43 @@ fn nobody_gives_way_when_the_bucket_refuses_every_nodes_log_entries() {
 }
 
 #[test]
-#[should_panic(expected = "known bug pings_hide_black_hole")]
 fn a_node_that_can_exchange_only_small_packets_with_its_peers_gives_way() {
     let gives_way =
         owner_gives_way(|client, owner| client.fleet.world.network.drop_large_packets(owner));
-    assert!(gives_way, "known bug pings_hide_black_hole");
+    assert!(gives_way);
+}
+
+#[test]
+fn nobody_gives_way_when_the_whole_network_drops_large_packets() {
+    tell(
+        |plan| plan.nodes = 5,
+        async |client| {
+            let (fleet, _) = (&client.fleet, create(client).await);
+            let version = fleet.world.storage.roster().unwrap().version;
+            fleet.addresses().for_each(|it| fleet.world.network.drop_large_packets(it));
+            sleep(ms(60_000)).await;
+            assert_eq!(fleet.world.storage.roster().unwrap().version, version);
+            fleet.world.network.pass_large_packets();
+        },
+    );
+}
+
+#[test]
+fn a_node_that_dropped_large_packets_returns_once_they_pass_and_no_other_ever_leaves() {
+    tell(
+        |_| {},
+        async |client| {
+            let (network, (owner, _)) = (&client.fleet.world.network, create(client).await);
+            let unready = || Vec::from_iter((0..3).filter(|node| !is_ready(client, *node)));
+            network.drop_large_packets(owner);
+            sleep(ms(15_000)).await;
+            for _ in 0..90 {
+                assert_eq!(unready(), [owner]);
+                sleep(ms(1_000)).await;
+            }
+            network.pass_large_packets();
+            sleep(ms(40_000)).await;
+            assert!(unready().is_empty());
+        },
+    );
 }
