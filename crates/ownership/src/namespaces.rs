@@ -436,6 +436,7 @@ impl Namespaces {
         self.registry.open(&call.name, intent, call.deadline).await
     }
 
+    /// The rarer messages have large futures, which are boxed so that a question need not pay for them.
     async fn reply_to(&self, message: Message) -> Result<Reply, Error> {
         let registry = &self.registry;
         match message {
@@ -443,11 +444,21 @@ impl Namespaces {
                 return Ok(Reply::Reports(controller::obey(registry, orders)));
             }
             Message::Prepare(name, prepare) => {
-                return handover::prepare(registry, &name, prepare).await.map(Reply::Prepared);
+                return Box::pin(handover::prepare(registry, &name, prepare))
+                    .await
+                    .map(Reply::Prepared);
             }
-            Message::Accept(name, saved) => handover::accept(registry, &name, saved).await?,
+            Message::Accept(name, saved) => {
+                Box::pin(handover::accept(registry, &name, saved)).await?
+            }
             Message::Confirm { name, may_claim, trusts_clocks } => {
-                return Ok(follower_rpc::confirm(registry, &name, may_claim, trusts_clocks).await);
+                return Ok(Box::pin(follower_rpc::confirm(
+                    registry,
+                    &name,
+                    may_claim,
+                    trusts_clocks,
+                ))
+                .await);
             }
             Message::ConfirmAll { names, trusts_clocks } => {
                 return Ok(follower_rpc::confirm_all(registry, &names, trusts_clocks).await);
@@ -455,13 +466,13 @@ impl Namespaces {
             Message::Measure => return larger_node::measure(registry),
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
             Message::Describe { name, may_claim, asker } => {
-                return Ok(copy::describe(registry, &name, may_claim, asker).await);
+                return Ok(Box::pin(copy::describe(registry, &name, may_claim, asker)).await);
             }
             Message::Hold(name, parts, id) => {
                 copy::renew_here(registry, &name, &parts, id.as_ref());
             }
             Message::Visit(name, markers) => {
-                match self.sweeper.visit(&name, markers, false).await {
+                match Box::pin(self.sweeper.visit(&name, markers, false)).await {
                     Ok(()) => {}
                     Err(Failure::Elsewhere(_)) => return Err(no_longer_owner()),
                     Err(Failure::Error(error)) => return Err(error),

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_format::envelope;
-use freshet_host::{Host, Instant, Lane};
+use freshet_host::{Host, Instant, Lane, Task};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::messages::{Reply, Request};
@@ -69,6 +70,16 @@ impl Wire for Passed {
             Self::Failed(_) => None,
         }
     }
+}
+
+/// See [`crate::Cluster::spawn_near_links`].
+pub(super) fn spawn_near_links(
+    shared: &Shared,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> Task<()> {
+    let (task, handle) = task.remote_handle();
+    shared.transport.spawn_near_links(&shared.host, task.boxed());
+    handle
 }
 
 pub(super) async fn encode(host: &Host, mut message: impl Wire + Send + 'static) -> Bytes {

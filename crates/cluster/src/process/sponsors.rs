@@ -8,7 +8,7 @@ use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::calls::ask;
+use super::calls::{ask, spawn_near_links};
 use super::messages::{Reply, Request};
 use super::roster_floor;
 use super::state::Shared;
@@ -24,9 +24,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Starts the task that makes this node's roll calls.
 pub(super) fn start_calling(shared: &Arc<Shared>) -> Task<()> {
-    let (task, handle) = keep_calling(shared.clone()).remote_handle();
-    shared.transport.spawn_near_links(&shared.host, task.boxed());
-    handle
+    spawn_near_links(shared, keep_calling(shared.clone()))
 }
 
 async fn keep_calling(shared: Arc<Shared>) {

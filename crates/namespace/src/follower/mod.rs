@@ -53,8 +53,8 @@ use crate::state::State;
 /// If the owner answers no question for this long, the bucket is probed as well. It is far more than a
 /// round trip between peers, and far less than one to the bucket.
 const PROBE_AFTER: Duration = Duration::from_millis(40);
-/// Without a lease, the owner reads the bucket before each answer.
-const PROBE_AFTER_WITHOUT_LEASE: Duration = Duration::from_millis(300);
+/// The same for an owner that may be reading the bucket first, as one with no lease and no sponsors does.
+const MAX_PATIENCE: Duration = Duration::from_millis(300);
 /// A query that waits for a probe repeats a failed question this often, in case there is a new owner.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// If the owner has answered and we cannot catch up in this time, it had better answer the query.
@@ -258,10 +258,15 @@ impl Follower {
     /// Ends when the owner has been silent for so long that it is time to probe.
     async fn await_silence(&self, deadline: Instant) {
         let Context { host, cluster, .. } = &**self.replica().context();
-        let patience = if cluster.has_lease() { PROBE_AFTER } else { PROBE_AFTER_WITHOUT_LEASE };
+        let is_proof_quick = cluster.has_lease() || cluster.has_sponsors();
+        let patience = if is_proof_quick { PROBE_AFTER } else { MAX_PATIENCE };
         let arrived = host.now();
         loop {
-            let limit = deadline.min(self.questions.silent_since(arrived) + patience);
+            // An owner that answers our other calls is only late, unless that goes on for too long.
+            let silent_since = self.questions.silent_since(arrived);
+            let heard = self.owner().map(|owner| cluster.last_heard(owner)).unwrap_or_default();
+            let limit =
+                (silent_since.max(heard) + patience).min(silent_since + MAX_PATIENCE).min(deadline);
             if limit <= host.now() {
                 return;
             }

@@ -113,7 +113,8 @@ impl Questions {
         let rounds = Rounds::new(context.host.clone());
         let asking =
             ask_jointly(context.host.clone(), self.upstream.clone(), owner, rounds.clone());
-        let joint = Arc::new(Joint { owner, rounds, _task: context.host.spawn(asking) });
+        let joint =
+            Arc::new(Joint { owner, rounds, _task: context.cluster.spawn_near_links(asking) });
         all.retain(|_, joint| joint.strong_count() > 0);
         all.insert(owner, Arc::downgrade(&joint));
         joint
