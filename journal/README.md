@@ -77,6 +77,9 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Which thread runs a query](network-threads.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
+- [One layer for peers](peer-layer.md)
+- [Late owners: joint questions and a budget of probes](late-owners.md)
+- [Overload: who waits on the network threads](overload.md)
 - [Refusing queries under overload](admission.md)
 - [Keeping one tenant from harming the others](tenants.md)
 - [One controller, and a handover in which no query waits](placement.md)

@@ -15,7 +15,7 @@ Only clients' requests had a detour. The destination's owner called the source's
 
 ## Fix
 
-Once such a call has gone unanswered, the next begins with a ping. If that is not answered in 250 ms, up to three witnesses are asked, and the first that reaches the callee [passes the call on](../../crates/cluster/src/process/detour.rs).
+Once such a call has gone unanswered, the next begins with a ping. If that is not answered in 250 ms, up to three witnesses are asked, and the first that reaches the callee [passes the call on](../../crates/cluster/src/process/calls.rs).
 Handovers, placement and following are not detoured, since another node or the bucket serves instead. The transport's reasons now go only to the log.
 
 An older build that is asked to pass a call on does nothing and says so, and the call then goes directly, as it used to. So a detour needs a caller and a third member of this build, and any callee.

@@ -1,9 +1,8 @@
 # A node that can exchange only small packets with its peers keeps its namespaces
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_node_that_can_exchange_only_small_packets_with_its_peers_gives_way` in `testing/simulation/tests/scenarios/health.rs`
-- **Left:** A node whose link to its peers drops large packets, as with a wrong MTU, answers pings, stays ready and keeps its namespaces. Requests and replies of more than a packet get a 503 through the other nodes until the fault ends or it is stopped. Nothing is lost. `a_node_that_can_exchange_only_small_packets_with_its_peers_gives_way` is expected to fail.
+- **Test:** `a_node_that_can_exchange_only_small_packets_with_its_peers_gives_way`, `a_node_that_dropped_large_packets_returns_once_they_pass_and_no_other_ever_leaves` and `nobody_gives_way_when_the_whole_network_drops_large_packets` in `testing/simulation/tests/scenarios/health.rs`
 
 ## How it showed
 
@@ -12,13 +11,18 @@ Through the other three nodes, every write of 100 KB and every query with a repl
 
 ## Cause
 
-The failure detector and a process's check of its own health go by pings alone, which are small and have a connection of their own. A detour through a third node ends in the same hole.
+The failure detector and a process's check of its own health went by pings alone, which are small and have a connection of their own. A detour through a third node ends in the same hole.
 
-## Why it is not fixed
+## Fix
 
-No fix was built. By reading, each small one does more harm than the bug:
+By reading, each small fix does more harm than the bug:
 
 - **Larger pings.** Pings decide evictions. If the whole network dropped large packets, every member would find its peers dead, where today each still serves its own namespaces.
 - **Counting forwarded calls that fail.** They also fail when the owner is overloaded, or when one namespace is slow. That trouble moves with the namespace, so the nodes would leave in turn, as they did in [the like attempt for the bucket](pulse_hides_failing_log.md#what-failed).
 
-A sound fix needs a second, large ping that evicts nobody, whose outcome peers compare. The node would then have to leave the roster, since a handover's messages fall into the same hole.
+So each watched peer now also gets a ping of 9,216 bytes every 2 s, on the connection for large messages, and sends it back. It evicts nobody.
+A process leaves the roster, and comes back withdrawn, if none of its large pings passes and it has lost three in a row to a peer whose own do pass. It must leave, since a handover's messages would fall into the same hole.
+
+The first rule wanted three lost pings to *every* peer that had lately answered a small one. A process that rejoins pings peers that it does not watch, so it came back with its weight. The second test found that.
+
+With only two processes nobody can tell whose fault it is, and neither leaves. The fix was tested in the simulation, and not on a real network.

@@ -33,6 +33,11 @@ pub trait Machine: Send + Sync + 'static {
     fn search_delay(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// How many clients have sent something that no thread has had the time to read.
+    fn unread_requests(&self) -> usize {
+        0
+    }
 }
 
 /// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.

@@ -258,7 +258,10 @@ impl Follower {
     /// Ends when the owner has been silent for so long that it is time to probe.
     async fn await_silence(&self, deadline: Instant) {
         let Context { host, cluster, .. } = &**self.replica().context();
-        let is_proof_quick = cluster.has_lease() || cluster.has_sponsors();
+        let has_sponsors = |owner| {
+            cluster.view().roster.sponsorship(owner).is_some_and(|it| !it.sponsors.is_empty())
+        };
+        let is_proof_quick = cluster.has_lease() || self.owner().is_some_and(has_sponsors);
         let patience = if is_proof_quick { PROBE_AFTER } else { MAX_PATIENCE };
         let arrived = host.now();
         loop {

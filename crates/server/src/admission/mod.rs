@@ -10,6 +10,7 @@
 //! searches. One that turns out to be long is interrupted, and its query is run again in the query lane.
 
 mod delay;
+mod door;
 mod fifo;
 mod queue;
 mod refusals;
@@ -28,6 +29,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use delay::SearchDelay;
+pub(crate) use door::Door;
 use fifo::{Fifo, LONGEST_BURST, Outlook};
 use queue::{Places, Queue, Round};
 pub(crate) use refusals::Refusals;
@@ -258,6 +260,10 @@ impl Machine for Admission {
 
     fn search_delay(&self) -> Duration {
         self.searching.delay.get(self.queued() == 0, self.now())
+    }
+
+    fn unread_requests(&self) -> usize {
+        self.machine.unread_requests()
     }
 
     fn now(&self) -> Instant {

@@ -195,7 +195,7 @@ impl Port {
                     let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
                     let opened = listener.found_empty;
                     let serve = connection::serve(site, socket, opened, sweeps, place);
-                    self.site.settings.threads.spawn(serve.map(drop)).detach();
+                    self.site.settings.threads.spawn_client(serve.map(drop)).detach();
                     tokio::task::consume_budget().await;
                 }
                 Ok(None) => {}

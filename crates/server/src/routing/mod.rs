@@ -26,7 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Role, Standing, View, Way};
-use freshet_host::{Instant, planted};
+use freshet_host::{Instant, Machine, planted};
 use freshet_model::Name;
 use futures::FutureExt;
 use futures::future::{Either, select};
@@ -37,7 +37,7 @@ pub(crate) use self::progress::Arrival;
 use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::routes::{Route, Routes};
 use self::suspects::{Suspects, Verdict};
-use crate::admission::{Refusals, too_many_queries};
+use crate::admission::{Door, Refusals, too_many_queries};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::Owner;
@@ -62,6 +62,7 @@ pub(crate) struct Router {
     started: Instant,
     routes: Routes,
     peers: Mutex<Peers>,
+    door: Door,
     refusals: Refusals,
 }
 
@@ -83,6 +84,7 @@ impl Router {
             is_stopping: AtomicBool::new(false),
             routes: Routes::default(),
             peers: Mutex::default(),
+            door: Door::default(),
             refusals: Refusals::default(),
         }
     }
@@ -91,7 +93,7 @@ impl Router {
     pub(crate) async fn route(&self, request: &Request, arrival: Arrival) -> Reply {
         let Owner { host, cluster, .. } = &self.owner;
         let is_query = request.operation == Operation::Query;
-        if is_query && self.refusals.refuses(request.tenant, &request.name, arrival.received) {
+        if is_query && self.refuses_at_once(request, arrival.received) {
             return too_many_queries().into();
         }
         let mut progress = Progress::new(request, arrival);
@@ -145,6 +147,12 @@ impl Router {
             note(&self.refusals, request.tenant, &request.name, host.now());
         }
         reply
+    }
+
+    /// Whether a query is one too many, for this node or for those that it would go to.
+    fn refuses_at_once(&self, Request { tenant, name, .. }: &Request, now: Instant) -> bool {
+        self.door.refuses(*tenant, self.owner.admission.unread_requests(), now)
+            || self.refusals.refuses(*tenant, name, now)
     }
 
     /// A node that follows `name` knows its replicas before any reply has named them.

@@ -20,6 +20,7 @@ use tokio::io::AsyncRead;
 
 use super::frame::{CallId, Inbox, Kind, Message, Outbox, microseconds};
 use super::handshake;
+use crate::net::threads::Priority;
 use crate::net::{Binding, Io, NetworkThreads};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,8 +54,11 @@ pub(in crate::net) async fn accept(
         return None;
     };
     let outbox = Outbox::new(called.host.clone());
-    let link = Link { called, outbox, running: Mutex::default(), heard: AtomicBool::new(false) };
-    Some(Arc::new(link).serve(io).boxed())
+    let (threads, (running, heard, is_membership)) = (called.threads.clone(), Default::default());
+    let link = Arc::new(Link { called, outbox, running, heard, is_membership });
+    let serve = link.clone().serve(io);
+    let priority = move || Priority::of_peer(link.is_membership.load(Relaxed));
+    Some(threads.spawn_with(priority, serve).boxed())
 }
 
 struct Link {
@@ -63,6 +67,8 @@ struct Link {
     /// Dropping one cancels it.
     running: Mutex<HashMap<CallId, Task<()>>>,
     heard: AtomicBool,
+    /// Calls about membership have a link to themselves, so the first of them shows which that is.
+    is_membership: AtomicBool,
 }
 
 impl Link {
@@ -147,9 +153,14 @@ impl Link {
             task.into_iter().for_each(Task::detach);
             link.send(kind, call, body);
         };
+        let is_membership = service == Service::Cluster;
+        self.is_membership.store(is_membership, Relaxed);
         // Locked first, so that the task cannot remove its entry before it is there.
         let mut running = self.running.lock();
-        running.insert(call, self.called.threads.spawn(run));
+        running.insert(
+            call,
+            self.called.threads.spawn_with(move || Priority::of_peer(is_membership), run),
+        );
     }
 
     /// A reply already queued is still sent whole, since the caller may hold its beginning.

@@ -9,6 +9,8 @@
 
 use std::collections::VecDeque;
 
+use super::ready::{Priority, Ready};
+
 /// A brief search takes about as long as this many tasks.
 const TASKS_IN_A_SEARCH: usize = 4;
 /// More waiting work than this, in tasks, is worth waking another thread for.
@@ -25,7 +27,7 @@ const AVERAGED_LOOKS: f32 = 64.0;
 
 /// The tasks `T` and the searches `S` that are ready to run, and the threads, by their numbers.
 pub(super) struct Agenda<T, S> {
-    tasks: VecDeque<T>,
+    tasks: Ready<T>,
     searches: VecDeque<S>,
     tasks_since_search: usize,
     work_since_poll: usize,
@@ -69,7 +71,7 @@ impl<T, S> Agenda<T, S> {
     /// Thread 0 starts as the leader.
     pub fn new() -> Self {
         Self {
-            tasks: VecDeque::new(),
+            tasks: Ready::new(),
             searches: VecDeque::new(),
             tasks_since_search: 0,
             work_since_poll: 0,
@@ -85,8 +87,13 @@ impl<T, S> Agenda<T, S> {
         }
     }
 
-    pub fn add_task(&mut self, task: T) {
-        self.tasks.push_back(task);
+    pub fn add_task(&mut self, task: T, priority: Priority) {
+        self.tasks.push(task, priority);
+    }
+
+    /// How many clients' connections are waiting to be read.
+    pub fn arrivals(&self) -> usize {
+        self.tasks.count(Priority::Arrival)
     }
 
     pub fn add_search(&mut self, search: S) {
@@ -138,7 +145,8 @@ impl<T, S> Agenda<T, S> {
             return Some(Step::Poll);
         }
 
-        let is_overdue = self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES;
+        let is_overdue = self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES
+            && self.tasks.count(Priority::Membership) == 0;
         if may_search && (self.tasks.is_empty() || is_overdue) {
             self.tasks_since_search = 0;
             self.work_since_poll += TASKS_IN_A_SEARCH;
@@ -146,7 +154,7 @@ impl<T, S> Agenda<T, S> {
             self.searching.push(thread);
             return self.searches.pop_front().map(Step::Search);
         }
-        let task = self.tasks.pop_front()?;
+        let task = self.tasks.pop()?;
         self.tasks_since_search += usize::from(!self.searches.is_empty());
         self.work_since_poll += 1;
         Some(Step::Task(task))

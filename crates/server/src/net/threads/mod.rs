@@ -11,6 +11,7 @@
 
 mod agenda;
 mod pool;
+mod ready;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ mod time_slice;
 use std::io;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_task::Task;
@@ -26,6 +28,7 @@ use freshet_host::{Host, Instant, Lane, Machine};
 use futures::future::BoxFuture;
 
 use self::pool::Pool;
+pub(super) use self::ready::Priority;
 pub(super) use self::socket::Lookout;
 use super::Io;
 
@@ -45,9 +48,28 @@ impl NetworkThreads {
         Host::new(Arc::new(Searching { machine: host.machine(), pool: self.0.clone() }))
     }
 
-    /// Starts a task. Dropping its handle cancels it.
+    #[cfg(test)]
     pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
-        self.0.spawn(task)
+        self.spawn_with(|| Priority::Begun, task)
+    }
+
+    /// Starts a task, whose `priority` may change. Dropping its handle cancels it.
+    pub(super) fn spawn_with(
+        &self,
+        priority: impl Fn() -> Priority + Send + Sync + 'static,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> Task<()> {
+        self.0.spawn(move |_| priority(), task)
+    }
+
+    /// The same, for a client's connection.
+    pub(super) fn spawn_client(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        let is_new = AtomicBool::new(true);
+        let priority = move |is_from_socket| match is_new.swap(false, Relaxed) || is_from_socket {
+            true => Priority::Arrival,
+            false => Priority::Begun,
+        };
+        self.0.spawn(priority, task)
     }
 
     /// Makes a connection usable by these threads' tasks.
@@ -73,6 +95,10 @@ impl Machine for Searching {
 
     fn compute_at_once(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
         self.machine.compute_at_once(lane, work);
+    }
+
+    fn unread_requests(&self) -> usize {
+        self.pool.arrivals.load(Relaxed)
     }
 
     fn now(&self) -> Instant {

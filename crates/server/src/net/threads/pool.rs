@@ -3,7 +3,10 @@
 use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{
+    AtomicBool, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -14,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::agenda::{Agenda, Step, Wake};
+use super::ready::Priority;
 use super::socket::Sockets;
 use super::time_slice;
 
@@ -30,10 +34,14 @@ type Search = Box<dyn FnOnce() + Send>;
 thread_local! {
     /// The pool that this thread belongs to. What it adds to that pool, it will find there itself.
     static OWN_POOL: Cell<*const Pool> = const { Cell::new(std::ptr::null()) };
+    /// Whether the tasks that this thread wakes are woken by their sockets.
+    static IS_POLLING: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(super) struct Pool {
     agenda: Mutex<Agenda<Runnable, Search>>,
+    /// A copy of [`Agenda::arrivals`], which every query reads.
+    pub arrivals: AtomicUsize,
     pub sockets: Arc<Sockets>,
     poller: Mutex<(Poll, Events)>,
     /// Wakes the thread that is waiting in the poller.
@@ -49,6 +57,7 @@ impl Pool {
         let poll = Poll::new()?;
         let pool = Arc::new(Self {
             agenda: Mutex::new(Agenda::new()),
+            arrivals: AtomicUsize::new(0),
             sockets: Sockets::new(poll.registry().try_clone()?),
             listener: Waker::new(poll.registry(), WAKE_UP)?,
             poller: Mutex::new((poll, Events::with_capacity(MAX_EVENTS))),
@@ -78,9 +87,15 @@ impl Pool {
         Ok(pool)
     }
 
-    pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+    /// `priority` is asked each time that the task becomes ready, and told whether a socket has woken it.
+    pub fn spawn(
+        self: &Arc<Self>,
+        priority: impl Fn(bool) -> Priority + Send + Sync + 'static,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) -> Task<()> {
         let pool = self.clone();
-        let schedule = move |task| pool.add(|agenda| agenda.add_task(task));
+        let schedule =
+            move |task| pool.add(|agenda| agenda.add_task(task, priority(IS_POLLING.get())));
         let (runnable, task) = async_task::spawn(future, schedule);
         runnable.schedule();
         task
@@ -112,7 +127,10 @@ impl Pool {
         time_slice::shorten();
         self.threads[number].get_or_init(thread::current);
         while !self.is_stopped.load(SeqCst) {
-            let (step, wakes) = self.agenda.lock().next(number);
+            let mut agenda = self.agenda.lock();
+            let (step, wakes) = agenda.next(number);
+            self.arrivals.store(agenda.arrivals(), Relaxed);
+            drop(agenda);
             wakes.into_iter().flatten().for_each(|whom| self.wake(whom));
             // A panic has been logged, and whoever waited for the work sees that it was dropped.
             match step {
@@ -139,6 +157,7 @@ impl Pool {
             return assert_eq!(error.kind(), ErrorKind::Interrupted, "the poller is open");
         }
         let mut has_work_for_leader = false;
+        IS_POLLING.set(true);
         for event in &*events {
             if event.token() != WAKE_UP {
                 self.sockets.notify(event);
@@ -146,6 +165,7 @@ impl Pool {
                 has_work_for_leader = true;
             }
         }
+        IS_POLLING.set(false);
         // Any thread that polls may get the leader's wake-up, and must then pass it on.
         if has_work_for_leader && !self.agenda.lock().is_leader(number) {
             self.wake(Wake::Listener);

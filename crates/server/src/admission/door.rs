@@ -1,0 +1,110 @@
+//! Refuses queries at a node's door, when more requests come than it can even read and route.
+//!
+//! The lanes see only work that wants a thread. Far beyond capacity, forwarding queries and bringing their
+//! refusals back takes all of a node's time, so the excess gathers among the unread requests instead, and
+//! writes wait there too. A refusal at the door costs a fraction of that.
+//!
+//! As in a [lane](super::fifo), only a line that *stays* long is an overload, and it is then kept short.
+//! Keys that send much less than the others are let in all the same.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use freshet_governor::Tenant;
+use freshet_host::Instant;
+use parking_lot::Mutex;
+
+use super::fifo::{LONG_QUEUE, OVERLOADED_AFTER};
+
+/// A burst, such as what has gathered during a stall, is read within this time.
+const LONGEST_BURST: Duration = Duration::from_millis(250);
+/// In an overload, queries are let in only while no more requests than this are unread.
+const SHORT_QUEUE: usize = 64;
+/// The keys' counts are halved when they add up to this, which also bounds their number.
+const COUNTED_QUERIES: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Door {
+    /// Spares the lock while the line is short.
+    was_long: AtomicBool,
+    crowd: Mutex<Crowd>,
+}
+
+#[derive(Default)]
+struct Crowd {
+    long_since: Instant,
+    overloaded_until: Instant,
+    /// The recent queries that found more than a short line.
+    queries: HashMap<Tenant, usize>,
+    all_queries: usize,
+}
+
+impl Door {
+    /// Whether to refuse a query of `tenant`, behind which so many requests are `unread`.
+    pub(crate) fn refuses(&self, tenant: Tenant, unread: usize, now: Instant) -> bool {
+        let (was_long, is_long) = (self.was_long.load(Relaxed), unread > LONG_QUEUE);
+        if was_long && !is_long {
+            self.was_long.store(false, Relaxed);
+        }
+        if unread <= SHORT_QUEUE {
+            return false;
+        }
+        let mut crowd = self.crowd.lock();
+        if is_long && !self.was_long.swap(true, Relaxed) {
+            crowd.long_since = now;
+        }
+        let is_heavy = crowd.count(tenant);
+        let is_overloaded =
+            now < crowd.overloaded_until || is_long && now - crowd.long_since >= LONGEST_BURST;
+        if is_overloaded {
+            crowd.overloaded_until = now + OVERLOADED_AFTER;
+        }
+        is_overloaded && is_heavy
+    }
+}
+
+impl Crowd {
+    /// Counts a query. Returns whether its key has sent at least half as many as the average one.
+    fn count(&mut self, tenant: Tenant) -> bool {
+        if self.all_queries >= COUNTED_QUERIES {
+            self.queries.values_mut().for_each(|count| *count /= 2);
+            self.queries.retain(|_, count| *count > 0);
+            self.all_queries = self.queries.values().sum();
+        }
+        self.all_queries += 1;
+        let count = *self.queries.entry(tenant).and_modify(|count| *count += 1).or_insert(1);
+        2 * count * self.queries.len() >= self.all_queries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millisecond: u64) -> Instant {
+        Instant::after_boot(Duration::from_millis(millisecond))
+    }
+
+    #[test]
+    fn bursts_are_let_in_and_a_line_that_stays_long_is_kept_short_until_the_overload_ends() {
+        let door = Door::default();
+        let refuses = |unread, millisecond| door.refuses(Tenant(1), unread, at(millisecond));
+        assert!(!refuses(5_000, 1_000) && !refuses(1_000, 1_200) && !refuses(0, 1_240));
+        assert!(!refuses(LONG_QUEUE, 2_000) && !refuses(LONG_QUEUE, 3_000));
+        assert!(!refuses(1_000, 4_000) && refuses(1_000, 4_300));
+        assert!(refuses(100, 4_400) && !refuses(10, 4_500) && refuses(100, 4_600));
+        assert!(!refuses(100, 6_000));
+    }
+
+    #[test]
+    fn a_key_that_sends_little_is_let_in_beside_a_flood() {
+        let door = Door::default();
+        door.refuses(Tenant(1), 1_000, at(0));
+        for millisecond in 300..20_000 {
+            let is_flooder = millisecond % 20 != 19;
+            let tenant = Tenant(is_flooder.into());
+            assert_eq!(door.refuses(tenant, 1_000, at(millisecond)), is_flooder);
+        }
+    }
+}
