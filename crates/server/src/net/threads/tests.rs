@@ -7,6 +7,7 @@ use std::sync::Barrier;
 use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::Priority;
 use super::agenda::{Agenda, Step, Wake};
 use super::*;
 
@@ -47,11 +48,11 @@ fn busy_with_searches() -> Named {
 #[test]
 fn a_lone_query_is_read_searched_and_answered_by_the_leader_alone() {
     let agenda = &mut idle();
-    agenda.add_task("read");
+    agenda.add_task("read", Priority::Begun);
     assert_eq!(step(agenda, 0), (Step::Task("read"), None));
     agenda.add_search("search");
     assert_eq!(step(agenda, 0), (Step::Search("search"), None));
-    agenda.add_task("reply");
+    agenda.add_task("reply", Priority::Begun);
     assert_eq!(step(agenda, 0), (Step::Task("reply"), None));
     assert_eq!(step(agenda, 0), (Step::Listen, None));
 }
@@ -60,7 +61,7 @@ fn a_lone_query_is_read_searched_and_answered_by_the_leader_alone() {
 fn a_leader_that_searches_too_much_leaves_that_to_a_helper_which_also_replies() {
     let agenda = &mut busy_with_searches();
     assert_eq!(step(agenda, 2), (Step::Search("search"), None));
-    agenda.add_task("reply");
+    agenda.add_task("reply", Priority::Begun);
     assert_eq!(step(agenda, 2), (Step::Task("reply"), None));
     assert_eq!(step(agenda, 2), (Step::Park, None));
 
@@ -82,7 +83,7 @@ fn a_search_does_not_wait_for_another_while_a_helper_is_parked() {
 #[test]
 fn tasks_that_pile_up_wake_one_helper_at_a_time() {
     let agenda = &mut idle();
-    (0..100).for_each(|_| agenda.add_task("task"));
+    (0..100).for_each(|_| agenda.add_task("task", Priority::Begun));
     assert_eq!(step(agenda, 0).1, Some(Wake::Parked(2)));
     assert_eq!(step(agenda, 0).1, None);
     assert_eq!(step(agenda, 1), (Step::Park, None), "it was not the one woken");
@@ -93,7 +94,7 @@ fn tasks_that_pile_up_wake_one_helper_at_a_time() {
 fn tasks_go_before_searches_but_cannot_starve_them() {
     let mut agenda = Named::new();
     agenda.add_search("search");
-    (0..1000).for_each(|_| agenda.add_task("task"));
+    (0..1000).for_each(|_| agenda.add_task("task", Priority::Begun));
     let tasks_first = (0..1000).take_while(|_| step(&mut agenda, 0).0 == Step::Task("task"));
     assert_eq!(tasks_first.count(), 64);
 }
