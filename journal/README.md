@@ -19,6 +19,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Fencing](fencing.md)
 - [Freshness: one roster read vouches for a whole node](freshness.md)
 - [Sponsors: a fresh answer in one hop, trusting no clock](sponsors.md)
+- [Evidence that a lost node has ended](evidence.md)
 - [Failure detection and roster changes](failure-detection.md)
 - [Handover, failover and outages under load](handover.md)
 - [Replica and owner](roles.md)
@@ -46,12 +47,14 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The size of clusters, and what a scored row costs](cluster-size.md)
 - [Signs before the codes, and corrections after them](signs-and-corrections.md)
 - [A row is found by its own vector](own-vector.md)
+- [A cursor for rankings by distance](cursor.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)
 - [A lower floor, luck at top 1, and who pays for audits](recall-tuning.md)
 - [A stopping rule that was fitted to our data](fitted-stopping-rule.md)
 - [What a search costs](search-cost.md)
+- [The sieve: reading only the signs that a query needs](sieve.md)
 - [Recall on new kinds of data](recall-on-new-data.md)
 - [The tail's exact scan](tail-scan.md)
 - [Large namespaces](large-namespaces.md)
@@ -77,6 +80,9 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Which thread runs a query](network-threads.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
+- [One layer for peers](peer-layer.md)
+- [Late owners: joint questions and a budget of probes](late-owners.md)
+- [Overload: who waits on the network threads](overload.md)
 - [Refusing queries under overload](admission.md)
 - [Keeping one tenant from harming the others](tenants.md)
 - [One controller, and a handover in which no query waits](placement.md)

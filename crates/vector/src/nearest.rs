@@ -9,7 +9,7 @@ use freshet_model::{Metric, Vector, VectorAttribute};
 use crate::exact::ExactScan;
 use crate::frame::MAX_COORDINATE;
 use crate::index::Index;
-use crate::kernels::floats;
+use crate::kernels::{floats, prefetch};
 use crate::mapping::Reordered;
 use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
@@ -55,6 +55,14 @@ impl Nearest {
         }
     }
 
+    /// Searches only beyond the distance `start`. Every row at that very distance is returned too, and
+    /// does not count, since only their ids can tell which of them an earlier page had.
+    #[must_use]
+    pub fn starting_at(mut self, start: Option<f64>) -> Self {
+        self.best.start = start;
+        self
+    }
+
     /// Whether it may have missed a row, once it has run.
     pub fn is_approximate(&self) -> bool {
         self.is_approximate
@@ -74,8 +82,7 @@ impl Nearest {
         Duration::from_nanos(bytes / BYTES_PER_NANOSECOND)
     }
 
-    /// The `count` candidates of least [standing](Neighbor::standing), and any that tie with the last in
-    /// that and in distance. They come by ascending distance.
+    /// The nearest `count` candidates, and any that tie with the last, by ascending distance.
     ///
     /// Call it again after [`ReadError::Missing`], but not after it has succeeded.
     /// A search that reads many full vectors calls [`Reader::unpin_all`] as it goes.
@@ -119,7 +126,7 @@ impl Nearest {
     }
 
     /// Only notes the codes that an approximate search of `parts` would find missing.
-    pub fn want_codes(&self, parts: &Parts<'_>, reader: &Reader) {
+    pub fn want_codes(&mut self, parts: &Parts<'_>, reader: &Reader) {
         let is_probed = |(_, (index, rows)): &(u32, &(&Index, &dyn Candidates))| {
             index.dimensions() == self.best.query.0.len()
                 && !index.directory.is_better_scanned()
@@ -131,12 +138,13 @@ impl Nearest {
             .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
             .collect();
         // Damage shows again when the real search meets it.
-        let _ = Probe::default().run(&targets, self.best.count);
+        let _ = Probe::trial().run(&targets, &mut self.best);
     }
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
         let Self { best, stage, exact, is_approximate } = self;
+        parts.segments.iter().for_each(|&(index, _)| prefetch(index));
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
@@ -161,9 +169,9 @@ impl Nearest {
                         })
                         .collect();
                     *is_approximate = !probe::is_exact(&targets);
-                    match probe.run(&targets, best.count)? {
-                        Probed::Shortlist { entries, assumed } => {
-                            Stage::Rerank(Rerank::new(entries), assumed)
+                    match probe.run(&targets, best)? {
+                        Probed::Shortlist { entries, measured, assumed } => {
+                            Stage::Rerank(Rerank::new(entries, measured), assumed)
                         }
                         Probed::WindowOver => continue,
                     }

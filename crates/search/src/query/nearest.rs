@@ -30,27 +30,30 @@ pub(super) struct ByDistance {
     query: Vector,
     count: usize,
     exact: bool,
+    start: Option<f64>,
     waited_for_filter: bool,
     has_counted_matches: bool,
     tail: Option<TailMatches>,
 }
 
 impl ByDistance {
-    /// `None` if the namespace has no such vector.
+    /// `None` if the namespace has no such vector. For `start`, see [`Nearest::starting_at`].
     pub fn new(
         schema: &Schema,
         attribute: VectorId,
         query: Vector,
         count: usize,
         exact: bool,
+        start: Option<f64>,
     ) -> Option<Self> {
         let nearest = Nearest::new(schema.vector(attribute)?, query.clone(), count, exact);
         Some(Self {
-            nearest,
+            nearest: nearest.starting_at(start),
             attribute,
             query,
             count,
             exact,
+            start,
             waited_for_filter: false,
             has_counted_matches: false,
             tail: None,
@@ -65,27 +68,14 @@ impl ByDistance {
         self.nearest.cost(segment_rows, tail_rows)
     }
 
-    /// The rows in order of [standing](Neighbor::standing), and whether that differs from the order
-    /// of their distances.
-    pub fn run(
-        &mut self,
-        scope: &mut Scope,
-        reader: &Reader,
-    ) -> Result<(Vec<Ranked>, bool), ReadError> {
-        let mut found = self.with_parts(scope, reader, Nearest::run)?;
-        let is_reordered = found.iter().any(|it| it.standing != it.distance);
-        if is_reordered {
-            found.sort_by_key(Neighbor::rank);
-        }
-        let rows = found.into_iter().map(|found @ Neighbor { part, row, distance, .. }| {
+    /// The rows in order of distance.
+    pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
+        let found = self.with_parts(scope, reader, Nearest::run)?;
+        let rows = found.into_iter().map(|Neighbor { part, row, distance }| {
             let part = place_among_all(part, self.attribute, &scope.snapshot);
-            (
-                found.rank(),
-                Place { part, row },
-                Some(Measure::Single((distance as f32).min(f32::MAX))),
-            )
+            (distance, Place { part, row }, Some(Measure::of_distance(distance)))
         });
-        Ok((rank(rows).collect(), is_reordered))
+        Ok(rank(rows).collect())
     }
 
     /// The part of [`Self::run`] that comes before the tail.
@@ -144,7 +134,7 @@ impl ByDistance {
 
     /// While filter data is missing, lets a throwaway search over made-up candidates note the
     /// codes that the real one is likely to read, so that they come in the same round.
-    fn read_ahead(&self, scope: &Scope, reader: &Reader) -> Option<()> {
+    fn read_ahead(&mut self, scope: &Scope, reader: &Reader) -> Option<()> {
         let live = scope.snapshot.live_segments();
         let estimates = scope.selections.iter().zip(live).map(|(it, live)| it.estimate(live));
         let estimates: Vec<u32> = estimates.collect::<Option<_>>()?;
@@ -169,7 +159,8 @@ impl ByDistance {
         if total(|it| it.estimate()) > 4 * FEW_ROWS || total(|it| it.count()) > FEW_ROWS {
             return;
         }
-        self.nearest = Nearest::new(attribute, self.query.clone(), self.count, true);
+        self.nearest =
+            Nearest::new(attribute, self.query.clone(), self.count, true).starting_at(self.start);
         if self.waited_for_filter {
             let vector = Projection { vectors: vec![self.attribute], ..Projection::default() };
             for (matches, segment) in matches.iter().zip(0..) {

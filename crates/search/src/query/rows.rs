@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader, RowRecord};
 use freshet_governor::{hold, release, spend};
-use freshet_model::{Document, Measure, Projection, Row, Schema, VectorId, Vectors};
+use freshet_model::{Cursor, Document, Measure, Projection, Row, Schema, VectorId, Vectors};
 
 use super::scope::Scope;
 use crate::row::StoredRow;
@@ -111,7 +111,7 @@ fn read_vectors(
 
 /// Reads the documents of some ranked rows, a window at a time: a page of an export lies all over
 /// its segments, and may be far larger than memory.
-struct Documents {
+pub(super) struct Documents {
     /// Those still to read, in order of place, each with its index in the ranking.
     pending: Vec<(Place, usize)>,
     /// Each is as large as a [`Row`], so the answer can take over this allocation.
@@ -121,14 +121,14 @@ struct Documents {
 }
 
 impl Documents {
-    fn new(ranked: &[Ranked], indexes: impl Iterator<Item = usize>) -> Self {
+    pub fn new(ranked: &[Ranked], indexes: impl Iterator<Item = usize>) -> Self {
         let mut pending: Vec<_> = indexes.map(|index| (ranked[index].place, index)).collect();
         pending.sort_unstable();
         Self { read: Vec::with_capacity(pending.len()), pending, waited: false }
     }
 
     /// The documents with their ranks, in the ranking's order with ties broken by id.
-    fn run(
+    pub fn run(
         &mut self,
         ranked: &[Ranked],
         projection: &Projection,
@@ -192,11 +192,11 @@ pub(super) fn sort_by_distance(rows: &mut [Row]) {
 /// The part of a ranking that a query returns.
 #[derive(Default)]
 pub(super) struct ResultPage {
+    /// The offset counts from here. The ranking has no row that is nearer.
+    pub after: Option<Box<Cursor>>,
     pub offset: usize,
     pub limit: usize,
     pub projection: Projection,
-    /// Whether its rows are chosen by another order than that of their distances.
-    pub needs_sorting: bool,
 }
 
 impl ResultPage {
@@ -211,7 +211,6 @@ pub(super) struct Reading {
     /// The page's indexes in `ranked`.
     wanted: Range<usize>,
     projection: Projection,
-    needs_sorting: bool,
     /// The ties that the page's ends cut through, whose ids decide which rows are on it.
     cut_ties: Option<Documents>,
     page: Option<Documents>,
@@ -230,13 +229,12 @@ impl Reading {
             .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
         let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
         let cut_ties = Some(Documents::new(&ranked, tied));
-        let ResultPage { projection, needs_sorting, .. } = page;
-        Self { ranked, wanted, projection, needs_sorting, cut_ties, page: None, surplus_bytes }
+        let ResultPage { projection, .. } = page;
+        Self { ranked, wanted, projection, cut_ties, page: None, surplus_bytes }
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
-        let Self { ranked, wanted, projection, needs_sorting, cut_ties, page, surplus_bytes } =
-            self;
+        let Self { ranked, wanted, projection, cut_ties, page, surplus_bytes } = self;
         if let Some(ties) = cut_ties {
             let by_id =
                 ties.run(ranked, &Projection::default(), scope, reader).inspect_err(|_| {
@@ -263,10 +261,6 @@ impl Reading {
         let documents = page.run(ranked, projection, scope, reader)?.into_iter();
         let row =
             |(Ranked { distance, .. }, document)| Row { distance, ..Row::new(document, None) };
-        let mut rows = Vec::from_iter(documents.map(row));
-        if *needs_sorting {
-            sort_by_distance(&mut rows);
-        }
-        Ok(rows)
+        Ok(Vec::from_iter(documents.map(row)))
     }
 }

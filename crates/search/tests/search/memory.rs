@@ -9,7 +9,9 @@ use freshet_model::{
     Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, VectorId, Vectors,
 };
-use freshet_search::{Chunk, TestedRows, fold, merge, merge_without, text_bytes, text_room_bytes};
+use freshet_search::{
+    Chunk, Rotation, TestedRows, fold, merge, merge_without, text_bytes, text_room_bytes,
+};
 
 use crate::generate::{attribute, field, rows, vector_attribute};
 use crate::table::Table;
@@ -178,7 +180,7 @@ fn a_search_among_equal_vectors_stops_before_it_takes_more_than_it_may() {
     let row = |id| Document { vectors: [vector.clone()].into_iter().collect(), ..document(id, []) };
     table.write((0..100_000).map(row).collect(), vec![]);
     table.fold_all();
-    let ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: true };
+    let ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: true, after: None };
     let query = rows(None, ranking, 10);
     let blocks = Arc::new(table.objects.blocks.clone());
     let search = || drop(table.query_from(blocks.clone(), &query));
@@ -198,7 +200,7 @@ fn a_shortlist_of_a_few_megabytes_is_charged_until_its_search_ends() {
     table.fold_all();
     // From so far away, no code tells any two rows apart.
     let (attribute, vector) = (VectorId::FIRST, Vector([1e9, 1e9].into()));
-    let query = rows(None, Ranking::Nearest { attribute, vector, exact: false }, 10);
+    let query = rows(None, Ranking::Nearest { attribute, vector, exact: false, after: None }, 10);
     let blocks = Arc::new(table.objects.blocks.clone());
     let search = |times| (0..times).for_each(|_| drop(table.query_from(blocks.clone(), &query)));
     assert!(!taken_within(2 << 20, || search(1)).1);
@@ -307,7 +309,15 @@ fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_ex
     let share = table.snapshot.merge_of(0..1).share(0);
     let (object, schema) = (table.objects.fresh_id(), table.schema.clone());
     let built = table.objects.read(|reader| {
-        merge_without(object, &schema, &share.inputs, None, share.memory_bytes, reader)
+        merge_without(
+            object,
+            Rotation::Drawn(1),
+            &schema,
+            &share.inputs,
+            None,
+            share.memory_bytes,
+            reader,
+        )
     });
     assert!(built.as_ref().unwrap().info.bytes < share.memory_bytes / 2, "it has an index");
 
@@ -315,7 +325,9 @@ fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_ex
     assert!(segment.merge_bytes(&schema, 0) > 300_000 * 100);
     let inputs = [(segment.info().clone(), Default::default())];
     let object = table.objects.fresh_id();
-    let built = table.objects.read(|it| merge_without(object, &schema, &inputs, None, 0, it));
+    let built = table
+        .objects
+        .read(|it| merge_without(object, Rotation::Drawn(1), &schema, &inputs, None, 0, it));
     assert!(!table.store(built).unwrap().needs_text_index(&schema));
 }
 

@@ -14,22 +14,22 @@ use rand::{RngExt, SeedableRng};
 use crate::generate::rows;
 use crate::table::{Memory, Table};
 
-const DIMENSIONS: u32 = 400;
-const ROWS: u64 = 6000;
+pub const DIMENSIONS: u32 = 400;
+pub const ROWS: u64 = 6000;
 
-fn vector(number: u64) -> Vector {
+pub fn vector(number: u64) -> Vector {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(number);
     Vector((0..DIMENSIONS).map(|_| random.random_range(-1.0..1.0)).collect())
 }
 
 /// Each vector is in so many rows.
-fn table(copies: u64) -> Table {
+pub fn table(copies: u64) -> Table {
     let mut table = unindexed_table(copies);
     table.fold_all();
     table
 }
 
-fn unindexed_table(copies: u64) -> Table {
+pub fn unindexed_table(copies: u64) -> Table {
     let attribute = VectorAttribute::new("vector", DIMENSIONS, Precision::F32, Metric::Cosine);
     let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
     let document = |id| Document {
@@ -46,7 +46,7 @@ fn page(table: &Table, memory: &Arc<Memory>, number: u64, start: usize, size: us
     page_of(
         table,
         memory,
-        rows(None, Ranking::Nearest { attribute, vector, exact: false }, size),
+        rows(None, Ranking::Nearest { attribute, vector, exact: false, after: None }, size),
         start,
     )
 }
@@ -60,25 +60,32 @@ fn page_of(table: &Table, memory: &Arc<Memory>, mut query: Query, start: usize) 
     rows.into_iter().map(|row| row.document.id).collect()
 }
 
+/// Requires the first of each pair of answers to have 99 in 100 of the second's rows, on average.
+fn assert_recall(pairs: impl Iterator<Item = (Vec<Id>, Vec<Id>)>) {
+    let (mut found, mut wanted) = (0, 0);
+    for (paged, truth) in pairs {
+        assert_eq!(paged.len(), truth.len());
+        let paged = BTreeSet::from_iter(paged);
+        found += truth.iter().filter(|id| paged.contains(id)).count();
+        wanted += truth.len();
+    }
+    assert!(100 * found >= 99 * wanted, "{found} of {wanted}");
+}
+
 #[test]
-fn pages_neither_repeat_nor_skip_a_row() {
+fn pages_by_offset_hold_the_highest_recall_target_whatever_is_cached() {
     for (copies, sizes) in [(1, [10; 5]), (1, [3, 20, 1, 16, 10]), (12, [10; 5])] {
         let table = table(copies);
-        let memory = Arc::new(table.objects.blocks.clone());
-        for number in 0..300 {
-            let mut paged = BTreeSet::new();
-            for size in sizes {
-                let ids = page(&table, &memory, number, paged.len(), size);
-                assert_eq!(ids.len(), size);
-                assert!(ids.into_iter().all(|id| paged.insert(id)), "query {number} repeats a row");
+        let memories = [Arc::new(table.objects.blocks.clone()), table.fronts()];
+        assert_recall((0..300).map(|number| {
+            let mut paged = Vec::new();
+            for (size, memory) in sizes.into_iter().zip(memories.iter().cycle()) {
+                paged.extend(page(&table, memory, number, paged.len(), size));
             }
-            // A row that only the last search found may be left for the next page.
-            let head = page(&table, &memory, number, 0, 25);
-            assert!(
-                head.iter().all(|id| paged.contains(id)),
-                "query {number} of {sizes:?} skips a row"
-            );
-        }
+            let (attribute, vector) = (VectorId::FIRST, vector(number));
+            let exact = Ranking::Nearest { attribute, vector, exact: true, after: None };
+            (paged, page_of(&table, &memories[0], rows(None, exact, 50), 0))
+        }));
     }
 }
 
@@ -90,32 +97,8 @@ fn the_last_page_is_short_and_those_after_it_are_empty() {
     assert_eq!(lengths, [10, 5, 0, 0, 0]);
 }
 
-#[test]
-fn pages_repeat_no_row_though_the_namespace_is_cached_between_them() {
-    let table = table(1);
-    let (cold, warm) = (table.fronts(), Arc::new(table.objects.blocks.clone()));
-    for number in 0..1000 {
-        let (first, second) =
-            (page(&table, &cold, number, 0, 10), page(&table, &warm, number, 10, 10));
-        assert!(second.iter().all(|id| !first.contains(id)), "query {number}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug pages_across_a_merge")]
-fn pages_repeat_no_row_though_the_rows_are_indexed_between_them() {
-    let (before, after) = (unindexed_table(1), table(1));
-    let [tail, index] = [&before, &after].map(|table| Arc::new(table.objects.blocks.clone()));
-    // The longer the pages, the more rows lie near the border between them.
-    for number in 0..1000 {
-        let (first, second) =
-            (page(&before, &tail, number, 0, 1000), page(&after, &index, number, 1000, 1000));
-        assert!(second.iter().all(|id| !first.contains(id)), "known bug pages_across_a_merge");
-    }
-}
-
 /// Long and short vectors, with and without near copies, in two segments and the tail.
-fn mixed_table(dimensions: u32, copies: u64) -> Table {
+pub fn mixed_table(dimensions: u32, copies: u64) -> Table {
     let attribute = VectorAttribute::new("vector", dimensions, Precision::F32, Metric::Cosine);
     let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
     let document = |id: u64| {
@@ -133,7 +116,7 @@ fn mixed_table(dimensions: u32, copies: u64) -> Table {
 }
 
 #[test]
-fn pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached() {
+fn pages_of_any_sizes_nearly_make_up_one_search_whatever_each_finds_cached() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     for (dimensions, copies) in [(DIMENSIONS, 1), (DIMENSIONS, 12), (128, 1)] {
         let table = mixed_table(dimensions, copies);
@@ -142,9 +125,10 @@ fn pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached() {
             memory.retain(|key, _| (key.offset % 1009) as f64 / 1009.0 < share);
             Arc::new(memory)
         });
-        for number in 0..120 {
+        assert_recall((0..120).map(|number| {
             let vector = Vector(vector(2 * ROWS + number).0[..dimensions as usize].into());
-            let mut ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false };
+            let mut ranking =
+                Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false, after: None };
             if number % 5 == 0 {
                 ranking = Ranking::PerGroup {
                     ranking: ranking.into(),
@@ -162,10 +146,8 @@ fn pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached() {
                 let memory = &memories[random.random_range(0..memories.len())];
                 paged.extend(page_of(&table, memory, query(size), paged.len()));
             }
-            let mut whole = page_of(&table, &memories[3], query(paged.len()), 0);
-            paged.sort();
-            whole.sort();
-            assert_eq!(paged, whole, "query {number} of {dimensions} dimensions, {copies} copies");
-        }
+            let whole = page_of(&table, &memories[3], query(paged.len()), 0);
+            (paged, whole)
+        }));
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{FORMAT_5, Roster};
+use freshet_cluster::{FORMAT_5, Roster, Rpc, Service};
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
 use freshet_model::{Error, Name, Schema};
@@ -81,6 +81,9 @@ pub struct Work {
     /// A purge waits for it, so it goes ahead of other merges.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_urgent: bool,
+    /// Whether every member can read a segment that has a [rotation](freshet_search::Rotation) of its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draws_rotation: bool,
     /// Multiplies the time limit.
     pub timeout_factor: u32,
 }
@@ -163,6 +166,10 @@ impl Stored for Job {
     const MAGIC: [u8; 4] = *b"FRJB";
 }
 
+impl Rpc for Job {
+    const SERVICE: Service = Service::Job;
+}
+
 impl Stored for JobReply {
     const MAGIC: [u8; 4] = *b"FRJR";
 }
@@ -195,6 +202,7 @@ impl Work {
             claims: Claims::default(),
             old_entries: OldEntries::default(),
             is_urgent: false,
+            draws_rotation: false,
             timeout_factor: 1,
         }
     }
@@ -225,6 +233,7 @@ impl Work {
             memory_bytes,
             family: None,
             is_urgent: false,
+            draws_rotation: false,
             timeout_factor: 1,
         }
     }

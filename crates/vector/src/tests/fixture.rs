@@ -12,7 +12,6 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
-use crate::rotation::Rotation;
 use crate::*;
 
 pub const METRICS: [Metric; 2] = [Metric::EuclideanSquared, Metric::Cosine];
@@ -57,7 +56,7 @@ pub fn distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
 pub struct Matches(Vec<bool>, Cell<usize>);
 
 /// All of so many rows.
-struct Everything(u32);
+pub struct Everything(pub u32);
 
 impl Candidates for Everything {
     fn estimate(&self) -> u32 {
@@ -131,7 +130,7 @@ pub struct Found {
 impl Fixture {
     /// The first vectors go to segments of `segment_rows`, and the rest to chunks of 500.
     pub fn new(attribute: VectorAttribute, vectors: Vec<Vec<f32>>, segment_rows: &[usize]) -> Self {
-        Self::with_rotation(attribute, vectors, segment_rows, Rotation::Mixing)
+        Self::with_rotation(attribute, vectors, segment_rows, Rotation::Drawn(0))
     }
 
     pub fn with_rotation(
@@ -146,7 +145,7 @@ impl Fixture {
     /// One segment of a further vector, whose rows are not in the order of its codes.
     pub fn with_mapping(attribute: VectorAttribute, vectors: Vec<Vec<f32>>) -> Self {
         let rows = vectors.len();
-        Self::build(attribute, vectors, &[rows], Rotation::Mixing, true)
+        Self::build(attribute, vectors, &[rows], Rotation::Drawn(0), true)
     }
 
     fn build(
@@ -161,7 +160,12 @@ impl Fixture {
         let mut segments = Vec::new();
         for (object, rows) in (0..).map(ObjectId).zip(segment_rows) {
             let inputs: Vec<&[f32]> = vectors[start..][..*rows].iter().map(|v| &v[..]).collect();
-            let mut builder = IndexBuilder::with_rotation(&attribute, &inputs, 7, rotation);
+            let rotation = if let Rotation::Drawn(_) = rotation {
+                Rotation::drawn_for(object)
+            } else {
+                rotation
+            };
+            let mut builder = IndexBuilder::new(&attribute, &inputs, 7, rotation);
             let order =
                 if has_mapping { (0..*rows as u32).collect() } else { builder.order().to_vec() };
             let positions = order.iter().map(|&input| start + input as usize).collect();

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use freshet_cluster::{CallError, Role, Service};
-use freshet_format::envelope;
+use freshet_cluster::{CallError, Role};
 use freshet_model::Name;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
+use freshet_storage::features::FORMAT_5;
 use freshet_storage::indexer::job::{Done, Job, JobError, JobReply, Work};
 use freshet_storage::indexer::{Indexer, merge_limit_bytes};
 use freshet_storage::paths::Part;
@@ -71,11 +71,12 @@ pub(crate) async fn run_job(
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
     collector.ensure_marker().await?;
+    let draws_rotation = context.cluster.view().roster.is_on(FORMAT_5);
     let job = Job {
         source: source.clone(),
         target: tenure.name.clone(),
         output: output.id(),
-        work,
+        work: Work { draws_rotation, ..work },
         watch_period: watch_period(context.settings.collect_within()),
     };
     let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;
@@ -104,9 +105,8 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, JobE
         return Err(unavailable("a smaller indexer has joined since the job was planned").into());
     }
     let indexer = indexer.incarnation;
-    let reply =
-        context.cluster.call_by_any_way(indexer, Service::Job, envelope::encode(&job)).await;
-    let reply = reply.map_err(|error| match error {
+    let reply = context.cluster.ask(context.cluster.way_to(indexer), job).await;
+    let JobReply(result) = reply.map_err(|error| match error {
         // A process that dies breaks its links at once. One that is evicted first is only out of reach.
         CallError::NoReply(_) if context.cluster.view().member(indexer).is_some() => JobError::Lost,
         // A copy's client may be told this, and the transport's reasons name addresses inside the cluster.
@@ -115,6 +115,5 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, JobE
             unavailable("an indexer cannot be reached").into()
         }
     })?;
-    let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;
     Ok(result?)
 }
