@@ -166,7 +166,7 @@ async fn upgrade(cluster: &Cluster, load: &Load, older: &str) {
 }
 
 #[tokio::test]
-#[ignore = "needs a second build; `scripts/test rust` makes it"]
+#[ignore = "needs a second build; `scripts/test upgrade` makes it"]
 async fn a_cluster_is_upgraded_rolled_back_and_upgraded_again_without_a_failed_request() {
     let older = std::env::var("FRESHET_TEST_OLDER_BUILD").expect("the older build's path");
     let cluster = Cluster::start_build(&older, None, NODES, &[]).await;
