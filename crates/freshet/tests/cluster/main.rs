@@ -38,6 +38,7 @@ mod serving;
 mod settings;
 mod slow_link;
 mod status_command;
+mod stored_buckets;
 mod table;
 mod text_index;
 mod tool;
