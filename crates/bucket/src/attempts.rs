@@ -32,6 +32,11 @@ const MAX_TRICKLING: u32 = 8;
 const MAX_UNSEEN_BYTES: u64 = 32 << 20;
 /// The time of a call that moves no more than this says how far away the bucket is.
 const SMALL_BYTES: u64 = 128 << 10;
+/// So many failed attempts are no longer bad luck. The call then logs the store's error, since its caller
+/// may not wait for its end. If the store calls the write unacceptable, it ends there.
+const LASTING_FAILURES: u32 = 3;
+/// An outage fails every call, so each kind logs only this often.
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 const TOO_MANY: &str = "too many requests are waiting";
 pub(crate) const NO_REPLY: &str = "no reply in time";
@@ -49,6 +54,7 @@ pub(crate) struct Kind {
     /// Set for calls that somebody waits for. Their slow attempts are hedged, and they count for health.
     access: Option<Access>,
     pace: Mutex<Pace>,
+    logged_at: Mutex<Option<Instant>>,
 }
 
 impl Kind {
@@ -60,7 +66,15 @@ impl Kind {
         hanging_seconds: u64,
     ) -> Self {
         let pace = Mutex::new(Pace::new(Duration::from_secs(hanging_seconds)));
-        Self { name, priority, access, pace }
+        Self { name, priority, access, pace, logged_at: Mutex::default() }
+    }
+
+    fn log_failure(&self, error: &str, now: Instant) {
+        let mut logged_at = self.logged_at.lock();
+        if logged_at.is_none_or(|then| now - then >= LOG_INTERVAL) {
+            *logged_at = Some(now);
+            tracing::warn!(kind = self.name, error, "requests to the bucket fail");
+        }
     }
 
     /// Whether they are for the roster, heads or the log, and so count no bytes against the window.
@@ -143,6 +157,7 @@ pub(crate) struct Attempts<'a, T, Make> {
     retry_at: Option<Instant>,
     backoff: Backoff,
     answered: bool,
+    failures: u32,
     /// Why the fate of some attempt will never be known.
     doubt: Option<String>,
 }
@@ -178,6 +193,7 @@ where
             retry_at: None,
             backoff: BACKOFF,
             answered: false,
+            failures: 0,
             doubt: None,
         };
         attempts.send_another(None, started);
@@ -195,7 +211,10 @@ where
             match self.host.until(wake, self.next_ended()).await {
                 Ok(Ok(output)) => return Ok(Some(output)),
                 Ok(Err(StoreError::Refused)) => return Ok(None),
-                Ok(Err(StoreError::Failed(_))) => self.back_off(),
+                Ok(Err(StoreError::Unacceptable(reason))) if self.failures >= LASTING_FAILURES => {
+                    return Err(give_up(self.kind, &reason));
+                }
+                Ok(Err(_)) => self.back_off(),
                 Err(_) => self.send_if_due()?,
             }
         }
@@ -335,9 +354,13 @@ where
         })
         .await;
         let Attempt { since, cause, .. } = self.outstanding.remove(index);
-        if let Err(StoreError::Failed(reason)) = &result {
+        if let Err(StoreError::Failed(reason) | StoreError::Unacceptable(reason)) = &result {
             counter!("freshet_bucket_request_errors_total", "kind" => self.kind.name).increment(1);
             self.doubt = Some(reason.clone());
+            self.failures += 1;
+            if self.failures >= LASTING_FAILURES {
+                self.kind.log_failure(reason, self.host.now());
+            }
             self.note_trouble();
         } else if !std::mem::replace(&mut self.answered, true) {
             self.note_first_answer(since, cause);

@@ -23,7 +23,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::digest::{Expected, Signer};
-use crate::uncommitted;
+use crate::{foreign_keys, uncommitted};
 
 /// How much of a foreign reply is quoted in the error.
 const MAX_QUOTED_BYTES: usize = 300;
@@ -40,6 +40,8 @@ pub(crate) struct Dialect {
     pub refusals: &'static [&'static str],
     /// The root element of a listing.
     pub listing: &'static str,
+    /// The element for one object in a listing, and the one in that for its key.
+    pub listed: (&'static str, &'static str),
     /// The status of a PUT that was saved.
     pub saved: u16,
     /// Whether its listings must be asked to show [unfinished uploads](uncommitted).
@@ -52,6 +54,7 @@ pub(crate) const S3: Dialect = Dialect {
     no_such_key: "NoSuchKey",
     refusals: &["PreconditionFailed", "ConditionalRequestConflict", "OperationAborted"],
     listing: "ListBucketResult",
+    listed: ("Contents", "Key"),
     saved: 200,
     has_uncommitted_blobs: false,
     object_header: None,
@@ -63,6 +66,7 @@ pub(crate) const AZURE: Dialect = Dialect {
     no_such_key: "BlobNotFound",
     refusals: &["ConditionNotMet", "BlobAlreadyExists"],
     listing: "EnumerationResults",
+    listed: ("Blob", "Name"),
     saved: 201,
     has_uncommitted_blobs: true,
     object_header: Some("x-ms-blob-type"),
@@ -150,6 +154,11 @@ impl HttpService for CheckedClient {
         if lists_uncommitted && let Ok(listing) = std::str::from_utf8(&body) {
             body = uncommitted::complete(listing).into();
         }
+        if call == Call::List
+            && let Ok(listing) = std::str::from_utf8(&body)
+        {
+            body = foreign_keys::leave_out(listing, self.dialect.listed).into();
+        }
         let is_damaged = call == Call::Get
             && status == 200
             && may_be_typed
@@ -158,7 +167,12 @@ impl HttpService for CheckedClient {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
         let quoted = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
-        Err(failure(format!("not the store's answer about this key: {status} {quoted:?}")))
+        let problem = match error_code(&body).as_deref() {
+            Some("NoSuchBucket" | "ContainerNotFound") => "the store has no such bucket",
+            Some("PermanentRedirect") => "the bucket is in another region than AWS_REGION",
+            _ => "not the store's answer about this key",
+        };
+        Err(failure(format!("{problem}: {status} {quoted:?}")))
     }
 }
 
@@ -170,6 +184,11 @@ fn failure(reason: impl ToString) -> HttpError {
 #[serde(rename_all = "PascalCase")]
 struct ErrorDocument {
     code: String,
+}
+
+/// The code in `body`, if that is a store's error.
+pub(crate) fn error_code(body: &[u8]) -> Option<String> {
+    parse::<ErrorDocument>("Error", body).map(|error| error.code)
 }
 
 #[derive(Deserialize)]
@@ -195,7 +214,7 @@ impl Dialect {
 
     /// Whether a reply other than an object may be passed on, to be judged by its status.
     fn accepts(&self, call: Call, status: u16, has_tag: bool, body: &[u8]) -> bool {
-        let code = || parse::<ErrorDocument>("Error", body).map(|error| error.code);
+        let code = || error_code(body);
         match (status, call) {
             (_, Call::Put) if status == self.saved => has_tag && body.trim_ascii().is_empty(),
             // A restore from files guesses a type from each name, which for a head is a user's.

@@ -10,6 +10,7 @@ mod cloud;
 mod digest;
 pub mod doctor;
 mod doubt;
+mod foreign_keys;
 mod genuine;
 mod health;
 mod link;

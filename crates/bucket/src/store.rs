@@ -60,6 +60,9 @@ pub enum StoreError {
     /// This attempt was not applied: its precondition was false, or it met another (a 409).
     #[error("the precondition failed")]
     Refused,
+    /// The store will never take this write, because of its name or its size.
+    #[error("{0}")]
+    Unacceptable(String),
     /// Anything else. A write may have been applied, or may yet be.
     #[error("{0}")]
     Failed(String),

@@ -10,11 +10,9 @@ use tokio::time::Instant;
 
 use crate::faults::{Defect, Fate, Faults, Latency, Mishap, Operation};
 use crate::links::{Direction, Links, SLICE_BYTES};
+use crate::quirks::HANG_UP_HEADER;
 use crate::stats::{Counters, Counts};
 use crate::store::Store;
-
-/// Marks an error that the server turns into a closed connection.
-pub(crate) const HANG_UP_HEADER: &str = "x-emulator-hang-up";
 
 /// Tokio rounds timers up to this, so a shorter wait is better skipped.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::quirks::Quirk;
+
 /// In a list of clients, stands for all of them.
 pub const EVERYONE: &str = "*";
 
@@ -91,6 +93,9 @@ pub struct Faults {
     pub clients: BTreeMap<String, Profile>,
     /// The cap on all clients together, in megabytes a second each way.
     pub total_mb_s: Option<f64>,
+    /// The habits of other stores that it imitates.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub quirks: Vec<Quirk>,
 }
 
 /// How the bucket treats a client. A share is a probability from 0 to 1.
@@ -134,6 +139,8 @@ pub struct Profile {
 pub enum Defect {
     /// A conditional PUT is applied whatever the key holds.
     IgnoresCondition,
+    /// A PUT with `If-Match` is applied if the key is absent.
+    MatchesAbsentKey,
     /// A PUT's condition is checked when it arrives, and not again when it is applied.
     ChecksThenWrites,
     /// A PUT is applied although its body does not match its digest.

@@ -25,6 +25,7 @@ mod faults;
 mod google;
 mod links;
 mod operations;
+mod quirks;
 mod server;
 mod stats;
 mod store;
@@ -32,5 +33,6 @@ mod uploads;
 
 pub use access::SECRET_VARIABLE;
 pub use faults::{Defect, EVERYONE, Faults, Latency, Profile};
+pub use quirks::Quirk;
 pub use server::{Config, Emulator};
 pub use stats::{Counts, KeyKind, Stats, Stored, Traffic};

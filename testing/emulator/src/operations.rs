@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use crate::bodies::{receive, send};
 use crate::call::{Call, Client, Shared, internal};
 use crate::faults::{Defect, Operation};
+use crate::quirks::{LONG_UPLOAD_ID_BYTES, Quirk};
 use crate::store::{Change, Condition, Reading, Record, Store, Verdict};
 use crate::uploads::Uploads;
 
@@ -99,6 +100,8 @@ impl S3 for Operations {
         let intake = self.shared.store.intake(false);
         let part = receive(&call, intake, input.body, input.content_md5).await?.finish();
         let is_unchecked = call.meets(Defect::IgnoresCondition)
+            || call.meets(Defect::MatchesAbsentKey)
+                && holds(&self.shared.store, &key, &Condition::Absent)
             || call.meets(Defect::ChecksThenWrites) && holds(&self.shared.store, &key, &condition);
         let condition = if is_unchecked { Condition::None } else { condition };
         let (shared, is_lost) = (Arc::clone(&self.shared), call.meets(Defect::LosesWrite));
@@ -189,7 +192,9 @@ impl S3 for Operations {
     ) -> Reply<CreateMultipartUploadOutput> {
         let CreateMultipartUploadInput { bucket, key, .. } = request.input;
         let call = self.admit(&request.extensions, PLAIN_PUT, &full_key(&bucket, &key)).await;
-        let upload_id = Some(call.perform(async { Ok(self.uploads.begin()) }).await?);
+        let has_long_ids = self.shared.faults.borrow().quirks.contains(&Quirk::ShortNames);
+        let id_bytes = if has_long_ids { LONG_UPLOAD_ID_BYTES } else { 32 };
+        let upload_id = Some(call.perform(async { Ok(self.uploads.begin(id_bytes)) }).await?);
         let (bucket, key) = (Some(bucket), Some(key));
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket,

@@ -17,11 +17,12 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::access::Access;
-use crate::call::{Client, HANG_UP_HEADER, Shared};
+use crate::call::{Client, Shared};
 use crate::control;
 use crate::faults::{Faults, Latency};
 use crate::google;
 use crate::operations::Operations;
+use crate::quirks::HANG_UP_HEADER;
 use crate::stats::Stats;
 use crate::store::Store;
 
@@ -194,7 +195,17 @@ async fn route(site: &Site, mut request: Request<Incoming>) -> io::Result<Respon
     } else {
         &site.checking
     };
-    match s3.call(request.map(Body::from)).await {
+    let quirks = site.shared.faults.borrow().quirks.clone();
+    let (head, body) = request.into_parts();
+    if let Err(error) = quirks.iter().try_for_each(|quirk| quirk.admit(&head)) {
+        return refuse(error);
+    }
+    let quirks = Vec::from_iter(quirks.into_iter().map(|quirk| (quirk, head.clone())));
+    let reply = s3.call(Request::from_parts(head, Body::from(body))).await.map(|mut reply| {
+        quirks.iter().for_each(|(quirk, head)| quirk.change_reply(head, &mut reply));
+        reply
+    });
+    match reply {
         Ok(mut response) if !response.headers().contains_key(HANG_UP_HEADER) => {
             if is_bearer {
                 google::translate_response(response.headers_mut());

@@ -23,8 +23,8 @@ struct Upload {
 pub(crate) struct Uploads(Mutex<HashMap<String, Upload>>);
 
 impl Uploads {
-    pub fn begin(&self) -> String {
-        let id = format!("{:032x}", rand::random::<u128>());
+    pub fn begin(&self, id_bytes: usize) -> String {
+        let id = format!("{:0id_bytes$x}", rand::random::<u128>());
         let mut uploads = self.0.lock();
         uploads.retain(|_, upload| upload.touched.elapsed() < ABANDONED_AFTER);
         uploads.insert(id.clone(), Upload { parts: BTreeMap::new(), touched: Instant::now() });

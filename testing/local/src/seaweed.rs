@@ -18,7 +18,9 @@ const LONGEST_START: Duration = Duration::from_secs(90);
 const SERVICES: [&str; 4] = ["master", "volume", "filer", "s3"];
 /// Nothing leaves loopback, and nothing listens on a fixed port.
 const FLAGS: &str = "server -s3 -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
-    -s3.port.iceberg=0 -s3.port.lance=0 -master.volumeSizeLimitMB=256 -volume.max=32";
+    -master.volumeSizeLimitMB=256 -volume.max=32";
+/// Services with fixed ports, which only some releases have.
+const OPTIONAL_PORTS: [&str; 2] = ["-s3.port.iceberg", "-s3.port.lance"];
 
 /// A running server. Dropping it kills it.
 pub struct Seaweed {
@@ -37,10 +39,15 @@ impl Seaweed {
         let identity = json!({"name": "tests", "credentials": credentials, "actions": ["Admin"]});
         std::fs::write(data.join("keys.json"), json!({"identities": [identity]}).to_string())?;
 
+        let help = Command::new(&program).args(["server", "-h"]).output()?;
+        let help = String::from_utf8([help.stdout, help.stderr].concat())?;
+        let unwanted = OPTIONAL_PORTS.iter().filter(|flag| help.contains(**flag));
+
         let mut command = Command::new(program);
         command
             .current_dir(data)
             .args(FLAGS.split_whitespace())
+            .args(unwanted.map(|flag| format!("{flag}=0")))
             .args(["-dir=.", "-s3.config=keys.json"]);
         command.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
         let [_, _, filer, s3] = choose_ports(&mut command)?;

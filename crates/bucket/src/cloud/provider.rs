@@ -14,21 +14,24 @@ use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use super::credentials::{Renewed, unavailable};
-use crate::StoreError;
 use crate::digest::Signer;
 use crate::genuine::{self, Connector};
 
 /// S3 closes a connection idle for about 20 s. A PUT that meets that close is of unknown outcome.
 const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
 
-/// With none of these, credentials come from the machine's metadata service.
-const AWS_CREDENTIAL_SOURCES: [&str; 5] = [
-    "AWS_ACCESS_KEY_ID",
-    "AWS_WEB_IDENTITY_TOKEN_FILE",
-    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
-    "AWS_SKIP_SIGNATURE",
+/// Unless all the settings of one of these are given, the library asks the machine's metadata service.
+const AWS_CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 4] = [
+    &[AmazonS3ConfigKey::AccessKeyId],
+    &[AmazonS3ConfigKey::WebIdentityTokenFile, AmazonS3ConfigKey::RoleArn],
+    &[AmazonS3ConfigKey::ContainerCredentialsRelativeUri],
+    &[
+        AmazonS3ConfigKey::ContainerCredentialsFullUri,
+        AmazonS3ConfigKey::ContainerAuthorizationTokenFile,
+    ],
 ];
+/// Amazon keeps this ending for the names of S3 Express One Zone's buckets.
+const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
 
 /// The bucket's address or settings make no sense.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -72,6 +75,11 @@ impl Provider {
         if let Some((name, _)) = endpoints.find(|(_, url)| url.contains('@')) {
             return Err(BadSettings(format!("{name} must not hold a user or a password")));
         }
+        if self == Self::S3 && bucket.ends_with(DIRECTORY_BUCKET_SUFFIX) {
+            let problem =
+                "S3 Express One Zone does not list keys in order: use a general purpose bucket";
+            return Err(BadSettings(problem.into()));
+        }
         let client = match self {
             Self::S3 => s3(bucket, settings),
             Self::Azure => azure(bucket, settings),
@@ -106,10 +114,6 @@ pub(super) fn parse_url(url: &str) -> Result<(Provider, &str, String), BadSettin
     Ok((provider, bucket, root))
 }
 
-pub(super) fn failed(error: impl ToString) -> StoreError {
-    StoreError::Failed(error.to_string())
-}
-
 fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
     let mut builder = AmazonS3Builder::new().with_client_options(client_options());
     let mut signing_chosen = false;
@@ -117,13 +121,8 @@ fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>
         signing_chosen |= key == AmazonS3ConfigKey::UnsignedPayload;
         builder = builder.with_config(key, value);
     }
-    let is_set = |wanted| settings.iter().any(|(name, value)| name == wanted && !value.is_empty());
-    let forbids_metadata = settings.iter().any(|(name, value)| {
-        name == "AWS_EC2_METADATA_DISABLED" && value.eq_ignore_ascii_case("true")
-    });
-    // The library does not know that variable, and would ask the metadata service all the same.
-    if forbids_metadata && !AWS_CREDENTIAL_SOURCES.into_iter().any(is_set) {
-        return Err(unavailable("AWS_EC2_METADATA_DISABLED is set, and AWS_ACCESS_KEY_ID is not"));
+    if forbids_metadata(settings) {
+        check_needs_no_metadata(&builder)?;
     }
     let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
         .iter()
@@ -146,6 +145,29 @@ fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>
     let credentials = Renewed::from(builder.clone().build()?.credentials());
     let connector = Connector(&genuine::S3, Signer::S3(credentials.clone()));
     Ok(Arc::new(builder.with_http_connector(connector).with_credentials(credentials).build()?))
+}
+
+/// The library does not know this variable, and would ask the metadata service all the same.
+fn forbids_metadata(settings: &Settings) -> bool {
+    settings.iter().any(|(name, value)| {
+        name == "AWS_EC2_METADATA_DISABLED" && value.eq_ignore_ascii_case("true")
+    })
+}
+
+fn check_needs_no_metadata(builder: &AmazonS3Builder) -> object_store::Result<()> {
+    let is_set = |key| builder.get_config_value(key).is_some_and(|value| !value.is_empty());
+    let skips_signing = builder.get_config_value(&AmazonS3ConfigKey::SkipSignature);
+    if skips_signing
+        .is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&&*it.to_lowercase()))
+        || AWS_CREDENTIAL_SOURCES.iter().any(|source| source.iter().all(is_set))
+    {
+        return Ok(());
+    }
+    Err(unavailable(
+        "AWS_EC2_METADATA_DISABLED is set, so give AWS_ACCESS_KEY_ID, or AWS_WEB_IDENTITY_TOKEN_FILE \
+         with AWS_ROLE_ARN, or AWS_CONTAINER_CREDENTIALS_FULL_URI with \
+         AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+    ))
 }
 
 fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {

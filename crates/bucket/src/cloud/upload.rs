@@ -12,7 +12,8 @@ use object_store::multipart::PartId;
 use object_store::path::Path;
 use tokio::time::Instant;
 
-use super::provider::{Client, failed};
+use super::errors::failed;
+use super::provider::Client;
 use crate::attempts::NO_REPLY;
 use crate::{Progress, StoreError};
 

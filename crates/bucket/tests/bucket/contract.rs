@@ -222,7 +222,7 @@ async fn the_emulators_caps_on_bandwidth_are_shared_by_all_connections() {
     }
 }
 
-async fn an_unfinished_upload_is_listed_and_can_be_aborted(store: &dyn Store) {
+pub async fn an_unfinished_upload_is_listed_and_can_be_aborted(store: &dyn Store) {
     let body = Bytes::from(vec![7; 20 << 20]);
     // The upload moves only when it is polled, so it stands still like a paused or dead indexer's.
     let progress = Progress::default();

@@ -109,3 +109,16 @@ fn the_metadata_service_is_not_asked_when_that_is_forbidden() {
     let error = CloudStore::with_settings("s3://bucket", settings).err().unwrap();
     assert!(error.to_string().contains("no credentials"), "{error}");
 }
+
+#[test]
+fn nor_is_it_asked_when_another_source_is_only_half_given() {
+    for half in [
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", NOWHERE),
+        ("AWS_WEB_IDENTITY_TOKEN_FILE", "/no/such/file"),
+        ("AWS_SKIP_SIGNATURE", "false"),
+    ] {
+        let settings =
+            [("AWS_EC2_METADATA_DISABLED", "true"), ("AWS_METADATA_ENDPOINT", NOWHERE), half];
+        assert!(CloudStore::with_settings("s3://bucket", settings).is_err(), "{half:?}");
+    }
+}

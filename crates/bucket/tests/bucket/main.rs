@@ -7,5 +7,6 @@ mod credentials;
 mod evidence;
 mod health;
 mod hedging;
+mod quirks;
 mod relaying;
 mod settling;

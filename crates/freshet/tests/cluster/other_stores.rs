@@ -1,9 +1,11 @@
 //! The cluster depends on nothing that only our emulator does.
 
+use freshet_emulator::{Faults, Profile, Quirk};
 use freshet_local::{Azurite, ExternalBucket, Seaweed};
 
-use crate::fixture::{Cluster, Folder};
-use crate::server::Server;
+use crate::fixture::{Cluster, Folder, until_true};
+use crate::proxy::{Forgery, Proxy};
+use crate::server::{Server, store};
 use crate::table::Table;
 use crate::tool::tool_on_bucket;
 
@@ -49,4 +51,61 @@ async fn index_fail_over_and_lose_disks(bucket: ExternalBucket) {
 
     cluster.restart_nodes(|node| node.wipe().unwrap()).await;
     table.check(&clients[0]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS; `scripts/test rust` installs it and runs this"]
+async fn a_cluster_on_seaweedfs_saves_a_segment_in_parts_and_reads_it_back() {
+    let data = Folder::new();
+    let server = Seaweed::start(data.0.path()).await.unwrap();
+    index_a_large_segment(server.bucket()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_cluster_on_a_store_with_the_habits_of_minio() {
+    let server = Server::start().await;
+    let quirks = vec![Quirk::ShortNames, Quirk::ClosesToRefuse];
+    server.set_faults(Faults { quirks, ..Faults::default() });
+    index_a_large_segment(server.at("s3://freshet/minio")).await;
+}
+
+async fn index_a_large_segment(bucket: ExternalBucket) {
+    let cluster = Cluster::start_on(Some(bucket.clone()), 1, &[]).await;
+    // All the rows then go into one segment.
+    cluster.indexer(0).terminate().await;
+    let (client, mut table) = (cluster.client(0), Table::new("large", 1024));
+    for first in (0..10_000).step_by(2000) {
+        table.upsert(&client, first..first + 2000, 1).await;
+    }
+    cluster.indexer(0).start().await.unwrap();
+    table.until_indexed(&client).await;
+    let segments = store(&bucket).list("namespaces/large/segments/", None, 100).await.unwrap();
+    assert!(segments.iter().any(|segment| segment.bytes > 32 << 20), "{segments:?}");
+
+    cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    table.check(&client).await;
+    tool_on_bucket(&bucket, "verify").await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_indexer_that_cannot_save_a_segment_logs_the_stores_error() {
+    let server = Server::start().await;
+    let key_contains = "/segments/".into();
+    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    server.set_faults(Faults { all, ..Faults::default() });
+    let cluster = Cluster::start_on(Some(server.at("s3://freshet/full")), 1, &[]).await;
+    Table::new("unsaved", 32).upsert(&cluster.client(0), 0..2000, 1).await;
+    let log = || std::fs::read_to_string(cluster.indexer(0).log()).unwrap();
+    until_true("the error is logged", async || log().contains("SlowDown")).await;
+}
+
+#[tokio::test]
+async fn a_process_whose_session_token_has_expired_exits_at_its_start() {
+    let server = Server::start().await;
+    let direct = server.at("s3://freshet/expired");
+    let proxy = Proxy::start(&direct.endpoint).await;
+    let body = "<Error><Code>ExpiredToken</Code></Error>";
+    proxy.forge("", Forgery { status: 400, headers: "", body });
+    let bucket = ExternalBucket { endpoint: proxy.url.clone(), ..direct };
+    tool_on_bucket(&bucket, "indexer --allow-keyless").await.failed("rejects our credentials");
 }

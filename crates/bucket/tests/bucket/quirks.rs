@@ -1,0 +1,66 @@
+//! Sound stores differ in small ways, none of which may stop a call or mislead it.
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, CloudStore, Created};
+use freshet_emulator::{Emulator, Faults, Quirk};
+use freshet_host::Host;
+use freshet_local::Client;
+use tempfile::TempDir;
+
+use crate::contract::{an_unfinished_upload_is_listed_and_can_be_aborted, connect, emulator};
+
+fn imitate(emulator: &Emulator, quirk: Quirk) {
+    emulator.set_faults(Faults { quirks: vec![quirk], ..Faults::default() });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_has_a_note_though_its_id_is_too_long_for_one_name() {
+    let data = TempDir::new().unwrap();
+    let (emulator, bucket) = emulator(&data).await;
+    imitate(&emulator, Quirk::ShortNames);
+    an_unfinished_upload_is_listed_and_can_be_aborted(&*connect(&bucket, "")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_the_store_will_never_take_is_soon_given_up() {
+    let data = TempDir::new().unwrap();
+    let (emulator, bucket) = emulator(&data).await;
+    imitate(&emulator, Quirk::ShortNames);
+    let bucket = Bucket::new(Host::system(1), connect(&bucket, ""));
+    let error = bucket.put(&"x".repeat(250), vec![0; 32 << 20].into()).await.unwrap_err();
+    assert!(error.to_string().contains("KeyTooLongError"), "{error}");
+    assert_eq!(emulator.stats().all.total.put, 3, "each attempt begins one upload");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_write_is_settled_though_its_refusal_is_a_closed_connection() {
+    let data = TempDir::new().unwrap();
+    let (emulator, bucket) = emulator(&data).await;
+    imitate(&emulator, Quirk::ClosesToRefuse);
+    let bucket = Bucket::new(Host::system(1), connect(&bucket, ""));
+    bucket.put("slot", "seal".into()).await.unwrap();
+    let outcome = bucket.create("slot", vec![7; 1 << 20].into()).await;
+    assert!(matches!(&outcome, Created::Theirs(found) if found.body == "seal"), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_passes_over_the_markers_of_folders() {
+    let data = TempDir::new().unwrap();
+    let (emulator, bucket) = emulator(&data).await;
+    for key in ["top/", "top/a-b", "top/a/", "top/b//c", "top/d", "top/e/"] {
+        let path = format!("/_control/objects/bucket/{key}");
+        Client::new(&emulator.url()).send("PUT", &path, Bytes::new()).await.unwrap().ok().unwrap();
+    }
+    let store = connect(&bucket, "");
+    let next = async |after| store.list("top/", after, 1).await.unwrap().pop().map(|it| it.key);
+    assert_eq!(next(None).await.unwrap(), "top/a-b");
+    assert_eq!(next(Some("top/a-b")).await.unwrap(), "top/d");
+    assert_eq!(next(Some("top/d")).await, None);
+}
+
+#[test]
+fn a_directory_bucket_is_refused_by_name() {
+    let keys = [("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")];
+    let error = CloudStore::with_settings("s3://ours--usw2-az1--x-s3/prefix", keys).err().unwrap();
+    assert!(error.to_string().contains("S3 Express One Zone"), "{error}");
+}
