@@ -176,6 +176,11 @@ impl Bucket {
         self.store.location()
     }
 
+    /// See [`Store::keeps_versions`].
+    pub async fn keeps_versions(&self) -> Result<bool, Unreachable> {
+        self.once(self.store.keeps_versions()).await
+    }
+
     /// The whole object, as of some moment during the call. Hedged.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, Unreachable> {
         self.get_watched(key, &Progress::default()).await
@@ -230,7 +235,14 @@ impl Bucket {
     ) -> Result<Tag, Unreachable> {
         counter!("freshet_bucket_requests_total", "kind" => "put_once", "cause" => "first")
             .increment(1);
-        let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, self.store.put(key, body, when)).await;
+        self.once(self.store.put(key, body, when)).await
+    }
+
+    async fn once<T>(
+        &self,
+        request: BoxFuture<'_, Result<T, StoreError>>,
+    ) -> Result<T, Unreachable> {
+        let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, request).await;
         let reply = reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into())));
         reply.map_err(|error| Unreachable(error.to_string()))
     }

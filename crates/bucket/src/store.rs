@@ -136,6 +136,10 @@ pub trait Store: Send + Sync + 'static {
     }
     /// Stores an object atomically. It succeeds only on evidence that the store has these very bytes.
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError>;
+    /// Whether the PUTs so far show that the store keeps what is replaced or deleted.
+    async fn keeps_versions(&self) -> Result<bool, StoreError> {
+        Ok(false)
+    }
     /// What the store says, if it does not accept our credentials for writing `key`. Stores nothing.
     async fn denies_writing(&self, _key: &str) -> Option<String> {
         None

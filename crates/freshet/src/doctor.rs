@@ -77,6 +77,12 @@ async fn examine(doctor: &Doctor) -> Vec<Finding> {
         }
         findings.extend(outcome.err());
     }
+    let versions = match doctor.keeps_versions().await {
+        Ok(false) => "none kept".into(),
+        Ok(true) => "KEPT: deleted rows stay in them, so no purge can finish".into(),
+        Err(error) => format!("not known: {error}"),
+    };
+    println!("{:20}{versions}", "old versions");
     println!(
         "\n{:20}{:>10}{:>10}{:>10}{:>10}",
         "milliseconds", "median", "p90", "slowest", "failed"

@@ -74,6 +74,11 @@ impl Doctor {
         }
     }
 
+    /// Whether the checks so far show that the store keeps what is replaced or deleted.
+    pub async fn keeps_versions(&self) -> Result<bool, Unreachable> {
+        self.subject.bucket.keeps_versions().await
+    }
+
     /// Times single requests of each kind, with no retries or hedging.
     pub async fn time_requests(&self) -> Vec<Timing> {
         latency::measure(&self.subject).await

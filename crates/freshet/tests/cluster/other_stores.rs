@@ -3,7 +3,7 @@
 use freshet_emulator::{Faults, Profile, Quirk};
 use freshet_local::{Azurite, ExternalBucket, Seaweed};
 
-use crate::fixture::{Cluster, Folder, until_true};
+use crate::fixture::{Cluster, Folder, settled, until, until_true};
 use crate::proxy::{Forgery, Proxy};
 use crate::server::{Server, store};
 use crate::table::Table;
@@ -108,4 +108,30 @@ async fn a_process_whose_session_token_has_expired_exits_at_its_start() {
     proxy.forge("", Forgery { status: 400, headers: "", body });
     let bucket = ExternalBucket { endpoint: proxy.url.clone(), ..direct };
     tool_on_bucket(&bucket, "indexer --allow-keyless").await.failed("rejects our credentials");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_is_never_said_to_be_done_once_the_bucket_keeps_versions() {
+    for location in ["s3://freshet/versioned", "gs://freshet/versioned"] {
+        let server = Server::start().await;
+        let cluster = Cluster::start_on(Some(server.at(location)), 1, &["--grace=500"]).await;
+        let (client, mut table) = (cluster.client(0), Table::new("cases", 4));
+        table.upsert(&client, 0..10, 1).await;
+        let purge = async |method, body: &'static str| {
+            settled(async || client.send(method, "/v1/namespaces/cases/purge", body).await).await
+        };
+        assert_eq!(purge("GET", "").await.ok().unwrap()["is_purging"], false);
+
+        server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });
+        table.delete(&client, [1]).await;
+        assert_eq!(purge("POST", "").await.ok().unwrap()["is_purging"], true);
+        let refusal = until("the purge has done what it can", async || {
+            purge("GET", "").await.ok().inspect(|it| assert_eq!(it["is_purging"], true)).err()
+        });
+        assert!(refusal.await.to_string().contains("old versions"));
+        let changed = purge("PATCH", r#"{"within_seconds": 3600}"#).await.ok().unwrap();
+        assert_eq!(changed["is_purging"], true);
+        let report = tool_on_bucket(&server.at(location), "doctor --rounds 1").await.ok().stdout;
+        assert!(report.contains("KEPT"), "{report}");
+    }
 }

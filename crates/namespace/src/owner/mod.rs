@@ -187,10 +187,12 @@ impl Owner {
         change: PurgeChange,
     ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
-        match described(&self.writer.change_purging(call, identity, change).await?) {
-            Some(status) => Ok(status),
-            None => Ok(purge::status_after_change(&self.tenure, call.deadline).await?),
-        }
+        let can_never_finish = purge::can_never_finish(&self.tenure).await?;
+        let status = match described(&self.writer.change_purging(call, identity, change).await?) {
+            Some(status) => status,
+            None => purge::status_after_change(&self.tenure, call.deadline).await?,
+        };
+        Ok(PurgeStatus { is_purging: status.is_purging || can_never_finish, ..status })
     }
 
     /// Compares approximate with exact search, on one snapshot.

@@ -3,13 +3,16 @@
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Error, PurgeChange, PurgeStatus, refuse};
-use freshet_storage::errors::unavailable;
+use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::retention::purging::{Purging, wait_ms};
 
 use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
 use crate::settings::Settings;
 use crate::state::Documents;
+
+const KEEPS_VERSIONS: &str = "no purge is running, but deleted rows remain in the old versions that \
+    the bucket keeps: let those expire, or turn versioning off, delete them and restart the nodes";
 
 /// Refuses a time that is over the operator's, or that sweeps could not keep to for a namespace that
 /// nobody owns.
@@ -48,7 +51,16 @@ pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeSt
     tenure.prove(deadline).await?;
     let with_hidden_rows = documents.with_hidden_rows();
     documents.into_live(&tenure.name)?;
-    Ok(describe(tenure, &purging, &with_hidden_rows))
+    let status = describe(tenure, &purging, &with_hidden_rows);
+    if !status.is_purging && can_never_finish(tenure).await? {
+        return Err(Error::Invalid(KEEPS_VERSIONS.into()).into());
+    }
+    Ok(status)
+}
+
+/// Whether the bucket keeps what a purge deletes.
+pub(crate) async fn can_never_finish(tenure: &Tenure) -> Result<bool, Error> {
+    tenure.context.bucket.keeps_versions().await.map_err(unreachable)
 }
 
 /// How purging stands after a change of it has been answered.
