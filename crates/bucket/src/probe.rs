@@ -23,6 +23,9 @@ pub enum ProbeError {
     /// The store must not be used.
     #[error("the bucket does not honour conditional writes: {0}")]
     IgnoresConditions(&'static str),
+    /// The store must not be used, since it has failed another of the [doctor's](crate::doctor) checks.
+    #[error("the store is not safe: {0}. Once it is mended, run `freshet doctor`")]
+    Unsafe(String),
 }
 
 impl Bucket {
@@ -42,6 +45,15 @@ impl Bucket {
                 return Err(ProbeError::Denied(reason));
             }
         }
+        self.clean_up_after(verdict, keys.into()).await
+    }
+
+    /// Deletes the `keys` that led to a `verdict`, in the background unless the process is about to end.
+    pub(crate) async fn clean_up_after(
+        &self,
+        verdict: Result<(), ProbeError>,
+        keys: Vec<String>,
+    ) -> Result<(), ProbeError> {
         let bucket = self.clone();
         let clean_up = async move {
             if let Err(error) = bucket.delete(&keys).await {
@@ -49,8 +61,7 @@ impl Bucket {
             }
         };
         match verdict {
-            // The process is about to end, and would take a background task with it.
-            Err(ProbeError::IgnoresConditions(_)) => clean_up.await,
+            Err(ProbeError::IgnoresConditions(_) | ProbeError::Unsafe(_)) => clean_up.await,
             _ => self.host.detach(clean_up),
         }
         verdict

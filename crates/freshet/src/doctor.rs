@@ -2,21 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use freshet_bucket::doctor::{Check, Doctor, Finding, Timing};
 use freshet_bucket::{Bucket, CloudStore};
 use freshet_host::Host;
 
 use crate::process;
-
-const CHECKS: [(Check, &str); 6] = [
-    (Check::Conditions, "conditional writes"),
-    (Check::Races, "racing writes"),
-    (Check::Freshness, "reads after writes"),
-    (Check::Listings, "listings"),
-    (Check::Digests, "damaged writes"),
-    (Check::LargeObjects, "large objects"),
-];
 
 /// The flags of `freshet doctor`.
 #[derive(clap::Args)]
@@ -47,12 +38,16 @@ pub fn run(Arguments { bucket: url, rounds, clients }: Arguments) -> Result<()> 
             println!("\nObjects may be left under {}, and can be deleted.", doctor.prefix());
         }
         println!();
-        if findings.iter().any(|finding| matches!(finding, Finding::Unsafe(_))) {
+        if let Some(Finding::Unsafe(fault)) = findings.iter().min() {
+            if doctor.record(Some(fault)).await.is_ok() {
+                println!("No node or indexer will start on it until it passes this test.");
+            }
             bail!("{url} is NOT SAFE: a cluster on it could lose writes, or give wrong answers");
         }
         if !findings.is_empty() {
             bail!("could not tell whether {url} is safe, since not every check was completed");
         }
+        doctor.record(None).await.context("could not withdraw any earlier verdict")?;
         println!("{url} is safe, as far as a short test can show.");
         Ok(())
     })
@@ -61,7 +56,7 @@ pub fn run(Arguments { bucket: url, rounds, clients }: Arguments) -> Result<()> 
 /// Prints each result as it comes, and returns those that were not passes.
 async fn examine(doctor: &Doctor) -> Vec<Finding> {
     let mut findings = Vec::new();
-    for (check, name) in CHECKS {
+    for (check, name) in Check::ALL {
         let bar = freshet_tools::progress::bar(name);
         let outcome = doctor.check(check).await;
         drop(bar);

@@ -12,7 +12,7 @@ use crate::{Created, Progress};
 
 pub(super) async fn check(subject: &Subject) -> Result<(), Finding> {
     let bucket = &subject.bucket;
-    for bytes in [1000, LARGE_PUT_BYTES + 1000] {
+    for bytes in [1000].into_iter().chain(subject.is_thorough.then_some(LARGE_PUT_BYTES + 1000)) {
         let (key, body) = (subject.key("digests", bytes), Bytes::from(vec![1; bytes]));
         let damaged = || bucket.store.refuses_damage(&key, body.clone()).boxed();
         let size = Progress::of_size(bytes as u64);

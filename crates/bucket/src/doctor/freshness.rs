@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::subject::{Finding, PAUSE_BEFORE_REWRITING, Subject, require};
+use super::subject::{Finding, Subject, require};
 use crate::{Listed, Precondition};
 
 /// They differ in length, which is all that a listing shows of them.
@@ -14,28 +14,22 @@ const FIRST: Bytes = Bytes::from_static(b"first version");
 const SECOND: Bytes = Bytes::from_static(b"the second version");
 const RANGE_BYTES: usize = 4;
 
-pub(super) async fn round(subject: &Subject, folder: String) -> Result<(), Finding> {
+pub(super) async fn round(subject: &Subject, key: String) -> Result<(), Finding> {
     let bucket = &subject.bucket;
-    let key = format!("{folder}/key");
-    // A write is sent only once, and its failure ends the round. An attempt that was given up could
-    // land after the deletion, and would rightly bring the key back.
-    let write = async |body, when| {
-        let reply = subject.once(bucket.store.put(&key, body, when)).await;
-        reply.map_err(|error| Finding::Unknown(error.to_string()))
-    };
+    let write = async |body, when| subject.write_once(&key, body, when).await;
     // This also gives a cache the chance to remember that the key is absent.
-    expect(subject, &folder, &key, None, "before it was written").await?;
+    expect(subject, &key, None, "before it was written").await?;
 
     let first_tag = write(FIRST, Precondition::Absent).await?;
-    expect(subject, &folder, &key, Some(FIRST), "after it was created").await?;
+    expect(subject, &key, Some(FIRST), "after it was created").await?;
 
-    bucket.host.sleep(PAUSE_BEFORE_REWRITING).await;
+    bucket.host.sleep(subject.pause).await;
     let second_tag = write(SECOND, Precondition::Matches(first_tag)).await?;
-    expect(subject, &folder, &key, Some(SECOND), "after it was replaced").await?;
+    expect(subject, &key, Some(SECOND), "after it was replaced").await?;
 
-    bucket.host.sleep(PAUSE_BEFORE_REWRITING).await;
+    bucket.host.sleep(subject.pause).await;
     bucket.delete(std::slice::from_ref(&key)).await?;
-    expect(subject, &folder, &key, None, "after it was deleted").await?;
+    expect(subject, &key, None, "after it was deleted").await?;
 
     let revived = write(FIRST, Precondition::Matches(second_tag)).await;
     require(revived.is_err(), "If-Match accepted a key that was deleted")
@@ -44,7 +38,6 @@ pub(super) async fn round(subject: &Subject, folder: String) -> Result<(), Findi
 /// Reads `key` whole and by range, over several connections at once, and lists its folder.
 async fn expect(
     subject: &Subject,
-    folder: &str,
     key: &str,
     body: Option<Bytes>,
     when: &str,
@@ -62,7 +55,11 @@ async fn expect(
         require(read == expected, &stale("a ranged read"))
     };
     let listing = async {
-        let listed = bucket.list(&format!("{folder}/"), None, 2).await?;
+        if !subject.is_thorough {
+            return Ok(());
+        }
+        let folder = key.trim_end_matches(|letter| letter != '/');
+        let listed = bucket.list(folder, None, 2).await?;
         let expected = body.iter().map(|body| Listed { key: key.into(), bytes: body.len() as u64 });
         require(listed.into_iter().eq(expected), &stale("a listing"))
     };

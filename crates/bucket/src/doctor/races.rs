@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use futures::future::join_all;
 
-use super::subject::{Finding, PAUSE_BEFORE_REWRITING, Subject, require};
+use super::subject::{Finding, Subject, require};
 use crate::{Object, Precondition, StoreError, Tag};
 
 /// Large enough that a store which writes in place can be caught half-way.
@@ -19,7 +19,7 @@ struct Write {
 /// A race to create `key`, and then one to replace it.
 pub(super) async fn round(subject: &Subject, key: String) -> Result<(), Finding> {
     let created = race(subject, &key, None).await?;
-    subject.bucket.host.sleep(PAUSE_BEFORE_REWRITING).await;
+    subject.bucket.host.sleep(subject.pause).await;
     race(subject, &key, Some(&created)).await.map(drop)
 }
 

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use parking_lot::Mutex;
+
 use crate::attempts::NO_REPLY;
-use crate::{Bucket, StoreError, Unreachable};
+use crate::{Bucket, Precondition, StoreError, Tag, Unreachable};
 
 /// Some stores take only one write a second to a key, and would turn a sooner one away.
 pub(super) const PAUSE_BEFORE_REWRITING: Duration = Duration::from_millis(1100);
 /// A store that queues the writers of one key can take many seconds over the last of them.
 const REQUEST_LIMIT: Duration = Duration::from_secs(30);
 
-/// Why a check, or one round of it, did not pass.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Why a check, or one round of it, did not pass. The worse comes first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Finding {
     /// The store did this, which a sound one never does.
     Unsafe(String),
@@ -32,11 +35,35 @@ pub(super) struct Subject {
     pub prefix: String,
     /// How many write or read one key at once.
     pub clients: usize,
+    /// Whether there is time and memory for large objects, and for one listing after another.
+    pub is_thorough: bool,
+    /// The wait between two writes of one key.
+    pub pause: Duration,
+    /// Every key that a check has been given, so that they can be deleted without a listing.
+    pub keys: Mutex<Vec<String>>,
 }
 
 impl Subject {
     pub(super) fn key(&self, check: &str, number: usize) -> String {
-        format!("{}{check}/{number:06}", self.prefix)
+        self.key_named(&format!("{check}/{number:06}/key"))
+    }
+
+    pub(super) fn key_named(&self, name: &str) -> String {
+        let key = format!("{}{name}", self.prefix);
+        self.keys.lock().push(key.clone());
+        key
+    }
+
+    /// A write to a key that is deleted afterwards. It is sent only once: an attempt that was given up could
+    /// land after the deletion, and would rightly bring the key back.
+    pub(super) async fn write_once(
+        &self,
+        key: &str,
+        body: Bytes,
+        when: Precondition,
+    ) -> Result<Tag, Finding> {
+        let reply = self.once(self.bucket.store.put(key, body, when)).await;
+        reply.map_err(|error| Finding::Unknown(error.to_string()))
     }
 
     /// One request, which is neither retried nor hedged.

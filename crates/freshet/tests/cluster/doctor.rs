@@ -2,6 +2,7 @@
 
 use freshet_emulator::{Defect, Faults, Latency, Profile};
 
+use crate::fixture::{Cluster, until_true};
 use crate::server::{Server, store};
 use crate::tool::{Ran, tool_on_bucket};
 
@@ -113,4 +114,43 @@ async fn a_store_that_ignores_digests_or_the_condition_of_a_large_write_is_unsaf
     let ran = examine_with(Defect::IgnoresCondition, 1.0, "/digests/33555432").await;
     assert_line(&ran, "conditional writes", "ok");
     assert_line(&ran, "damaged writes", "overwrite an object");
+}
+
+/// One that passed its checks would end too, for want of a cluster.
+async fn start_a_node(server: &Server) -> Ran {
+    tool_on_bucket(&server.at(LOCATION), "node --listen 127.0.0.1:0 --allow-keyless").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_does_not_start_on_a_store_with_any_of_the_defects() {
+    use Defect::*;
+    for defect in [MatchesAbsentKey, ChecksThenWrites, IgnoresDigest, StaleRead, StaleListing] {
+        let server = Server::start().await;
+        let (latency, list_factor) = (Some(Latency::REFERENCE), Some(1));
+        let all =
+            Profile { latency, list_factor, defect: Some((defect, 1.0)), ..Profile::default() };
+        server.set_faults(Faults { all, ..Faults::default() });
+        start_a_node(&server).await.failed("the store is not safe");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_defect_that_only_the_doctor_can_see_stops_nodes_until_the_store_passes() {
+    let server = Server::start().await;
+    let (key_contains, defect) =
+        ("/digests/33555432".into(), Some((Defect::IgnoresCondition, 1.0)));
+    examine(&server, Profile { key_contains, defect, ..Profile::default() })
+        .await
+        .failed("NOT SAFE");
+    start_a_node(&server).await.failed("overwrite an object");
+
+    examine(&server, Profile::default()).await.ok();
+    let _cluster = Cluster::start_on(Some(server.at(LOCATION)), 1, &[]).await;
+    let store = store(&server.at(LOCATION));
+    // A hedged PUT of another check may land after its deletion. Those of the races are sent once.
+    until_true("the starts have cleaned up", async || {
+        let left = store.list("probes/", None, 1000).await.unwrap();
+        left.iter().all(|listed| !listed.key.contains("/races/"))
+    })
+    .await;
 }
