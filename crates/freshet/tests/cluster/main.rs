@@ -20,6 +20,7 @@ mod freshness;
 mod gateway;
 mod greedy;
 mod import_export;
+mod import_ordinary;
 mod import_refusals;
 mod large_rows;
 mod location;

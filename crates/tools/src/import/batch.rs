@@ -14,6 +14,8 @@ use crate::source::{Declarations, Record, SCHEMA_KEY};
 
 /// Bounds the node's work for one request when rows are tiny.
 const MAX_BATCH_ROWS: usize = 10_000;
+/// How many of a row's columns a message names.
+const MAX_NAMED_COLUMNS: usize = 30;
 
 /// Consecutive rows of the file.
 #[derive(Default)]
@@ -42,7 +44,10 @@ impl Batch {
     }
 
     fn push(&mut self, record: &Record, has_uuid_ids: bool) -> Result<()> {
-        let id = record.get("id").context("it has no id: give --id-column or --first-id")?;
+        let id = record.get("id").with_context(|| {
+            let names = Vec::from_iter(record.keys().take(MAX_NAMED_COLUMNS).map(String::as_str));
+            format!("it has no id: give --id-column or --first-id; it has `{}`", names.join("`, `"))
+        })?;
         // Parsed, because one string can be escaped in several ways, and one UUID spelled in several.
         let id = serde_json::from_str::<Value>(id.get())?;
         let uuid = id.as_str().filter(|_| has_uuid_ids).and_then(|it| Uuid::try_parse(it).ok());

@@ -1,4 +1,4 @@
-//! `freshet import`: a file into a namespace, in parallel batches and bounded memory.
+//! `freshet import`: files into a namespace, in parallel batches and bounded memory.
 //!
 //! The result is that of writing the rows one by one, in order: a batch waits for any in flight
 //! that shares an id with it. After a failure a known number of the first rows is in the namespace,
@@ -7,6 +7,7 @@
 mod batch;
 mod preamble;
 mod types;
+mod vector;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,9 +22,10 @@ use tokio::task::JoinHandle;
 
 use self::batch::{Batch, Batcher, Ids};
 use self::preamble::{Preamble, overlay, parse_schema};
+use self::vector::Start;
 use crate::progress;
 use crate::remote::{Connection, Remote, accepted};
-use crate::source::{Declarations, Declared, Format, Input, Record, Source};
+use crate::source::{Declarations, Declared, Input, Record, Source, vector_declaration};
 
 /// A node allows any body this long. Batches that share a narrow link for longer could all be refused.
 const TIME_IN_FLIGHT: Duration = Duration::from_secs(15);
@@ -102,18 +104,23 @@ fn start_reading(
             declarations.insert(id_column.clone(), id);
         }
     }
-    let Source { mut implied, records } = arguments.input.open(&declared, bar)?;
+    let Source { mut implied, mut records } = arguments.input.open(&declared, bar)?;
     // The node infers every other type of id.
     let uuid = implied.remove(id_column).filter(|id| id["type"] == "uuid");
     implied.extend(uuid.map(|id| ("id".to_owned(), id)));
     // What a namespace already says of an attribute is better than a guess from the format.
     implied.retain(|name, _| existing.get(name).is_none_or(Value::is_null));
 
-    let mut records = records.peekable();
-    let lacks_id = |record: &Result<Record>| record.as_ref().is_ok_and(|it| !it.contains_key("id"));
-    let counts = arguments.input.format()? == Format::Npy
-        && id_column == "id"
-        && records.peek().is_some_and(lacks_id);
+    let may_count = arguments.input.is_matrix();
+    if !may_count && arguments.first_id.is_none() {
+        // Spreadsheets leave rows of empty cells. Where rows are counted, such a row has its place.
+        records = Box::new(records.filter(|record| !record.as_ref().is_ok_and(Record::is_empty)));
+    }
+    let start = Start::peek(&mut records)?;
+    let vector = start.find_vector(&declared.all, &implied, arguments.metric.is_some())?;
+    implied.extend(vector.map(|name| (name, vector_declaration())));
+    let counts =
+        may_count && id_column == "id" && start.row.is_some_and(|it| !it.contains_key("id"));
     let first_id = arguments.first_id.or(counts.then_some(0));
     let ids = first_id.map_or_else(|| Ids::Column(id_column.clone()), Ids::CountedFrom);
     let mut batcher = Batcher::new(ids, arguments.batch_bytes, arguments.skip);

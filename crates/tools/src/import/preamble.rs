@@ -50,9 +50,7 @@ impl Preamble {
         let mut schema = self.of_file.clone();
         overlay(&mut schema, &self.given)?;
         for declaration in schema.values_mut() {
-            let type_name = declaration["type"].as_str().unwrap_or_default();
-            let is_vector = type_name.starts_with('[') && !type_name.starts_with("[]");
-            if !is_vector {
+            if !is_vector_type(declaration) {
                 continue;
             }
             match &mut declaration["ann"] {
@@ -65,6 +63,12 @@ impl Preamble {
         let (schema, metric) = (Value::from(schema), json!(self.metric));
         Ok(format!(r#"{{"create_namespace":true,"distance_metric":{metric},"schema":{schema}"#))
     }
+}
+
+pub(super) fn is_vector_type(declaration: &Value) -> bool {
+    declaration["type"]
+        .as_str()
+        .is_some_and(|name| name.starts_with('[') && !name.starts_with("[]"))
 }
 
 pub(super) fn body(start: &str, rows: &[String]) -> Bytes {

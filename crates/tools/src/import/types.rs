@@ -22,6 +22,8 @@ pub(super) struct Types {
     datetimes: BTreeSet<String>,
     /// The column and the row of the first time that would be cut.
     fine_time: Option<(String, u64)>,
+    /// The column and the row of the first number that stands for a time.
+    counted_time: Option<(String, u64)>,
     /// For each column, the first integer that a float would round, and its row.
     long_integers: BTreeMap<String, (String, u64)>,
     /// For each column without a type, the first row with an empty array.
@@ -70,6 +72,9 @@ impl Types {
             let elements = value.trim_start_matches('[').trim_end_matches(']').trim();
             if elements.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
                 self.note_numbers(name, elements, number);
+                if self.datetimes.contains(name) {
+                    self.counted_time.get_or_insert_with(|| (name.clone(), number));
+                }
             }
             if !self.may_cut_times && self.datetimes.contains(name) && has_fine_time(value) {
                 self.fine_time.get_or_insert_with(|| (name.clone(), number));
@@ -113,6 +118,11 @@ impl Types {
         let mut long_integers = self.long_integers.iter();
         if let Some((name, (number, row))) = long_integers.find(|it| self.floats.contains(it.0)) {
             bail!("row {row}: `{name}` has {number}, which a column of floats would round");
+        }
+        if let Some((name, row)) = &self.counted_time {
+            bail!(
+                "row {row}: `{name}` has a number, which may count seconds or milliseconds: write times as ISO 8601"
+            );
         }
         if let Some((name, row)) = &self.fine_time {
             bail!(

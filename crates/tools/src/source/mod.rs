@@ -1,6 +1,7 @@
 //! Files as streams of records. No reader holds more than a row, or a page of each Parquet column.
 
 mod csv;
+mod files;
 mod ndjson;
 mod npy;
 mod parquet;
@@ -11,33 +12,31 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
+use serde_json::value::to_raw_value;
 
+use self::files::{File, Format};
 pub use self::npy::Npy;
-pub(crate) use self::record::{Declarations, Declared, EXPORT_FAILED, Record, SCHEMA_KEY, Source};
-use self::record::{
-    check_columns, check_is_plain_file, encode_vector, repeated_column, vector_declaration,
+pub(crate) use self::record::{
+    Declarations, Declared, EXPORT_FAILED, Record, Records, SCHEMA_KEY, Source, vector_declaration,
 };
-
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub(crate) enum Format {
-    Ndjson,
-    Parquet,
-    Csv,
-    Npy,
-}
+use self::record::{
+    Reader, check_columns, check_is_plain_file, encode_vector, reading, repeated_column,
+};
 
 /// The flags that say what to read.
 #[derive(clap::Args)]
 pub(crate) struct Input {
-    /// The file to read; `-` is NDJSON on standard input.
-    file: PathBuf,
-    /// The file's format [default: by its extension].
+    /// The files or folders to read, all of one format; `-` is JSON on standard input. JSON and
+    /// CSV may be compressed, as .gz.
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// The files' format [default: by their extension].
     #[arg(long)]
     format: Option<Format>,
     /// For .npy: an NDJSON, Parquet or CSV file with one row for each vector, in the same order.
     #[arg(long, value_name = "FILE")]
     attributes: Option<PathBuf>,
-    /// A column that holds a vector [default: `vector`, or Parquet's only list of floats]. May be
+    /// A column that holds a vector [default: `vector`, or the only list of floats]. May be
     /// repeated. A .npy file's vectors take the first name.
     #[arg(long, value_name = "NAME")]
     vector_column: Vec<String>,
@@ -53,33 +52,27 @@ pub(crate) struct Input {
     // journal/bugs/import_changes_values.md.
     #[arg(long)]
     pub lossy: bool,
-}
-
-impl Format {
-    fn of(path: &Path) -> Result<Self> {
-        match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
-            _ if path == "-" => Ok(Self::Ndjson),
-            Some("ndjson" | "jsonl" | "json") => Ok(Self::Ndjson),
-            Some("parquet") => Ok(Self::Parquet),
-            Some("csv") => Ok(Self::Csv),
-            Some("npy") => Ok(Self::Npy),
-            _ => bail!("cannot tell the format of {} from its name", path.display()),
-        }
-    }
+    /// Make each field of a struct or an inner object an attribute, named like `metadata.page`.
+    // It admits files with nested metadata; how many was not measured. It is off because it makes up
+    // names. Turn it on when those fields are wanted. See journal/reading-files.md.
+    #[arg(long)]
+    flatten: bool,
+    #[command(flatten)]
+    dialect: csv::Dialect,
 }
 
 impl Input {
-    pub fn format(&self) -> Result<Format> {
-        self.format.map_or_else(|| Format::of(&self.file).context("give --format"), Ok)
+    /// Whether it is a .npy file, whose rows need not have ids.
+    pub fn is_matrix(&self) -> bool {
+        self.format.or(Format::of(&self.paths[0])) == Some(Format::Npy)
     }
 
     /// Reading moves `bar`. Where text could mean several things, it is read as `declared`.
     pub fn open(&self, declared: &Declared, bar: &ProgressBar) -> Result<Source> {
-        let format = self.format()?;
-        let mut source = match (format, &self.attributes) {
-            (Format::Npy, _) => self.open_vectors(declared, bar)?,
-            (_, None) => self.open_table(&self.file, format, declared, bar)?,
-            (_, Some(_)) => bail!("--attributes goes only with a .npy file"),
+        let mut source = match (&self.paths[..], &self.attributes) {
+            ([path], _) if self.is_matrix() => self.open_vectors(path, declared, bar)?,
+            (paths, None) => self.open_tables(paths, self.format, declared, bar)?,
+            (_, Some(_)) => bail!("--attributes goes only with one .npy file"),
         };
         for name in &self.vector_column {
             source.implied.insert(name.clone(), vector_declaration());
@@ -87,44 +80,62 @@ impl Input {
         Ok(source)
     }
 
-    fn open_table(
+    /// The rows of one file after another. Only one is open at a time.
+    fn open_tables(
         &self,
-        path: &Path,
-        format: Format,
+        paths: &[PathBuf],
+        format: Option<Format>,
         declared: &Declared,
         bar: &ProgressBar,
     ) -> Result<Source> {
-        // Parquet may guess which column is the vector, but only if nothing else says so.
-        let may_guess = self.vector_column.is_empty() && self.format()? != Format::Npy;
-        let vectors = self.vector_names();
-        let opened = match format {
-            Format::Ndjson => ndjson::open(path, &self.drop_column, bar),
-            Format::Parquet => parquet::open(
-                path,
-                &declared.all,
-                (!may_guess).then_some(vectors),
-                &self.drop_column,
-                &self.id_column,
-                self.lossy,
-                bar,
-            ),
-            Format::Csv => csv::open(path, declared, &vectors, &self.drop_column, bar),
-            Format::Npy => bail!("attributes cannot come from a .npy file"),
-        };
-        let Source { mut implied, records } =
-            opened.with_context(|| format!("reading {}", path.display()))?;
-        let dropped = self.drop_column.clone();
-        implied.retain(|name, _| !dropped.contains(name));
-        let records = records.map(move |record| {
-            let mut record = record?;
-            record.retain(|name, _| !dropped.contains(name));
-            Ok(record)
+        let (files, format) = files::find(paths, format)?;
+        let Reader { implied, open } = self.survey(&files, format, declared)?;
+        let (dropped, bar) = (self.drop_column.clone(), bar.clone());
+        let records = files.into_iter().flat_map(move |File { path, partition }| {
+            bar.set_position(0);
+            let records =
+                open(&path, &bar).unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
+            let dropped = dropped.clone();
+            records.map(move |record| {
+                record
+                    .and_then(|it| complete(it, &partition, &dropped))
+                    .with_context(|| reading(&path))
+            })
         });
         Ok(Source { implied, records: Box::new(records) })
     }
 
-    fn open_vectors(&self, declared: &Declared, bar: &ProgressBar) -> Result<Source> {
-        let (vectors, name) = (Npy::open(&self.file)?, self.vector_names().swap_remove(0));
+    fn survey(&self, files: &[File], format: Format, declared: &Declared) -> Result<Reader> {
+        let paths = Vec::from_iter(files.iter().map(|file| &*file.path));
+        let mut dropped = self.drop_column.clone();
+        dropped.retain(|name| files.iter().all(|file| !file.partition.contains_key(name)));
+        ensure!(
+            format == Format::Csv || self.dialect == csv::Dialect::default(),
+            "--delimiter, --null and --trim go only with CSV"
+        );
+        let vectors = self.vector_names();
+        match format {
+            Format::Ndjson => ndjson::survey(&paths, &dropped, self.flatten),
+            Format::Csv => csv::survey(&paths, &self.dialect, declared, &vectors, &dropped),
+            Format::Parquet => {
+                // Parquet may guess which column is the vector, but only if nothing else says so.
+                let may_guess = self.vector_column.is_empty() && !self.is_matrix();
+                let options = parquet::Options {
+                    declared: declared.all.clone(),
+                    vectors: (!may_guess).then_some(vectors),
+                    dropped,
+                    id_column: self.id_column.clone(),
+                    is_lossy: self.lossy,
+                    flattens: self.flatten,
+                };
+                parquet::survey(&paths, options)
+            }
+            Format::Npy => bail!("a .npy file is imported by itself, and holds no attributes"),
+        }
+    }
+
+    fn open_vectors(&self, path: &Path, declared: &Declared, bar: &ProgressBar) -> Result<Source> {
+        let (vectors, name) = (Npy::open(path)?, self.vector_names().swap_remove(0));
         bar.set_length(vectors.rows());
         let Source { implied, mut records } = self.open_attributes(vectors.rows(), declared)?;
         let mut vectors = bar.wrap_iter(vectors);
@@ -154,7 +165,8 @@ impl Input {
             return Ok(Source { implied: Declarations::new(), records });
         };
         check_is_plain_file(path)?;
-        let open = || self.open_table(path, Format::of(path)?, declared, &ProgressBar::hidden());
+        let open =
+            || self.open_tables(std::slice::from_ref(path), None, declared, &ProgressBar::hidden());
         // Files of unequal length are out of step, so no row of theirs should be written.
         let mut rows = 0;
         for record in open()?.records {
@@ -168,4 +180,21 @@ impl Input {
     fn vector_names(&self) -> Vec<String> {
         if self.vector_column.is_empty() { vec![VECTOR.into()] } else { self.vector_column.clone() }
     }
+}
+
+/// Gives a row the values of its file's `partition`. Takes what is `dropped` out of a row or a schema line.
+fn complete(mut record: Record, partition: &Record, dropped: &[String]) -> Result<Record> {
+    if let Some(schema) = record.get_mut(SCHEMA_KEY) {
+        let mut kept: Declarations =
+            serde_json::from_str(schema.get()).context("in a schema line")?;
+        kept.retain(|name, _| !dropped.contains(name));
+        *schema = to_raw_value(&kept)?;
+        return Ok(record);
+    }
+    for (name, value) in partition {
+        // Some writers keep the column in the files too, where it has its proper type.
+        record.entry(name.clone()).or_insert_with(|| value.clone());
+    }
+    record.retain(|name, _| !dropped.contains(name));
+    Ok(record)
 }

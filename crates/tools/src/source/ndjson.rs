@@ -1,41 +1,121 @@
-//! One JSON object on each line.
+//! JSON objects: one on each line, or all in one array.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Cursor, Read};
+use std::io::{BufRead, Cursor, Read};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 
+use super::files::{Text, buffered, open_text};
 use super::record::{
-    Declarations, EXPORT_FAILED, Record, SCHEMA_KEY, Source, no_column, repeated_column,
+    Declarations, EXPORT_FAILED, Reader, Record, SCHEMA_KEY, nested_column, no_column, reading,
+    repeated_column,
 };
 
 /// Twice the longest write that a node takes by default. A longer line is a file of some other kind.
 const MAX_LINE_BYTES: u64 = 1 << 30;
-const BUFFER_BYTES: usize = 256 << 10;
 /// How much of a pipe is searched for the columns to drop.
 const LOOK_AHEAD_BYTES: u64 = 16 << 20;
+/// Longer than any attribute's name. It bounds how deeply objects are flattened.
+const MAX_NAME_BYTES: usize = 256;
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-pub(super) fn open(path: &Path, dropped: &[String], bar: &ProgressBar) -> Result<Source> {
-    let mut input: Box<dyn Read + Send> =
-        if path == "-" { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
-    if path != "-" && path.metadata()?.is_file() {
-        bar.set_length(path.metadata()?.len());
-        if let Some(name) = find_missing(BufReader::new(File::open(path)?), dropped)? {
-            return Err(no_column(name));
-        }
-    } else if !dropped.is_empty() {
-        input = check_start_of_pipe(input, dropped)?;
+pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Result<Reader> {
+    for path in paths {
+        let check = || {
+            if is_pipe(path)? {
+                return Ok(());
+            }
+            let missing = find_missing(open_text(path, &ProgressBar::hidden())?, dropped)?;
+            missing.map_or(Ok(()), |name| Err(no_column(name)))
+        };
+        check().with_context(|| reading(path))?;
     }
-    let mut input = BufReader::with_capacity(BUFFER_BYTES, bar.wrap_read(input));
-    let mut line_number = 0;
-    let records = std::iter::from_fn(move || {
-        let record = next_record(&mut input, &mut line_number);
-        record.with_context(|| format!("line {line_number}")).transpose()
-    });
-    Ok(Source { implied: Declarations::new(), records: Box::new(records) })
+    let dropped = dropped.to_vec();
+    Ok(Reader::new(Declarations::new(), move |path, bar| {
+        let (mut input, dropped) = (open_text(path, bar)?, dropped.clone());
+        if is_pipe(path)? && !dropped.is_empty() {
+            input = check_start_of_pipe(input, &dropped)?;
+        }
+        Ok(Box::new(objects(input)?.map(move |object| {
+            flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))
+        })))
+    }))
+}
+
+fn is_pipe(path: &Path) -> Result<bool> {
+    Ok(path == "-" || !path.metadata()?.is_file())
+}
+
+fn objects(mut input: impl BufRead) -> Result<impl Iterator<Item = Result<Record>>> {
+    if input.fill_buf()?.starts_with(BYTE_ORDER_MARK.as_bytes()) {
+        input.consume(BYTE_ORDER_MARK.len());
+    }
+    let (is_array, mut number) = (input.fill_buf()?.trim_ascii_start().starts_with(b"["), 0);
+    Ok(std::iter::from_fn(move || {
+        if is_array {
+            next_element(&mut input, &mut number).with_context(|| format!("element {number}"))
+        } else {
+            next_record(&mut input, &mut number).with_context(|| format!("line {number}"))
+        }
+        .transpose()
+    })
+    .fuse())
+}
+
+/// The library reads an array only whole, so the punctuation between its elements is read here.
+fn next_element(input: &mut impl BufRead, number: &mut u64) -> Result<Option<Record>> {
+    *number += 1;
+    let mut punctuation = peek(input)?;
+    input.consume(punctuation.iter().len());
+    if *number == 1 && peek(input)? == Some(b']') {
+        punctuation = Some(b']');
+        input.consume(1);
+    }
+    match (punctuation, *number) {
+        (Some(b'['), 1) | (Some(b','), _) => {}
+        (Some(b']'), _) if peek(input)?.is_none() => return Ok(None),
+        (Some(b']'), _) => bail!("more follows the end of the array"),
+        (None, _) => bail!("the file ends before its array does"),
+        _ => bail!("a comma must come before it"),
+    }
+    let mut json = serde_json::Deserializer::from_reader(input.take(MAX_LINE_BYTES));
+    Ok(Some(Line::deserialize(&mut json).context("not a JSON object of columns")?.0))
+}
+
+/// Passes over white space, and gives the byte after it.
+fn peek(input: &mut impl BufRead) -> Result<Option<u8>> {
+    while input.fill_buf()?.first().is_some_and(u8::is_ascii_whitespace) {
+        input.consume(1);
+    }
+    Ok(input.fill_buf()?.first().copied())
+}
+
+/// Gives each field of an inner object a column of its own, if that `is_allowed`. `keeps` is asked about every
+/// column and every field.
+fn flatten(
+    record: Record,
+    is_allowed: bool,
+    keeps: &mut dyn FnMut(&str) -> bool,
+) -> Result<Record> {
+    let mut flat = Record::new();
+    let mut fields = Vec::from_iter(record);
+    while let Some((name, value)) = fields.pop() {
+        if !keeps(&name) {
+            continue;
+        }
+        if name == SCHEMA_KEY || !value.get().starts_with('{') {
+            ensure!(!flat.contains_key(&name), repeated_column(&name));
+            flat.insert(name, value);
+            continue;
+        }
+        ensure!(is_allowed, nested_column(&name));
+        ensure!(name.len() < MAX_NAME_BYTES, "`{name}` is nested too deeply");
+        let Line(inner) = serde_json::from_str(value.get())?;
+        fields.extend(inner.into_iter().map(|(field, value)| (format!("{name}.{field}"), value)));
+    }
+    Ok(flat)
 }
 
 fn next_record(input: &mut impl BufRead, line_number: &mut u64) -> Result<Option<Record>> {
@@ -50,29 +130,29 @@ fn next_record(input: &mut impl BufRead, line_number: &mut u64) -> Result<Option
         }
     }
     ensure!(line.trim() != EXPORT_FAILED, "the file is incomplete, because its export failed");
-    let line = serde_json::from_str(line.trim_start_matches('\u{feff}'));
-    line.map(|Line(record)| Some(record)).context("not a JSON object of columns")
+    let line = serde_json::from_str(line.trim_start_matches(BYTE_ORDER_MARK));
+    line.map(|Line(record)| Some(record)).context("not a JSON object of columns, whole on one line")
 }
 
 /// One of `names` that no row or schema line has. There is no header, so it reads until it has seen all.
-fn find_missing(mut input: impl BufRead, names: &[String]) -> Result<Option<&String>> {
-    let (mut unseen, mut line_number) = (Vec::from_iter(names), 0);
-    while !unseen.is_empty() {
-        let record = next_record(&mut input, &mut line_number);
-        let Some(record) = record.with_context(|| format!("line {line_number}"))? else { break };
+fn find_missing(input: impl BufRead, names: &[String]) -> Result<Option<&String>> {
+    let (mut unseen, mut objects) = (Vec::from_iter(names), objects(input)?);
+    while !unseen.is_empty()
+        && let Some(record) = objects.next().transpose()?
+    {
         let schema = record.get(SCHEMA_KEY).and_then(|it| serde_json::from_str(it.get()).ok());
         let schema: Declarations = schema.unwrap_or_default();
-        unseen.retain(|name| !record.contains_key(*name) && !schema.contains_key(*name));
+        flatten(record, true, &mut |seen| {
+            unseen.retain(|name| *name != seen && !schema.contains_key(*name));
+            names.iter().all(|name| name != seen)
+        })?;
     }
     Ok(unseen.first().copied())
 }
 
 /// A pipe cannot be read twice, so its start must have each column to drop. Gives the whole of it back.
-fn check_start_of_pipe(
-    pipe: Box<dyn Read + Send>,
-    dropped: &[String],
-) -> Result<Box<dyn Read + Send>> {
-    let (mut pipe, mut start) = (BufReader::new(pipe), Vec::new());
+fn check_start_of_pipe(mut pipe: Text, dropped: &[String]) -> Result<Text> {
+    let mut start = Vec::new();
     pipe.by_ref().take(LOOK_AHEAD_BYTES).read_to_end(&mut start)?;
     pipe.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut start)?;
     if let Some(name) = find_missing(&start[..], dropped)? {
@@ -83,7 +163,7 @@ fn check_start_of_pipe(
         );
         return Err(no_column(name));
     }
-    Ok(Box::new(Cursor::new(start).chain(pipe)))
+    Ok(buffered(Cursor::new(start).chain(pipe)))
 }
 
 /// A record in which no name is repeated. A plain map would keep the last value in silence.
@@ -115,6 +195,8 @@ impl<'de> Visitor<'de> for Line {
 
 #[cfg(test)]
 mod tests {
+    use std::io::BufReader;
+
     use super::*;
 
     #[test]

@@ -3,6 +3,7 @@
 //! Every column's type is mapped before a row is read, so a file that cannot be imported is
 //! refused whole.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::path::Path;
 
@@ -17,7 +18,10 @@ use parquet::schema::types::{Type, TypePtr};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
-use super::record::{Declarations, Source, check_columns, encode_vector, vector_declaration};
+use super::record::{
+    Declarations, Reader, Record, Source, check_columns, encode_vector, nested_column, reading,
+    vector_declaration,
+};
 
 const DAY_MS: i64 = 86_400_000;
 const MILLISECOND_NS: i64 = 1_000_000;
@@ -32,22 +36,42 @@ struct Column {
     is_cut: bool,
 }
 
-pub(super) fn open(
-    path: &Path,
-    declared: &Declarations,
-    vectors: Option<Vec<String>>,
-    dropped: &[String],
-    id_column: &str,
-    is_lossy: bool,
-    bar: &ProgressBar,
-) -> Result<Source> {
+/// What the user has said about the columns.
+pub(super) struct Options {
+    pub declared: Declarations,
+    /// `None` if the vector is to be guessed.
+    pub vectors: Option<Vec<String>>,
+    pub dropped: Vec<String>,
+    pub id_column: String,
+    pub is_lossy: bool,
+    pub flattens: bool,
+}
+
+pub(super) fn survey(paths: &[&Path], options: Options) -> Result<Reader> {
+    let mut implied = Declarations::new();
+    for path in paths {
+        let source = open(path, &options, &ProgressBar::hidden()).with_context(|| reading(path))?;
+        for (name, here) in source.implied {
+            let earlier = implied.entry(&name).or_insert(here.clone());
+            ensure!(
+                *earlier == here,
+                "`{name}` is {here} in {}, but {earlier} before",
+                path.display()
+            );
+        }
+    }
+    Ok(Reader::new(implied, move |path, bar| Ok(open(path, &options, bar)?.records)))
+}
+
+fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
+    let &Options { ref declared, ref vectors, ref dropped, ref id_column, is_lossy, .. } = options;
     let file = SerializedFileReader::new(File::open(path)?)?;
     let metadata = file.metadata().file_metadata();
     bar.set_length(metadata.num_rows().try_into()?);
-    let mut fields = metadata.schema().get_fields().to_vec();
-    check_columns(fields.iter().map(|field| field.name()), dropped)?;
-    fields.retain(|field| dropped.iter().all(|name| name != field.name()));
-    let columns = fields.iter().map(Column::of).collect::<Result<Vec<_>>>()?;
+    let (mut names, mut columns) = (Vec::new(), Vec::new());
+    let projection = project(metadata.schema(), "", options, &mut names, &mut columns)?;
+    check_columns(names.iter().map(String::as_str), dropped)?;
+    let columns = columns.into_iter().collect::<Result<Vec<_>>>()?;
     for Column { name, .. } in columns.iter().filter(|column| column.is_cut) {
         let given = declared.get(name).and_then(|declaration| declaration["type"].as_str());
         let is_text = name == id_column || given.is_some_and(|it| it.ends_with("string"));
@@ -57,7 +81,7 @@ pub(super) fn open(
             "`{name}` has INT96 times, which are read only to the millisecond: allow that with --lossy"
         );
     }
-    let vectors = vectors.unwrap_or_else(|| vec![guess_vector(&columns, declared).into()]);
+    let vectors = vectors.clone().unwrap_or_else(|| vec![guess_vector(&columns, declared).into()]);
 
     let declare = |column: &Column| {
         let prefix = if column.array { "[]" } else { "" };
@@ -68,17 +92,55 @@ pub(super) fn open(
         Some((column.name.clone(), declaration))
     };
     let implied: Declarations = columns.iter().filter_map(declare).collect();
-    let projection =
-        Type::group_type_builder(metadata.schema().name()).with_fields(fields).build()?;
     let rows = RowIter::from_file_into(Box::new(file)).project(Some(projection))?;
+    let columns = BTreeMap::from_iter(columns.into_iter().map(|it| (it.name.clone(), it)));
     let records = bar.wrap_iter(rows).zip(1u64..).map(move |(row, number)| {
-        let convert = |((name, field), column): ((String, Field), &Column)| {
-            let value = column.convert(&field, vectors.contains(&name), is_lossy);
-            Ok((name, value.with_context(|| format!("row {number}: column `{}`", column.name))?))
-        };
-        row?.into_columns().into_iter().zip(&columns).map(convert).collect()
+        let (mut fields, mut record) = (VecDeque::from(row?.into_columns()), Record::new());
+        while let Some((name, field)) = fields.pop_front() {
+            if let Some(column) = columns.get(&name) {
+                let value = column.convert(&field, vectors.contains(&name), is_lossy);
+                let value = value.with_context(|| format!("row {number}: column `{name}`"))?;
+                record.insert(name, value);
+            } else if let Field::Group(inner) = field {
+                let inner = inner.into_columns().into_iter();
+                fields.extend(inner.map(|(inner, field)| (format!("{name}.{inner}"), field)));
+            }
+        }
+        Ok(record)
     });
     Ok(Source { implied, records: Box::new(records) })
+}
+
+/// The part of `group` that is read. Adds the name of each field that it meets, and each of its columns.
+fn project(
+    group: &Type,
+    prefix: &str,
+    options: &Options,
+    names: &mut Vec<String>,
+    columns: &mut Vec<Result<Column>>,
+) -> Result<Type> {
+    let mut kept = Vec::new();
+    for field in group.get_fields() {
+        let name = format!("{prefix}{}", field.name());
+        names.push(name.clone());
+        if options.dropped.contains(&name) {
+            continue;
+        }
+        let is_plain = field.get_basic_info().converted_type() == ConvertedType::NONE;
+        if !field.is_group() || !is_plain || is_repeated(field) {
+            columns.push(Column::of(name, field));
+            kept.push(field.clone());
+        } else if options.flattens {
+            let inner = project(field, &format!("{name}."), options, names, columns)?;
+            kept.extend((!inner.get_fields().is_empty()).then(|| inner.into()));
+        } else {
+            columns.push(Err(nested_column(&name)));
+        }
+    }
+    let (info, builder) = (group.get_basic_info(), Type::group_type_builder(group.name()));
+    let builder =
+        if info.has_repetition() { builder.with_repetition(info.repetition()) } else { builder };
+    Ok(builder.with_fields(kept).build()?)
 }
 
 fn guess_vector<'a>(columns: &'a [Column], declared: &Declarations) -> &'a str {
@@ -92,8 +154,7 @@ fn guess_vector<'a>(columns: &'a [Column], declared: &Declarations) -> &'a str {
 }
 
 impl Column {
-    fn of(field: &TypePtr) -> Result<Self> {
-        let name = field.name().to_owned();
+    fn of(name: String, field: &TypePtr) -> Result<Self> {
         let (mut leaf, mut lists) = (field, usize::from(is_repeated(field)));
         // A list is a group around a repeated field, which may be a group around the element.
         while leaf.is_group()

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Result, anyhow, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use indicatif::ProgressBar;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Map, Value};
 
@@ -28,15 +29,39 @@ pub(crate) struct Declared {
     pub by_user: Declarations,
 }
 
-/// An open file.
+pub(crate) type Records = Box<dyn Iterator<Item = Result<Record>> + Send>;
+
+type Open = dyn Fn(&Path, &ProgressBar) -> Result<Records> + Send;
+
+/// Reads files of one format, all of which it has checked as far as it can without sending a row.
+pub(super) struct Reader {
+    pub implied: Declarations,
+    pub open: Box<Open>,
+}
+
+impl Reader {
+    pub fn new(
+        implied: Declarations,
+        open: impl Fn(&Path, &ProgressBar) -> Result<Records> + Send + 'static,
+    ) -> Self {
+        Self { implied, open: Box::new(open) }
+    }
+}
+
+/// The context of any error in a file.
+pub(super) fn reading(path: &Path) -> String {
+    format!("reading {}", path.display())
+}
+
+/// The rows of all the files.
 pub(crate) struct Source {
     /// The types that the format itself implies.
     pub implied: Declarations,
-    pub records: Box<dyn Iterator<Item = Result<Record>> + Send>,
+    pub records: Records,
 }
 
 /// The node takes the dimension from the first row.
-pub(super) fn vector_declaration() -> Value {
+pub(crate) fn vector_declaration() -> Value {
     serde_json::json!({"ann": true})
 }
 
@@ -62,6 +87,13 @@ pub(super) fn check_columns<'a>(
 
 pub(super) fn repeated_column(name: &str) -> anyhow::Error {
     anyhow!("two columns are named `{name}`")
+}
+
+pub(super) fn nested_column(name: &str) -> anyhow::Error {
+    anyhow!(
+        "the column `{name}` has fields of its own: make each an attribute with --flatten, or leave \
+         it out with --drop-column"
+    )
 }
 
 /// A misspelt name would let in the very column that was to stay out.

@@ -1,0 +1,82 @@
+//! What the first pass finds of a column, and the type that follows from it.
+//!
+//! An attribute's type never changes. So a column that is text only because of a few of its cells, or
+//! because of how its numbers are written, stops the import until the user says what it is.
+
+use anyhow::{Result, bail};
+
+use super::cell::{is_spelt_as_a_float, may_mean_missing, resembles_a_value, type_of, widen};
+
+/// How much of a cell a message quotes.
+const MAX_QUOTED_CHARS: usize = 60;
+
+#[derive(Default)]
+pub(super) struct Column {
+    pub narrowest: Option<&'static str>,
+    /// The cells that are numbers, truth values or lists, or look like them.
+    values: u64,
+    /// The cells that are plainly text.
+    texts: u64,
+    /// The first cell that keeps the column from having its values' type.
+    misfit: Option<String>,
+    /// The first number that a float would not give back as it is written.
+    respelt: Option<String>,
+}
+
+/// The start of a message about a cell.
+pub(super) fn cite(line: u64, name: &str, cell: &str) -> String {
+    let cell = String::from_iter(cell.chars().take(MAX_QUOTED_CHARS));
+    let quote = if type_of(&cell) == "string" { "\"" } else { "" };
+    format!("line {line}: `{name}` has {quote}{cell}{quote}")
+}
+
+impl Column {
+    /// Takes in a cell that is not null. `cite` says what it is and where, should that be needed.
+    pub fn note(&mut self, cell: &str, cite: impl Fn() -> String) {
+        let (found, before) = (type_of(cell), self.narrowest);
+        let widened = *self.narrowest.insert(widen(before, found));
+        if found == "float" && !is_spelt_as_a_float(cell) {
+            self.respelt.get_or_insert_with(&cite);
+        }
+        // Leading zeros, or more digits than a number has, show a code. Text keeps all such cells.
+        let is_code = found == "string" && cell.bytes().all(|byte| byte.is_ascii_digit());
+        if !is_code && (found == "string" || widened == "string" && before != Some("string")) {
+            self.misfit.get_or_insert_with(&cite);
+        }
+        if found != "string" || !is_code && resembles_a_value(cell) {
+            self.values += 1;
+        } else if !may_mean_missing(cell) {
+            self.texts += 1;
+        }
+    }
+
+    /// Fails if the column needs a word from the user. `existing` is the type that the namespace has for it.
+    pub fn check(&self, name: &str, existing: Option<&str>) -> Result<()> {
+        match (existing, &self.misfit) {
+            (None, Some(misfit)) if self.values >= self.texts.max(1) => bail!(
+                "{misfit}, which would make the whole column text. If that stands for no value, name \
+                 it with --null. Remove spaces around cells with --trim, and write numbers plainly, \
+                 as 1250.5. If text is meant, declare the column as `string` with --schema"
+            ),
+            // JSON would trim `1.10 ` to a number, and take `null` for none.
+            (Some("float" | "int" | "uint" | "bool"), _) if self.narrowest == Some("string") => {
+                bail!(
+                    "`{name}` has text, or a value with spaces, and its attribute holds none: see --null \
+                 and --trim, or if it may be read as that attribute's type, declare it so with --schema{}",
+                    self.misfit.as_ref().map(|misfit| format!(" ({misfit})")).unwrap_or_default()
+                )
+            }
+            _ => {}
+        }
+        let is_number = matches!(existing.or(self.narrowest), Some("float" | "int" | "uint"));
+        let Some(respelt) = self.respelt.as_ref().filter(|_| is_number) else { return Ok(()) };
+        let advice = match existing {
+            None => "declare the column as `string` or `float` with --schema".into(),
+            Some(existing) => format!(
+                "if it is a number, declare the column as `{existing}` with --schema; \
+                 if not, it needs a new attribute or namespace"
+            ),
+        };
+        bail!("{respelt}, which a float would not give back as it is written: {advice}")
+    }
+}
