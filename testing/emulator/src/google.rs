@@ -26,6 +26,6 @@ pub(crate) fn translate_request(headers: &mut HeaderMap) {
 pub(crate) fn translate_response(headers: &mut HeaderMap) {
     let tag = headers.get(ETAG).and_then(|tag| tag.to_str().ok());
     if let Some(generation) = tag.and_then(|tag| tag.trim_matches('"').parse().ok()) {
-        headers.insert("x-goog-generation", generation);
+        headers.entry("x-goog-generation").or_insert(generation);
     }
 }

@@ -34,7 +34,7 @@ pub(super) fn is_denial(error: &Error) -> bool {
         || has_code(error, &DENIALS)
 }
 
-fn has_code(error: &Error, codes: &[&str]) -> bool {
+pub(super) fn has_code(error: &Error, codes: &[&str]) -> bool {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
     let body = causes.find_map(|cause| cause.downcast_ref::<RetryError>()?.body());
     body.and_then(|body| error_code(body.as_bytes())).is_some_and(|code| codes.contains(&&*code))
