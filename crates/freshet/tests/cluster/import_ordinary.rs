@@ -135,3 +135,24 @@ async fn the_fields_of_a_parquet_struct_become_attributes() {
     tool(&cluster, &line).await.ok();
     assert_eq!(exported(&cluster, "flat").await.1[0]["nested.a"], 1);
 }
+
+#[tokio::test]
+async fn a_dry_run_writes_nothing_and_foretells_the_schema_or_the_failure() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    for (number, row) in
+        [json!({"id": 1, "e": [0.5], "n": 1}), json!({"id": 2, "e": [1], "t": ["a"]})]
+            .iter()
+            .enumerate()
+    {
+        let line = format!(
+            "import dry {} --metric cosine_distance",
+            save(&folder, "a.jsonl", row.to_string())
+        );
+        let foretold = tool(&cluster, &format!("{line} --dry-run")).await.ok().stdout;
+        assert_eq!(tool(&cluster, "export dry").await.stdout.matches(r#""e":["#).count(), number);
+        tool(&cluster, &line).await.ok();
+        assert_eq!(foretold.parse::<Value>().unwrap(), exported(&cluster, "dry").await.0);
+    }
+    let wrong = save(&folder, "b.jsonl", r#"{"id":3,"e":[1],"n":"many"}"#);
+    tool(&cluster, &format!("import dry {wrong} --dry-run")).await.failed("`n`");
+}

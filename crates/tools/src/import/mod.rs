@@ -5,6 +5,7 @@
 //! and perhaps some later ones, so that the import can go on from there.
 
 mod batch;
+mod dry_run;
 mod preamble;
 mod types;
 mod vector;
@@ -50,6 +51,9 @@ pub struct Arguments {
     /// Pass over this many rows first, to go on after a failure.
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     skip: u64,
+    /// Write nothing: check every row, and print the schema that the namespace would have.
+    #[arg(long)]
+    dry_run: bool,
     /// The size of a batch.
     #[arg(long, default_value_t = 2 << 20, value_name = "BYTES")]
     batch_bytes: u64,
@@ -67,6 +71,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let metadata = remote.metadata(&arguments.namespace).await?.unwrap_or_default();
         let existing = metadata["schema"].as_object().cloned().unwrap_or_default();
         let (preamble, batches) = start_reading(&arguments, &existing, &bar)?;
+        if arguments.dry_run {
+            return dry_run::run(&arguments.namespace, existing, preamble, batches).await;
+        }
         let (in_flight, window_bytes, done_rows) = Default::default();
         let mut sender =
             Sender { remote, arguments: &arguments, bar, in_flight, window_bytes, done_rows };
