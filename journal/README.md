@@ -88,7 +88,9 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Damaged key files, and who else is on loopback](access.md)
 - [Alerts that can fire](monitoring.md)
 - [Other stores, and how to tell a safe one](stores.md)
+- [What a start checks of the store](checks-at-start.md)
 - [Import, export and verify](tools.md)
+- [Reading the files that people have](reading-files.md)
 - [The bucket emulator and the local cluster](emulator.md)
 
 ## Testing

@@ -22,4 +22,10 @@ All the CSV files of an import are surveyed together before a row is sent, so th
 
 ## Checks
 
-VARIANTS
+Of the 22 files, 17 are now read rightly and 5 are refused with their cause.
+
+Three samples (CSV, JSON lines and a JSON array) were then rewritten in 156 ways, as people and spreadsheets save files. No value was misread, and no number became text.
+A spreadsheet's serial number for a date stays an integer, and an undeclared date stays a string. These are still refused with their line, though their meaning is plain:
+a line of only spaces, a first line `sep=;`, and `1.25E+03` in a column that is not declared.
+
+The first version left PostgreSQL's `t` and `{a,b}` as strings unless they were declared, which is the same fault again. But `f` is also a sex, so only a column with both letters and nothing else is a `bool`.

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
+There are 310: 20 open, 24 partly fixed, 265 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -84,6 +84,7 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
+| [serves_on_unsafe_store](serves_on_unsafe_store.md) | fixed | lost data | A node served on a store that the doctor calls unsafe |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
@@ -104,6 +105,7 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [hang_up_unseen](hang_up_unseen.md) | fixed | wrong answer | A hang-up went unseen if any byte followed the write, and a deleted row came back |
 | [highlight_marks_too_much](highlight_marks_too_much.md) | fixed | wrong answer | A highlight marked words in places where its phrase did not match |
 | [huge_distances](huge_distances.md) | fixed | wrong answer | A distance beyond the range of a 32-bit float was shown as another number |
+| [import_misreads_ordinary_files](import_misreads_ordinary_files.md) | fixed | wrong answer | `freshet import` gave ordinary files wrong types, and reported success |
 | [import_resend_passes_the_gap](import_resend_passes_the_gap.md) | fixed | wrong answer | An import's resend created a namespace again that had been deleted as a repair |
 | [import_splits_a_batch_in_doubt](import_splits_a_batch_in_doubt.md) | fixed | wrong answer | An import split a batch that had already been applied, and a deleted row came back |
 | [initials_after_single_quote](initials_after_single_quote.md) | fixed | wrong answer | Under the legal tokenizer, initials after an opening single quote were not found |
@@ -143,6 +145,7 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
+| [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
 | [abandoned_reads_stay](abandoned_reads_stay.md) | fixed | crash or hang | What an indexer's abandoned job had read stayed in memory beside the next job's |
@@ -203,9 +206,11 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
+| [expired_token_waits](expired_token_waits.md) | fixed | lost service | An expired session token did not stop a process at its start |
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
+| [folder_marker_loops](folder_marker_loops.md) | fixed | lost service | A folder's marker made a listing go on for ever |
 | [follower_of_other_build_gives_409](follower_of_other_build_gives_409.md) | fixed | lost service | A follower of another build gives a 409 for a text index that its owner has in full |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
 | [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | fixed | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
@@ -219,6 +224,7 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |
 | [jitter_cuts_reads_off](jitter_cuts_reads_off.md) | fixed | lost service | A bucket whose delay varied was taken for a narrow link |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
+| [kms_reads_back](kms_reads_back.md) | fixed | lost service | Under S3's encryption with KMS, a write took twice as long |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
 | [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
@@ -244,6 +250,7 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [readings_uncharged](readings_uncharged.md) | fixed | lost service | The other readings of a legal query took memory that nothing counted |
 | [receipts_fill_memory](receipts_fill_memory.md) | fixed | lost service | One key's receipts filled a node's memory for five minutes |
 | [redirected_in_a_circle](redirected_in_a_circle.md) | fixed | lost service | Two nodes redirected a request to each other for up to 10 s after a handover |
+| [refusal_closes_connection](refusal_closes_connection.md) | fixed | lost service | A large conditional PUT was never settled if the store refused it by closing the connection |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
 | [refused_witness_evicts_node](refused_witness_evicts_node.md) | fixed | lost service | A node that refused two peers was evicted again and again, though another reached it |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
@@ -260,9 +267,11 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
+| [store_error_not_logged](store_error_not_logged.md) | fixed | lost service | A job that the store made fail logged nothing of the store's error |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
+| [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
@@ -298,6 +307,7 @@ There are 300: 20 open, 24 partly fixed, 255 fixed, 1 refuted.
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
+| [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |

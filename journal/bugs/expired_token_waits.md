@@ -1,7 +1,7 @@
 # An expired session token did not stop a process at its start
 
 - **Status:** fixed
-- **Harm:** outage
+- **Harm:** lost service
 - **Test:** `a_process_whose_session_token_has_expired_exits_at_its_start` in `crates/freshet/tests/cluster/other_stores.rs`
 
 ## How it showed

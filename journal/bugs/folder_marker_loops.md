@@ -1,7 +1,7 @@
 # A folder's marker made a listing go on for ever
 
 - **Status:** fixed
-- **Harm:** outage
+- **Harm:** lost service
 - **Test:** `a_listing_passes_over_the_markers_of_folders` in `crates/bucket/tests/bucket/quirks.rs`
 
 ## How it showed

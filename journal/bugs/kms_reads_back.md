@@ -1,7 +1,7 @@
 # Under S3's encryption with KMS, a write took twice as long
 
 - **Status:** fixed
-- **Harm:** slow
+- **Harm:** lost service
 - **Test:** `the_checksum_that_s3_adds_unasked_is_evidence` in `crates/bucket/src/digest.rs`
 
 ## How it showed

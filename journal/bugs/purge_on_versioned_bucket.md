@@ -1,7 +1,7 @@
 # A purge said that it was done on a bucket that keeps old versions
 
 - **Status:** fixed
-- **Harm:** deleted data stays
+- **Harm:** broken promise
 - **Test:** `a_purge_is_never_said_to_be_done_once_the_bucket_keeps_versions` in `crates/freshet/tests/cluster/other_stores.rs`
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A large conditional PUT was never settled if the store refused it by closing the connection
 
 - **Status:** fixed
-- **Harm:** outage
+- **Harm:** lost service
 - **Test:** `a_large_write_is_settled_though_its_refusal_is_a_closed_connection` in `crates/bucket/tests/bucket/quirks.rs`
 
 ## How it showed

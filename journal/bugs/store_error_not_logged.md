@@ -1,7 +1,7 @@
 # A job that the store made fail logged nothing of the store's error
 
 - **Status:** fixed
-- **Harm:** outage
+- **Harm:** lost service
 - **Test:** `an_indexer_that_cannot_save_a_segment_logs_the_stores_error` in `crates/freshet/tests/cluster/other_stores.rs`
 
 ## How it showed

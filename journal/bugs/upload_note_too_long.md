@@ -1,7 +1,7 @@
 # On MinIO, no segment of 32 MiB or more could be saved
 
 - **Status:** fixed
-- **Harm:** outage
+- **Harm:** lost service
 - **Test:** `so_does_a_cluster_on_a_store_with_the_habits_of_minio` in `crates/freshet/tests/cluster/other_stores.rs`
 
 ## How it showed

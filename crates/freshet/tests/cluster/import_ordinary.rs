@@ -23,6 +23,7 @@ const READ: &str = r#"
     csv   |                 | id,a¶1,Emma¶2,Dune¶3,1984¶       | {"id":3,"a":"1984"}
     csv   |                 | id,a¶1,[]¶2,"['x', 'y']"¶        | {"id":2,"a":["x","y"]}
     csv   | --schema {"a":"bool","b":"[]int"} | id,a,b¶1,t,"{1,2}"¶ | {"id":1,"a":true,"b":[1,2]}
+    csv   |                 | id,a,b,c¶1,f,{},f¶2,t,"{x,7}",m¶ | {"id":2,"a":true,"b":["x","7"],"c":"m"}
     json  |                 | [¶ {"id": 1},¶ {"id": 2, "a": [¶1¶]}¶]¶ | {"id":2,"a":[1]}
     jsonl | --flatten --drop-column a.c | {"id":1,"a":{"b":{"d":2},"c":3}} | {"id":1,"a.b.d":2}"#;
 

@@ -21,7 +21,7 @@ static FOR_PEOPLE: LazyLock<Regex> = LazyLock::new(|| {
 
 /// Only what JSON takes for a number is one, so `007` keeps its zeros. An empty list has the type `[]`.
 pub(super) fn type_of(cell: &str) -> &'static str {
-    if let Some(elements) = list::in_brackets(cell) {
+    if let Some(elements) = list::in_brackets(cell).or_else(|| typed_array(cell)) {
         let types = elements.iter().map(|element| match element {
             Value::String(_) => "[]string",
             Value::Bool(_) => "[]bool",
@@ -38,6 +38,13 @@ pub(super) fn type_of(cell: &str) -> &'static str {
         _ if matches!(cell, "true" | "false" | "True" | "False" | "TRUE" | "FALSE") => "bool",
         _ => "string",
     }
+}
+
+/// The elements of PostgreSQL's array: numbers if all are written as such, and otherwise strings.
+fn typed_array(cell: &str) -> Option<Vec<Value>> {
+    let texts = list::in_braces(cell)?;
+    let numbers = texts.iter().map(|text| text.as_str()?.parse::<Number>().ok().map(Value::from));
+    Some(numbers.collect::<Option<_>>().unwrap_or(texts))
 }
 
 pub(super) fn widen(so_far: Option<&'static str>, next: &'static str) -> &'static str {

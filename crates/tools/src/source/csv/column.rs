@@ -12,7 +12,9 @@ const MAX_QUOTED_CHARS: usize = 60;
 
 #[derive(Default)]
 pub(super) struct Column {
-    pub narrowest: Option<&'static str>,
+    narrowest: Option<&'static str>,
+    /// Whether it has a `t`, an `f`, and anything else. PostgreSQL writes truth values so.
+    letters: [bool; 3],
     /// The cells that are numbers, truth values or lists, or look like them.
     values: u64,
     /// The cells that are plainly text.
@@ -31,10 +33,16 @@ pub(super) fn cite(line: u64, name: &str, cell: &str) -> String {
 }
 
 impl Column {
+    /// The narrowest type that fits all its cells.
+    pub fn narrowest(&self) -> Option<&'static str> {
+        if self.letters == [true, true, false] { Some("bool") } else { self.narrowest }
+    }
+
     /// Takes in a cell that is not null. `cite` says what it is and where, should that be needed.
     pub fn note(&mut self, cell: &str, cite: impl Fn() -> String) {
         let (found, before) = (type_of(cell), self.narrowest);
         let widened = *self.narrowest.insert(widen(before, found));
+        self.letters[["t", "f"].iter().position(|letter| *letter == cell).unwrap_or(2)] = true;
         if found == "float" && !is_spelt_as_a_float(cell) {
             self.respelt.get_or_insert_with(&cite);
         }
@@ -58,8 +66,9 @@ impl Column {
                  it with --null. Remove spaces around cells with --trim, and write numbers plainly, \
                  as 1250.5. If text is meant, declare the column as `string` with --schema"
             ),
+            (Some("bool"), _) if !self.letters[2] => {}
             // JSON would trim `1.10 ` to a number, and take `null` for none.
-            (Some("float" | "int" | "uint" | "bool"), _) if self.narrowest == Some("string") => {
+            (Some("float" | "int" | "uint" | "bool"), _) if self.narrowest() == Some("string") => {
                 bail!(
                     "`{name}` has text, or a value with spaces, and its attribute holds none: see --null \
                  and --trim, or if it may be read as that attribute's type, declare it so with --schema{}",

@@ -34,7 +34,8 @@ pub(super) fn survey(
 ) -> Result<Reader> {
     let mut columns = BTreeMap::new();
     for path in paths {
-        survey_file(path, dialect, dropped, &mut columns).with_context(|| reading(path))?;
+        survey_file(path, dialect, vectors, dropped, &mut columns)
+            .with_context(|| reading(path))?;
     }
     let (mut implied, mut types) = (Declarations::new(), BTreeMap::new());
     for (name, column) in columns {
@@ -44,7 +45,7 @@ pub(super) fn survey(
         if by_user.is_none() && !is_vector {
             column.check(&name, given)?;
         }
-        let found = column.narrowest.filter(|_| !is_vector).unwrap_or(VECTOR_TYPE);
+        let found = column.narrowest().unwrap_or(VECTOR_TYPE);
         if !is_vector && found != "[]" {
             implied.insert(name.clone(), json!({"type": found}));
         }
@@ -63,6 +64,7 @@ pub(super) fn survey(
 fn survey_file(
     path: &Path,
     dialect: &Dialect,
+    vectors: &[String],
     dropped: &[String],
     columns: &mut BTreeMap<String, Column>,
 ) -> Result<()> {
@@ -73,7 +75,10 @@ fn survey_file(
     while let Some(line) = table.advance()? {
         for (name, cell) in table.cells().filter(|(name, _)| dropped.iter().all(|it| it != name)) {
             let cite = || format!("{}, {}", path.display(), cite(line, name, cell));
-            columns.entry(name.into()).or_default().note(cell, cite);
+            let column = columns.entry(name.into()).or_default();
+            if vectors.iter().all(|vector| vector != name) {
+                column.note(cell, cite);
+            }
         }
     }
     Ok(())
