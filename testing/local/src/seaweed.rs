@@ -37,7 +37,12 @@ impl Seaweed {
         let (access_key, secret_key) = ("freshet".to_owned(), "not-a-secret".to_owned());
         let credentials = [json!({"accessKey": access_key, "secretKey": secret_key})];
         let identity = json!({"name": "tests", "credentials": credentials, "actions": ["Admin"]});
-        std::fs::write(data.join("keys.json"), json!({"identities": [identity]}).to_string())?;
+        let anyone =
+            json!({"name": "anonymous", "actions": [format!("Write:{BUCKET_NAME}/ready/*")]});
+        std::fs::write(
+            data.join("keys.json"),
+            json!({"identities": [identity, anyone]}).to_string(),
+        )?;
 
         let help = Command::new(&program).args(["server", "-h"]).output()?;
         let help = String::from_utf8([help.stdout, help.stderr].concat())?;
@@ -76,11 +81,14 @@ impl Seaweed {
     }
 
     /// Storing a file through the filer, which asks for no signature, also makes the bucket.
+    /// The S3 port may answer 20 s before it can store anything, so it is given an object too.
     async fn is_ready(&self, filer: &str) -> bool {
-        let path = format!("/buckets/{BUCKET_NAME}/ready");
-        let stored = Client::new(filer).send("PUT", &path, vec![0; 1 << 16]).await;
-        stored.is_ok_and(|reply| reply.status < 300)
-            && Client::new(&self.bucket.endpoint).get("/").await.is_ok()
+        let stores = async |url: &str, path: String| {
+            let reply = Client::new(url).send("PUT", &path, vec![0; 1 << 16]).await;
+            reply.is_ok_and(|reply| reply.status < 300)
+        };
+        stores(filer, format!("/buckets/{BUCKET_NAME}/ready/filer")).await
+            && stores(&self.bucket.endpoint, format!("/{BUCKET_NAME}/ready/s3")).await
     }
 }
 
