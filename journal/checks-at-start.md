@@ -7,11 +7,11 @@ the doctor called it unsafe, and a node served on it.
 
 | Option | Cost of a start | Misses |
 |---|---|---|
-| The probe alone, as before | two round trips | five of the emulator's seven defects |
+| The probe alone, as before | two round trips | whatever takes a race, a read, a deletion or a listing to show |
 | The whole doctor | 13,000 requests, and several objects of 32 MiB, in a node that may have 200 MiB | what the doctor misses |
 | The whole doctor, only when a cluster is created | none later | every existing cluster, and a store that is replaced or upgraded |
 | Checks in the background, while serving | none | nothing, but writes are acknowledged before the verdict |
-| **The same checks side by side, with four rounds and small objects** | about 200 requests; STARTTIME | rare faults, and those of large objects |
+| **The same checks side by side, with four rounds and small objects** | about 170 requests. A new cluster's first node was ready in 4.9-5.1 s against 2.4-3.1, with round trips of 100-200 ms and listings of 1-2 s | rare faults, and those of large objects |
 
 We chose the last, and closed its gap by having the doctor leave a verdict of "unsafe" in the store, which every start reads. Only the first and the last were built.
 The verdict stops no running process: a tool that may be run beside production should not be able to end it.

@@ -28,7 +28,7 @@ pub use subject::Finding;
 use subject::{PAUSE_BEFORE_REWRITING, Subject, require};
 
 const ROUNDS_AT_ONCE: usize = 25;
-/// Enough to see a fault that most requests meet. With these a start makes about 200 small requests.
+/// Enough to see a fault that most requests meet. With these a start makes about 170 small requests.
 const ROUNDS_AT_START: usize = 4;
 const CLIENTS_AT_START: usize = 3;
 

@@ -131,7 +131,13 @@ async fn a_purge_is_never_said_to_be_done_once_the_bucket_keeps_versions() {
         assert!(refusal.await.to_string().contains("old versions"));
         let changed = purge("PATCH", r#"{"within_seconds": 3600}"#).await.ok().unwrap();
         assert_eq!(changed["is_purging"], true);
-        let report = tool_on_bucket(&server.at(location), "doctor --rounds 1").await.ok().stdout;
-        assert!(report.contains("KEPT"), "{report}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_doctor_reports_old_versions() {
+    let server = Server::start().await;
+    server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });
+    let ran = tool_on_bucket(&server.at("s3://freshet/versioned"), "doctor --rounds 1").await.ok();
+    assert!(ran.stdout.contains("KEPT"), "{ran:?}");
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use freshet_api::{Write, parse_write, render_schema};
+use freshet_api::{Write, parse_write, summarise_schema};
 use freshet_model::{Name, Schema};
 use indicatif::HumanCount;
 use serde_json::Value;
@@ -35,7 +35,7 @@ pub(super) async fn run(
         rows += batch.span.end - batch.span.start;
     }
     if let Some(schema) = schema {
-        println!("{:#}", serde_json::from_slice::<Value>(&render_schema(&schema))?);
+        println!("{:#}", Value::from(summarise_schema(&schema)));
     }
     eprintln!("would import {} rows", HumanCount(rows));
     Ok(())
