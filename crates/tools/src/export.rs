@@ -31,6 +31,8 @@ const FIRST_PAGE_ROWS: usize = 100;
 const MAX_PAGE_ROWS: usize = 10_000;
 /// A page is read again each time that the schema changes, up to this many times.
 const MAX_CHANGES_PER_PAGE: usize = 1000;
+/// The type of an attribute that has held only empty arrays. It may become that of any array.
+const UNSETTLED_ARRAY: &str = "[]unknown";
 
 /// The flags of `freshet export`.
 #[derive(clap::Args)]
@@ -76,6 +78,11 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
     let metadata =
         async || remote.metadata(name).await?.context(format!("there is no namespace {name}"));
     let first = metadata().await?;
+    for setting in ["read_only", "pinning", "sharding"] {
+        if !matches!(first[setting], Value::Null | Value::Bool(false)) {
+            eprintln!("an export does not hold `{setting}`, which is {}", first[setting]);
+        }
+    }
     let bar = progress::bar("exporting");
     bar.set_length(first["approx_row_count"].as_u64().unwrap_or_default());
     let mut query = json!({"rank_by": ["id", "asc"], "include_attributes": true});
@@ -133,6 +140,10 @@ impl Schemas {
         for (name, declaration) in schema.as_object().into_iter().flatten() {
             // An import could not give one name both types.
             let earlier = self.types.entry(name.clone()).or_insert(declaration["type"].clone());
+            let is_array = declaration["type"].as_str().is_some_and(|it| it.starts_with("[]"));
+            if *earlier == UNSETTLED_ARRAY && is_array {
+                *earlier = declaration["type"].clone();
+            }
             ensure!(*earlier == declaration["type"], "`{name}` got another type meanwhile");
         }
         // An import drops nothing, so its namespace must hold them all at once.
@@ -237,6 +248,14 @@ mod tests {
                 assert_eq!(describes(&schema, &rows), declared == written_as, "{declared} {value}");
             }
         }
+    }
+
+    #[test]
+    fn an_array_may_settle_its_type_once_during_an_export() {
+        let mut schemas = Schemas::default();
+        let is_taken = [UNSETTLED_ARRAY, "[]int", "[]string"]
+            .map(|name| schemas.update(&json!({"a": {"type": name}}), &mut Vec::new()).is_ok());
+        assert_eq!(is_taken, [true, true, false]);
     }
 
     #[test]
