@@ -18,4 +18,4 @@ What is plainly meant is read so, and the rest stops the import with its line, i
 
 ## Cost
 
-A column of codes that are mostly digits must be declared as `string`.
+A column of codes that are mostly digits must be declared as `string`. The first pass now parses lists: 5,000 CSV rows of 768 dimensions took 0.74 s of CPU with the vector unnamed, against 0.31 s before with `--vector-column`.

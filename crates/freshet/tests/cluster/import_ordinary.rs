@@ -39,6 +39,7 @@ const REFUSED: &str = r#"
     csv   | --first-id 0             | Leases,¶id,a¶1,2¶            | column 2 has no name
     csv   |                          | ID,a¶1,2¶                    | `ID`
     csv   | --metric cosine_distance | id,vector¶1,[0.1 ... 0.9]¶   | [0.1 ... 0.9]
+    csv   | --metric cosine_distance --vector-column nope | id,vector¶1,[0.5]¶ | `nope`
     jsonl | --metric cosine_distance | {"id":1,"a":"[0.5]"}         | --vector-column
     jsonl | --metric cosine_distance | {"id":1,"a":[0.5],"b":[0.5]} | any of `a`, `b`
     jsonl |                          | {"id":1,"a":{"b":1}}         | --flatten

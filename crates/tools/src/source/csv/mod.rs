@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -41,7 +42,7 @@ pub(super) fn survey(
     for (name, column) in columns {
         let [given, by_user] = [&declared.all, &declared.by_user]
             .map(|declarations| declarations.get(&name).and_then(|it| it["type"].as_str()));
-        let is_vector = vectors.contains(&name);
+        let is_vector = name == VECTOR || vectors.contains(&name);
         if by_user.is_none() && !is_vector {
             column.check(&name, given)?;
         }
