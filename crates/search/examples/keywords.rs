@@ -1,8 +1,9 @@
 //! Times top-10 keyword search on one thread, in one segment from which every tenth row is deleted.
 //!
-//! It reads `{"texts": [...], "queries": {kind: [...]}}` from standard input. It prints the size of the
-//! text index and, for each query, its time in each of three passes, in milliseconds. A time runs from
-//! the request's JSON to the rows' ids. `benchmarks/against_tantivy.py` runs it beside tantivy.
+//! It reads `{"texts": [...], "queries": {kind: [...]}}` from standard input, with `full_text_search`
+//! if that is not to be `true`. It prints the size of the text index, the time to index the texts in
+//! memory and, for each query, its time in each of three passes, in milliseconds. A query's time runs
+//! from the request's JSON to the rows' ids. `benchmarks/against_tantivy.py` runs it beside tantivy.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -38,7 +39,7 @@ impl BlockSource for InMemory {
 }
 
 /// Each row gets a random vector. Clustering then scatters a word's rows, which is the worst case.
-fn build(texts: &[&str], is_searched: bool) -> Result<(Arc<Schema>, Built)> {
+fn bind(texts: &[&str], setting: &Value) -> Result<(Arc<Schema>, Vec<Changes>)> {
     let mut random = SmallRng::seed_from_u64(2);
     let (mut schema, mut changes) = (None, Vec::new());
     for (batch, first) in texts.chunks(BATCH_ROWS).zip((0..).step_by(BATCH_ROWS)) {
@@ -46,7 +47,7 @@ fn build(texts: &[&str], is_searched: bool) -> Result<(Arc<Schema>, Built)> {
             let vector: [f32; DIMENSIONS] = random.random();
             json!({"id": id, "text": text, "n": random.random_range(0..100), "vector": vector})
         };
-        let text = json!({"type": "string", "filterable": false, "full_text_search": is_searched});
+        let text = json!({"type": "string", "filterable": false, "full_text_search": setting});
         let body = json!({
             "upsert_rows": Vec::from_iter(batch.iter().zip(first..).map(row)),
             "schema": {"text": text},
@@ -58,7 +59,11 @@ fn build(texts: &[&str], is_searched: bool) -> Result<(Arc<Schema>, Built)> {
         schema = Some(batch.schema);
         changes.push(Changes { upserts: batch.upserts, deletes: Vec::new() });
     }
-    let schema = schema.ok_or("no texts")?;
+    Ok((schema.ok_or("no texts")?, changes))
+}
+
+fn build(texts: &[&str], setting: &Value) -> Result<(Arc<Schema>, Built)> {
+    let (schema, changes) = bind(texts, setting)?;
     let built = fold(ObjectId(1), &schema, changes, false)?.ok_or("no segment")?;
     Ok((schema, built))
 }
@@ -86,6 +91,8 @@ fn request(kind: &str, text: &str) -> String {
     let percent = kind.split_once(", ").and_then(|it| it.1.strip_suffix('%')?.parse::<u32>().ok());
     let filters = match (kind, percent) {
         ("phrase", _) => json!(["text", "ContainsTokenSequence", text]),
+        ("prefix", _) => json!(["text", "ContainsAllTokens", text, {"last_as_prefix": true}]),
+        ("near", _) => json!(["text", "ContainsNear", [{"prefix": text}, "shall"], {"within": 5}]),
         (_, Some(percent)) => json!(["n", "Lt", percent]),
         _ => Value::Null,
     };
@@ -101,6 +108,14 @@ fn milliseconds(request: &str, snapshot: &Snapshot, source: &Arc<InMemory>) -> R
     Ok(start.elapsed().as_secs_f64() * 1000.0)
 }
 
+#[allow(clippy::disallowed_methods, reason = "a benchmark reads the real clock")]
+fn indexing_milliseconds(texts: &[&str], setting: &Value) -> Result<f64> {
+    let (schema, changes) = bind(texts, setting)?;
+    let start = std::time::Instant::now();
+    changes.into_iter().try_for_each(|changes| Chunk::new(&schema, changes).map(drop))?;
+    Ok(start.elapsed().as_secs_f64() * 1000.0)
+}
+
 fn strings(list: &Value) -> Vec<&str> {
     list.as_array().into_iter().flatten().filter_map(Value::as_str).collect()
 }
@@ -108,14 +123,16 @@ fn strings(list: &Value) -> Vec<&str> {
 fn main() -> Result<()> {
     let input: Value = serde_json::from_reader(std::io::stdin().lock())?;
     let texts = strings(&input["texts"]);
+    let setting = input.get("full_text_search").unwrap_or(&Value::Bool(true));
     // The text index's size is what it adds to a segment of the same rows without one.
     let (plain_bytes, searched) = std::thread::scope(|scope| {
-        let plain = scope.spawn(|| build(&texts, false).map(|it| it.1.info.bytes).ok());
-        let searched = build(&texts, true);
+        let plain = scope.spawn(|| build(&texts, &json!(false)).map(|it| it.1.info.bytes).ok());
+        let searched = build(&texts, setting);
         (plain.join().ok().flatten(), searched)
     });
     let (schema, built) = searched?;
     let mut report = json!({"bytes": built.info.bytes - plain_bytes.ok_or("no plain segment")?});
+    report["indexing"] = json!(indexing_milliseconds(&texts, setting)?);
     let (snapshot, source) = open(schema, &built)?;
     for (kind, queries) in input["queries"].as_object().ok_or("no queries")? {
         let requests = Vec::from_iter(strings(queries).iter().map(|text| request(kind, text)));
