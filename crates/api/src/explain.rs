@@ -4,7 +4,7 @@
 //! the parts that read rows, which is the usual reason for a slow one.
 
 use freshet_model::request::QueryRequest;
-use freshet_model::text::{TokenRule, TokenTest};
+use freshet_model::text::{Phrase, ScoredTerms, TokenRule, TokenTest};
 use freshet_model::{
     Error, Field, Filter, Metadata, Output, Query, Ranking, Schema, Score, ValueTest,
 };
@@ -93,7 +93,9 @@ impl Plan<'_> {
         match leaf {
             Score::Bm25(query) => {
                 let name = self.name(Field::Attribute(query.attribute));
-                let tokens = Vec::from_iter(query.terms.iter().map(|(token, _)| token));
+                let ScoredTerms { tokens, phrases, phrase_terms } = &query.terms;
+                let phrases = phrases.iter().map(|(it, _)| describe_phrase(it, phrase_terms));
+                let tokens = Vec::from_iter(tokens.iter().map(|it| it.0.clone()).chain(phrases));
                 self.line(depth, format!("BM25 of {name} for {tokens:?}, from its text index"));
             }
             Score::Filter(filter) => self.filter(depth, filter),
@@ -125,9 +127,6 @@ fn describe(test: &Filter) -> String {
     match test {
         Filter::IsNull(_) => "is null, from its column".into(),
         Filter::In(_, list) => format!("is one of {} values, from its column", list.len()),
-        Filter::Tokens(_, test) if test.is_of_marks() => {
-            "has doubtful initials, from its text index".into()
-        }
         Filter::Tokens(_, test) => format!("has {}, from its text index", describe_tokens(test)),
         Filter::Value(_, test) => {
             let what = match **test {
@@ -135,7 +134,6 @@ fn describe(test: &Filter) -> String {
                 ValueTest::Pattern(_) => "matches a pattern",
                 ValueTest::Fuzzy(_) => "nearly holds a text",
                 ValueTest::Phrases(_) => "has a word in the place of each dropped one",
-                ValueTest::Verbatim { .. } => "has those words with doubtful initials kept apart",
                 ValueTest::InFragment(..) => "has those in one sentence or paragraph",
             };
             format!("{what}, reading each row that the other tests leave")
@@ -147,14 +145,26 @@ fn describe(test: &Filter) -> String {
 fn describe_tokens(TokenTest { terms, prefixes, rule, .. }: &TokenTest) -> String {
     let prefixes = prefixes.iter().map(|prefix| format!("{prefix}*"));
     let tokens = Vec::from_iter(terms.iter().cloned().chain(prefixes));
-    let TokenRule::Near(near) = rule else {
-        return format!("{} of {tokens:?}", if *rule == TokenRule::Any { "any" } else { "all" });
-    };
-    let operands = near.operands.iter().map(|phrases| {
-        let phrases = phrases.iter().map(|phrase| {
-            Vec::from_iter(phrase.0.iter().map(|(term, _)| tokens[*term].as_str())).join(" ")
-        });
-        format!("\"{}\"", Vec::from_iter(phrases).join("\" or \""))
+    let describe = |phrase| describe_phrase(phrase, &tokens);
+    match rule {
+        TokenRule::Any => format!("any of {tokens:?}"),
+        TokenRule::All => format!("all of {tokens:?}"),
+        TokenRule::Each(all) => {
+            format!("all of {:?}", Vec::from_iter(all.iter().map(|it| describe(&it.whole))))
+        }
+        TokenRule::Near(near) => {
+            let operands = near.operands.iter().map(|phrases| {
+                format!("\"{}\"", Vec::from_iter(phrases.iter().map(describe)).join("\" or \""))
+            });
+            Vec::from_iter(operands).join(&format!(" within {} of ", near.within))
+        }
+    }
+}
+
+/// For each word, the tokens that start there: `u|us|usc s|sc c`.
+fn describe_phrase(phrase: &Phrase, tokens: &[String]) -> String {
+    let words = phrase.steps().chunk_by(|left, right| left.from == right.from).map(|steps| {
+        Vec::from_iter(steps.iter().filter_map(|step| Some(tokens[step.term?].as_str()))).join("|")
     });
-    Vec::from_iter(operands).join(&format!(" within {} of ", near.within))
+    Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ")
 }

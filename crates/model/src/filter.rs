@@ -53,16 +53,8 @@ pub enum ValueTest {
     Fuzzy(Fuzzy),
     /// Some one sentence or paragraph passes.
     InFragment(Fragmenting, Arc<TokenTest>),
-    /// The tokens pass a test whose phrases start or end with dropped words, or whose analysis no
-    /// index has.
+    /// The tokens pass a test whose phrases start or end with dropped words.
     Phrases(TokenTest),
-    /// The text has the `marks` of some doubtful initials, and passes a test that keeps those apart.
-    Verbatim {
-        /// What it asks of the marks.
-        marks: TokenTest,
-        /// It must pass one of these.
-        tests: Vec<ValueTest>,
-    },
 }
 
 impl ValueTest {
@@ -78,9 +70,6 @@ impl ValueTest {
             Self::Pattern(pattern) => texts.any(|text| pattern.matches(text)),
             Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
             Self::Phrases(test) => test.matches(texts),
-            Self::Verbatim { marks, tests } => {
-                marks.matches(texts) && tests.iter().any(|test| test.matches(elements))
-            }
             Self::InFragment(fragmenting, test) => texts.any(|text| {
                 let mut memory = Scratch::default();
                 let mut fragments =
@@ -95,10 +84,6 @@ impl ValueTest {
             Self::Equals(_) | Self::Pattern(_) => Vec::new(),
             Self::Fuzzy(fuzzy) => fuzzy.locate(text),
             Self::Phrases(test) => test.locate(text),
-            Self::Verbatim { marks, tests } if marks.matches([text]) => {
-                tests.iter().flat_map(|test| test.locate(text)).collect()
-            }
-            Self::Verbatim { .. } => Vec::new(),
             Self::InFragment(fragmenting, test) => {
                 let (mut found, mut memory) = (Vec::new(), Scratch::default());
                 for Range { start, end } in fragmenting.divide(text, &test.analysis, &mut memory) {
@@ -138,15 +123,10 @@ impl Filter {
     /// Its tests under no `Not` whose matches have a place in a text: token tests and fuzzy ones.
     pub fn sought(&self) -> Vec<&Self> {
         match self {
-            // The first tests only narrow the rows for the last, and pass in more places.
+            // The first test only narrows the rows for the second, and passes in more places.
             Self::And(parts)
-                if let [Self::Tokens(..), .., exact @ Self::Value(_, test)] = &parts[..]
-                    && matches!(
-                        **test,
-                        ValueTest::Phrases(_)
-                            | ValueTest::InFragment(..)
-                            | ValueTest::Verbatim { .. }
-                    ) =>
+                if let [Self::Tokens(..), exact @ Self::Value(_, test)] = &parts[..]
+                    && matches!(**test, ValueTest::Phrases(_) | ValueTest::InFragment(..)) =>
             {
                 vec![exact]
             }

@@ -1,6 +1,6 @@
 //! Score expressions. No whole score is negative, though a part that reads an attribute may be.
 
-use crate::text::{Analysis, Bm25Parameters};
+use crate::text::{Analysis, Bm25Parameters, ScoredTerms};
 use crate::{AttributeId, Field, Filter, Worth};
 
 /// Every sum and product in a score stops here, since infinities of both signs would add up to NaN.
@@ -202,13 +202,11 @@ impl Score {
 
     /// Roughly what a clone of it takes.
     pub(crate) fn cloned_bytes(&self) -> u64 {
-        let term_bytes =
-            |term: &(String, u32)| size_of_val(term) + term.0.len().next_multiple_of(8);
         size_of::<Self>() as u64
             + match self {
                 Self::Sum(parts) | Self::Max(parts) => parts.iter().map(Self::cloned_bytes).sum(),
                 Self::Product(_, part) | Self::Curve(_, part) => part.cloned_bytes(),
-                Self::Bm25(query) => query.terms.iter().map(term_bytes).sum::<usize>() as u64,
+                Self::Bm25(query) => query.terms.cloned_bytes(),
                 Self::Filter(filter) => filter.cloned_bytes(),
                 Self::Constant(_) | Self::Attribute { .. } | Self::Distance(..) => 0,
             }
@@ -250,6 +248,6 @@ pub struct Bm25 {
     pub analysis: Analysis,
     /// The formula's constants.
     pub parameters: Bm25Parameters,
-    /// The query's distinct tokens in ascending order, each with how often the query has it.
-    pub terms: Vec<(String, u32)>,
+    /// What it looks for.
+    pub terms: ScoredTerms,
 }

@@ -83,3 +83,8 @@ pub(crate) fn intersect(words: &mut [u64], other: &[u64]) {
 pub(crate) fn subtract(words: &mut [u64], other: &[u64]) {
     words.iter_mut().zip(other).for_each(|(word, other)| *word &= !other);
 }
+
+/// Adds the members of `other`.
+pub(crate) fn unite(words: &mut [u64], other: &[u64]) {
+    words.iter_mut().zip(other).for_each(|(word, other)| *word |= other);
+}

@@ -3,6 +3,7 @@
 //! After `full_text_search` is turned on or changed, a keyword search analyses every row of the segments
 //! that have not been rewritten yet. That is right, and in a small namespace it is quick. In a large one
 //! each query would take seconds of CPU from other tenants, or pass its deadline, so it is refused.
+//! An upgrade causes no such wait, since the index of an earlier build goes on serving.
 
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Computation, Error, Filter, Output, Query, Ranking, Score};
@@ -28,7 +29,7 @@ pub fn check_text_is_indexed(snapshot: &Snapshot, query: &Query) -> Result<(), E
     }
     for (attribute, analysis) in texts {
         let segments = snapshot.live_segments().iter();
-        let lacking = segments.filter(|live| live.segment.lacks_text_index(attribute, &analysis));
+        let lacking = segments.filter(|live| live.segment.has_no_text_index(attribute, &analysis));
         let rows: u64 = lacking.map(|live| u64::from(live.live_rows())).sum();
         if rows > MAX_ANALYSED_ROWS {
             let name = &snapshot.schema().attributes[usize::from(attribute.0)].name;

@@ -19,7 +19,6 @@ mod score;
 mod table;
 mod text;
 mod vector;
-mod verbatim;
 mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest};

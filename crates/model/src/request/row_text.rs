@@ -45,8 +45,8 @@ fn has_too_many(row: &Document, tokenizer: Tokenizer) -> bool {
     let mut recent = vec![0; RECENT_HASHES];
     let hasher = BuildHasherDefault::<DefaultHasher>::default();
     for (attribute, value) in &row.attributes {
-        analysis.tokenize(value.texts(), |word, _| {
-            let hash = hasher.hash_one((attribute.0, word));
+        analysis.tokenize(value.texts(), |token| {
+            let hash = hasher.hash_one((attribute.0, token.text));
             let is_recent =
                 std::mem::replace(&mut recent[hash as usize % RECENT_HASHES], hash) == hash;
             if !is_over && !is_recent {

@@ -6,26 +6,37 @@
 mod analysis;
 mod automaton;
 mod compiling;
-mod doubts;
-mod folding;
+mod counting;
+mod earlier;
+mod filters;
 mod fragments;
-mod initials;
+mod language;
 mod legal;
 mod matching;
 mod options;
 mod pattern;
+mod phrase;
+mod places;
 mod proximity;
+mod query;
+mod recent;
 mod sigmas;
+mod tokens;
+mod words;
 
-pub use self::analysis::{Analysis, Language, Position, Tokenizer};
-pub(crate) use self::doubts::Doubts;
+pub use self::analysis::{Analysis, Tokenizer};
+pub use self::counting::ScoredTerms;
+pub use self::earlier::{has_earlier_tokens, is_earlier_name};
 pub use self::fragments::Fragmenting;
-pub use self::initials::other_readings;
+pub use self::language::Language;
 pub(crate) use self::legal::grows_by_more_than;
-pub use self::matching::{TokenRule, TokenTest};
+pub use self::matching::{Keyword, TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};
 pub use self::pattern::{Fuzzy, Pattern};
-pub use self::proximity::{MAX_OPERANDS, Phrase, Proximity};
+pub use self::phrase::{Phrase, Place, Step};
+pub use self::proximity::{MAX_OPERANDS, Proximity};
+pub(crate) use self::query::{Ends, QueryText};
+pub use self::tokens::{Position, Role, Spans, Token};
 
 #[cfg(test)]
 mod tests;

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::analysis::{Analysis, Language, Tokenizer};
+use super::analysis::{Analysis, Tokenizer};
+use super::language::Language;
 
 const DEFAULT_MAX_TOKEN_LENGTH: u8 = 39;
 const MAX_TOKEN_LENGTH: u8 = 254;
@@ -134,7 +135,6 @@ impl TextOptions {
     /// How texts and queries become tokens. Options that make no difference to that are left out.
     pub fn analysis(&self) -> Analysis {
         Analysis {
-            letters_apart: false,
             tokenizer: match self.tokenizer {
                 Tokenizer::WordV3 => Tokenizer::WordV4,
                 other => other,
@@ -144,6 +144,8 @@ impl TextOptions {
             stop_words: self.language.filter(|_| self.remove_stopwords),
             stemming: self.language.filter(|_| self.stemming),
             ascii_folding: self.ascii_folding,
+            spelling: (self.language)
+                .filter(|it| self.tokenizer == Tokenizer::Legal && *it != Language::English),
         }
     }
 }

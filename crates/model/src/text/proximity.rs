@@ -7,12 +7,14 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use freshet_governor::{Scratch, spend};
 
-use super::analysis::Position;
+use super::phrase::{Phrase, Place};
+use super::tokens::Position;
 
-/// Roughly what it takes to look a position up, or to advance one placement.
+/// Roughly what it takes to sort one occurrence, or to advance one placement.
 const STEP_NANOS: u64 = 20;
 
 /// The most operands, so that a set of them fits a byte.
@@ -29,10 +31,6 @@ pub struct Proximity {
     pub ordered: bool,
 }
 
-/// For each token, its place among the test's terms and its distance from the phrase's first.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Phrase(pub Vec<(usize, Position)>);
-
 /// One place where a text has a phrase.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Occurrence {
@@ -42,25 +40,14 @@ struct Occurrence {
     operand: usize,
 }
 
-impl Phrase {
-    /// Where it starts, ascending.
-    pub(super) fn starts(&self, positions: &[Vec<Position>]) -> impl Iterator<Item = Position> {
-        positions[self.0[0].0].iter().copied().filter(|start| {
-            spend(self.0.len() as u64 * STEP_NANOS);
-            let is_at = |term: usize, position| positions[term].binary_search(&position).is_ok();
-            self.0[1..].iter().all(|&(term, offset)| is_at(term, start.saturating_add(offset)))
-        })
-    }
-}
-
 impl Proximity {
-    /// Whether it holds of a text that has each term at these ascending `positions`.
-    pub fn holds(&self, positions: &[Vec<Position>]) -> bool {
+    /// Whether it holds of a text that has each term at these ascending `places`.
+    pub fn holds(&self, places: &[Vec<Place>]) -> bool {
         if let [only] = &self.operands[..] {
-            return only.iter().any(|phrase| phrase.starts(positions).next().is_some());
+            return only.iter().any(|phrase| phrase.is_in(places));
         }
         let mut memory = Scratch::default();
-        let occurrences = self.occurrences(positions, &mut memory);
+        let occurrences = self.occurrences(places, &mut memory);
         let mut lengths = [None; MAX_OPERANDS];
         let are_alike = occurrences
             .iter()
@@ -73,26 +60,18 @@ impl Proximity {
         }
     }
 
-    /// The phrases of all its operands, each once.
-    pub(super) fn distinct_phrases(&self) -> Vec<&Phrase> {
-        let mut phrases = Vec::from_iter(self.operands.iter().flatten());
-        phrases.sort_unstable_by_key(|phrase| &phrase.0);
-        phrases.dedup();
-        phrases
-    }
-
     /// Every place where any operand is satisfied, ascending. They are charged to `memory`.
-    fn occurrences(&self, positions: &[Vec<Position>], memory: &mut Scratch) -> Vec<Occurrence> {
+    fn occurrences(&self, places: &[Vec<Place>], memory: &mut Scratch) -> Vec<Occurrence> {
         let mut found = Vec::new();
         for operand in (0..self.operands.len()).filter(|it| self.first_equal(*it) == *it) {
             let phrases = &self.operands[operand];
             let is_new = |(place, phrase): &(usize, _)| !phrases[..*place].contains(*phrase);
             for (_, phrase) in phrases.iter().enumerate().filter(is_new) {
-                let length = phrase.0.last().map_or(0, |(_, offset)| offset + 1);
-                let at = |start| Occurrence { start, end: length.saturating_add(start), operand };
-                // A list that grows is copied.
-                let count = |_: &Position| memory.grow(2 * size_of::<Occurrence>() as u64);
-                found.extend(phrase.starts(positions).inspect(count).map(at));
+                phrase.occurrences(places).for_each(|Range { start, end }| {
+                    // A list that grows is copied.
+                    memory.grow(2 * size_of::<Occurrence>() as u64);
+                    found.push(Occurrence { start, end, operand });
+                });
             }
         }
         spend(found.len() as u64 * STEP_NANOS);

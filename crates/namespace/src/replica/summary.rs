@@ -29,7 +29,9 @@ impl Summary {
             schema: schema.clone(),
             size: snapshot.size(),
             up_to_date: state.tail.is_empty()
-                && !snapshot.segments().any(|(it, _)| it.needs_text_index(schema)),
+                && !snapshot.segments().any(|(it, _)| {
+                    it.needs_text_index(schema) || it.has_outdated_text_index(schema)
+                }),
             created_at: *created_at,
             updated_at: *updated_at,
             pinning: (replicas > 0).then_some(Pinning { replicas, status: Default::default() }),

@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_governor::Scratch;
+use freshet_model::AttributeId;
+use freshet_model::text::TokenTest;
 use smallvec::SmallVec;
 
 use super::plan::{Plan, Rule};
@@ -72,16 +74,23 @@ impl<'a> Compiler<'a> {
                 Access::Null => Ok(Plan::constant(test.null)),
                 Access::Rows => Ok(Plan::constant(self.unanswered)),
             },
-            Predicate::Tokens(attribute, test) => {
-                match self.segment.text_index(*attribute, &test.analysis, self.blocks.reader) {
-                    Some(index) => Ok(match self.fetched(matching(index, test))? {
-                        Some(matched) => Plan::marked(matched, self.rows),
-                        None => guess(GUESSED_TOKEN_SHARE),
-                    }),
-                    None => Ok(Plan::constant(self.unanswered && self.segment.holds(*attribute))),
-                }
-            }
+            Predicate::Tokens(attribute, test) => self.tokens(*attribute, test),
         }
+    }
+
+    fn tokens(&mut self, attribute: AttributeId, test: &TokenTest) -> Result<Plan, Damaged> {
+        let (segment, analysis) = (self.segment, &test.analysis);
+        let matched = match segment.text_index(attribute, analysis, self.blocks.reader) {
+            Some(index) => matching(index, test),
+            None => match segment.outdated_text_index(attribute, analysis) {
+                Some(index) => index.matching(test, self.unanswered, self.blocks),
+                None => return Ok(Plan::constant(self.unanswered && segment.holds(attribute))),
+            },
+        };
+        Ok(match self.fetched(matched)? {
+            Some(matched) => Plan::marked(matched, self.rows),
+            None => guess(GUESSED_TOKEN_SHARE),
+        })
     }
 
     fn join(&mut self, parts: &[Predicate], join: fn(Vec<Plan>) -> Plan) -> Result<Plan, Damaged> {

@@ -3,6 +3,8 @@
 //! Getting ready may take several rounds, and asking afterwards takes none. A hidden row never
 //! matches, whatever the filter, so no later stage needs to know about deletes or overwrites.
 
+use std::collections::BTreeMap;
+
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Schema};
 
@@ -67,8 +69,16 @@ impl SegmentFilter {
                 plan
             }
             (Self::Scanning { scan, matched }, Some(prepared)) => {
+                let tests = prepared.predicate.token_tests().into_iter();
+                let outdated = BTreeMap::from_iter(tests.filter_map(|(id, test)| {
+                    Some((id, segment.outdated_text_index(id, &test.analysis)?))
+                }));
                 scan.run(segment, reader, window, |row, stored| {
-                    if prepared.filter.matches(&stored.decode(schema, &prepared.attributes)?) {
+                    let document = stored.decode(schema, &prepared.attributes)?;
+                    for (id, index) in &outdated {
+                        index.note(row, document.get(*id).into_iter().flat_map(|it| it.texts()));
+                    }
+                    if prepared.filter.matches(&document) {
                         bitmap::set(matched, row);
                     }
                     Ok(())

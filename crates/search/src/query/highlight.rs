@@ -69,11 +69,7 @@ fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
     for leaf in score.leaves() {
         let before = found.len();
         match leaf {
-            Score::Bm25(query) => query.analysis.locate_tokens([fragment], |token, _, bytes| {
-                if query.terms.binary_search_by(|(term, _)| term.as_str().cmp(token)).is_ok() {
-                    found.push(bytes);
-                }
-            }),
+            Score::Bm25(query) => found.extend(query.terms.locate(&query.analysis, fragment)),
             Score::Filter(filter) => found.extend(filter.locate(fragment)),
             _ => {}
         }

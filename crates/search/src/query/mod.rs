@@ -34,7 +34,7 @@ use self::nearest::ByDistance;
 use self::ordered::ByField;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
-use self::scored::{ByScore, text_nanos};
+use self::scored::{ByScore, token_test_nanos};
 use self::staged::Staged;
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
@@ -48,7 +48,6 @@ const TESTED_VALUE_NANOS: u64 = 5_000;
 const WALKED_ROW_NANOS: u64 = 4;
 const TAIL_ROW_NANOS: u64 = 15;
 const FILTERED_ROWS_PER_NANO: u64 = 32;
-const TERMS_PER_PREFIX: usize = 16;
 /// For work whose cost shows only as it goes, and which should never run on an async thread.
 const UNFORESEEN_NANOS: u64 = 1_000_000;
 const TEST_NANOS: u64 = 100;
@@ -180,15 +179,7 @@ impl Search {
                     + segment_rows / FILTERED_ROWS_PER_NANO
             };
             let texts = filter.predicate.token_tests().into_iter();
-            let texts = texts.map(|(id, it)| {
-                text_nanos(
-                    snapshot,
-                    id,
-                    &it.analysis,
-                    it.terms.len() + it.prefixes.len() * TERMS_PER_PREFIX,
-                    false,
-                )
-            });
+            let texts = texts.map(|(id, test)| token_test_nanos(snapshot, id, test));
             let values =
                 filter.value_tests as u64 * (segment_rows + tail_rows) * TESTED_VALUE_NANOS;
             tests.iter().map(test_nanos).chain(texts).sum::<u64>()

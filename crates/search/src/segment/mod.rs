@@ -36,7 +36,7 @@ pub use self::split::{Share, Split, share_count};
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Dictionary;
 use crate::index::column::{Bitmaps, Column};
-use crate::index::text::{TextView, searchable};
+use crate::index::text::{OutdatedText, TextView, searchable};
 use crate::index::{self, Indexes, Kind};
 
 /// What the head records of a segment.
@@ -241,7 +241,16 @@ impl Segment {
         Some(TextView::Stored(index, self.through(reader)))
     }
 
-    /// Whether a search of `attribute` under `analysis` has to read the rows.
+    /// The index that an earlier build made in the place of [`Self::text_index`].
+    pub(crate) fn outdated_text_index(
+        &self,
+        attribute: AttributeId,
+        analysis: &Analysis,
+    ) -> Option<OutdatedText<'_>> {
+        self.indexes.texts.outdated(attribute, analysis)
+    }
+
+    /// Whether a search of `attribute` under `analysis` may have to read rows.
     pub(crate) fn lacks_text_index(&self, attribute: AttributeId, analysis: &Analysis) -> bool {
         self.holds(attribute) && self.indexes.texts.get(attribute, analysis).is_none()
     }
@@ -252,7 +261,18 @@ impl Segment {
         self.holds_dropped_values(schema)
             || self.indexes.vectors.are_outdated()
             || searchable(schema)
-                .any(|(attribute, analysis)| self.lacks_text_index(attribute, &analysis))
+                .any(|(attribute, analysis)| self.has_no_text_index(attribute, &analysis))
+    }
+
+    /// Whether it has text in `attribute`, and not even an outdated index of `analysis`.
+    pub(crate) fn has_no_text_index(&self, attribute: AttributeId, analysis: &Analysis) -> bool {
+        self.lacks_text_index(attribute, analysis)
+            && self.outdated_text_index(attribute, analysis).is_none()
+    }
+
+    /// Whether an earlier build made one of the text indexes that `schema` asks for.
+    pub fn has_outdated_text_index(&self, schema: &Schema) -> bool {
+        searchable(schema).any(|(id, analysis)| self.outdated_text_index(id, &analysis).is_some())
     }
 
     /// Whether it holds values of an attribute that `schema` has dropped.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
 use freshet_host::planted;
-use freshet_model::{AttributeId, Field, Schema};
+use freshet_model::{Attribute, AttributeId, Field, Schema};
 use freshet_vector::{WeightedPoint, divide};
 
 use super::live::LiveSegment;
@@ -73,9 +73,15 @@ impl Segment {
 
     /// Whether it has text for which it has no index. One of another analysis is about the size of its successor.
     pub(super) fn has_unindexed_text(&self, schema: &Schema) -> bool {
+        self.unindexed_texts(schema).next().is_some()
+    }
+
+    fn unindexed_texts<'a>(&self, schema: &'a Schema) -> impl Iterator<Item = &'a Attribute> {
         let attributes = schema.attributes.iter().zip((0..=u16::MAX).map(AttributeId));
-        let mut searchable = attributes.filter(|(it, _)| it.full_text_search.is_some());
-        searchable.any(|(_, id)| self.holds(id) && !self.indexes.texts.has_any(id))
+        let searchable = attributes.filter(|(it, _)| it.full_text_search.is_some());
+        searchable
+            .filter(|(_, id)| self.holds(*id) && !self.indexes.texts.has_any(*id))
+            .map(|it| it.0)
     }
 
     /// For the text indexes that it lacks, over the blocks that hold `rows`. One row may have nearly all
@@ -86,7 +92,10 @@ impl Segment {
         }
         let (around, bytes) = self.table().blocks_around(rows);
         let others = around.len() as u64 * (self.table().vector_bytes() as u64 + ROW_FRAME_BYTES);
-        (bytes.end - bytes.start).saturating_sub(others) * NEW_TEXT_INDEX_FACTOR
+        let options = self.unindexed_texts(schema).filter_map(Attribute::text_options);
+        let terms = options.map(|it| it.analysis().vocabulary_factor()).max();
+        let factor = NEW_TEXT_INDEX_FACTOR * terms.unwrap_or(1);
+        (bytes.end - bytes.start).saturating_sub(others) * factor
     }
 
     /// The size of `rows`, and their [new text indexes](Self::new_text_bytes). They count for the whole of

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
-use freshet_model::{Error, Name, Schema};
+use freshet_model::{Attribute, Error, Name, Schema};
 use freshet_search::{Hidden, SegmentInfo, Share};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,10 @@ pub(crate) const FOLD_MEMORY_PER_INPUT_BYTE: u64 = 3;
 
 /// A column's keys are copied twice.
 const COLUMN_MEMORY_PER_TEXT_BYTE: u64 = 2;
+
+/// An older owner reads up to 100,000 rows for want of an index. Small merges keep its writes going, and
+/// each may use this much of that.
+const MAX_UNSEARCHABLE_ROWS: u64 = 20_000;
 
 /// A request to build one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +84,9 @@ pub struct Work {
     /// A purge waits for it, so it goes ahead of other merges.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_urgent: bool,
+    /// Whether the owner can search text indexes that have every reading. Those of older builds cannot.
+    #[serde(default)]
+    pub knows_readings: bool,
     /// Multiplies the time limit.
     pub timeout_factor: u32,
 }
@@ -172,6 +179,7 @@ impl Work {
             claims: Claims::default(),
             old_entries: OldEntries::default(),
             is_urgent: false,
+            knows_readings: true,
             timeout_factor: 1,
         }
     }
@@ -202,6 +210,7 @@ impl Work {
             memory_bytes,
             family: None,
             is_urgent: false,
+            knows_readings: true,
             timeout_factor: 1,
         }
     }
@@ -212,6 +221,18 @@ impl Work {
             Inputs::Log { .. } => Vec::new(),
             Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.object).collect(),
         }
+    }
+
+    /// Whether it would take so many rows' text index from an owner of an older build, that the owner
+    /// might refuse keyword queries. Only a purge is worth that.
+    pub fn must_await_upgrade(&self) -> bool {
+        let Inputs::Segments(segments) = &self.inputs else { return false };
+        let mut options = self.schema.attributes.iter().filter_map(Attribute::text_options);
+        !self.knows_readings
+            && !self.is_urgent
+            && segments.iter().map(|(it, _)| u64::from(it.rows)).sum::<u64>()
+                > MAX_UNSEARCHABLE_ROWS
+            && options.any(|it| it.analysis().has_readings())
     }
 
     /// How long the owner waits for the job.

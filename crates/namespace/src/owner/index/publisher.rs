@@ -27,7 +27,7 @@ use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
 
 use super::dispatch::{Product, RunOn, build, lost_job};
-use super::merge::{Merge, merge_limit_bytes};
+use super::merge::{Merge, is_upgraded, merge_limit_bytes};
 use super::policy::Shape;
 use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
@@ -36,6 +36,9 @@ use crate::owner::collect::Collector;
 use crate::owner::tenure::Tenure;
 use crate::purge_times::purge_times;
 use crate::state::{State, TailEntry};
+
+/// How often an owner that has outdated indexes looks whether the upgrade has ended.
+const UPGRADE_POLL_PERIOD: Duration = Duration::from_secs(3);
 
 /// What an owner can ask of its publisher.
 pub(crate) struct PublisherHandle {
@@ -146,6 +149,7 @@ impl Publisher {
             _ => None,
         });
         let merge_limit_bytes = merge_limit_bytes(&self.tenure);
+        let next_look = self.awaits_upgrade(&state).then(|| now + UPGRADE_POLL_PERIOD);
         let is_retiring = *self.is_retiring.borrow_and_update();
         let Plan { jobs, expired_receipts, indexed_request, alarm } = self.schedule.plan(&Facts {
             now,
@@ -173,7 +177,11 @@ impl Publisher {
         let (finished, any_failed) = self.take_finished(now, indexed_to);
         let has_news = !finished.is_empty() || !expired_receipts.is_empty();
         if !has_news && indexed_request.is_none() && !is_head_behind {
-            return Ok(if any_failed { Next::Step } else { Next::Wait(alarm) });
+            return Ok(if any_failed {
+                Next::Step
+            } else {
+                Next::Wait(alarm.into_iter().chain(next_look).min())
+            });
         }
         publish(&self.tenure, &self.collector, finished, &expired_receipts, indexed_request)
             .await?;
@@ -242,6 +250,13 @@ impl Publisher {
             || merged.any(|(segment, _)| segment.holds_dropped_values(snapshot.schema()))
     }
 
+    /// Whether a text index is to be rebuilt as soon as every member has been upgraded.
+    fn awaits_upgrade(&self, state: &State) -> bool {
+        let Some(snapshot) = state.documents.snapshot() else { return false };
+        !is_upgraded(&self.tenure)
+            && snapshot.segments().any(|(it, _)| it.has_outdated_text_index(snapshot.schema()))
+    }
+
     fn indexers(&self) -> Vec<Incarnation> {
         let view = self.tenure.context.cluster.view();
         let indexers = view.roster.members.iter().filter(|member| member.role == Role::Indexer);
@@ -250,12 +265,15 @@ impl Publisher {
 
     fn shapes(&self, state: &State, checkpointed: &[ObjectId]) -> Vec<(ObjectId, Shape)> {
         let Some(snapshot) = state.documents.snapshot() else { return Vec::new() };
-        let schema = snapshot.schema();
+        let (schema, is_upgraded) = (snapshot.schema(), is_upgraded(&self.tenure));
         let shapes = snapshot.segments().map(|(segment, hidden)| {
             let info = segment.info();
             let merging = self.merges.iter().any(|job| job.merges(info.object));
             let checkpointed = checkpointed.contains(&info.object);
-            (info.object, Shape { merging, checkpointed, ..Shape::of(segment, hidden, schema) })
+            (
+                info.object,
+                Shape { merging, checkpointed, ..Shape::of(segment, hidden, schema, is_upgraded) },
+            )
         });
         shapes.collect()
     }

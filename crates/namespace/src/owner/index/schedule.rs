@@ -4,7 +4,7 @@
 //! The [`policy`] judges sizes. This adds what depends on the past: which jobs are running, which
 //! have failed, and which segments are due to be [purged](freshet_storage::retention::purging).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -27,10 +27,6 @@ const MAX_FOLDS: usize = 6;
 /// Enough for small merges to go on behind two split ones, a large one and a middling one. A
 /// purge may have one more, so that it never waits for a place behind merges that could wait.
 const MAX_MERGES: usize = 5;
-
-/// A segment that lacks a text index is rewritten after this long. An indexer of an older build does
-/// not add one, and without a pause would be sent the same job as fast as it could run it.
-const TEXT_INDEX_DELAY: Duration = Duration::from_secs(2);
 
 /// The pause after a job has failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
@@ -117,8 +113,6 @@ pub(super) struct Schedule {
     clock: AgeClock,
     /// When the receipts of earlier owners may go at the latest.
     inherited_expiry: Instant,
-    /// When each segment that lacks a text index should get it.
-    text_index_times: BTreeMap<ObjectId, Instant>,
     last_write: Instant,
     retry_from: Instant,
     backoff: Backoff,
@@ -145,7 +139,6 @@ impl Schedule {
             epoch,
             clock,
             inherited_expiry,
-            text_index_times: BTreeMap::new(),
             last_write: now,
             retry_from: Instant::default(),
             backoff: RETRY_BACKOFF,
@@ -235,9 +228,8 @@ impl Schedule {
         }
     }
 
-    fn mark_overdue(&mut self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
+    fn mark_overdue(&self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
         let Facts { now, wall_time, purging, .. } = *facts;
-        let known = std::mem::take(&mut self.text_index_times);
         let ceiling = self.settings.purge_within;
         let time_of =
             |due: i64| now + Duration::from_millis(due.saturating_sub(wall_time).max(0) as u64);
@@ -255,11 +247,7 @@ impl Schedule {
                 shape.overdue |= plan.is_due(time_of(due), now);
                 older_rows_due = older_rows_due.min(due);
             }
-            if shape.needs_text_index {
-                let time = known.get(&object).copied().unwrap_or(now + TEXT_INDEX_DELAY);
-                self.text_index_times.insert(object, time);
-                shape.overdue |= plan.is_due(time, now);
-            }
+            shape.overdue |= shape.needs_text_index;
             shape
         };
         facts.segments.iter().map(mark).collect()
@@ -558,14 +546,12 @@ mod tests {
     }
 
     #[test]
-    fn a_segment_that_lacks_a_text_index_is_rewritten_after_a_pause() {
+    fn a_segment_that_lacks_a_text_index_is_rewritten_at_once() {
         let shape = Shape { bytes: 1 << 20, rows: 10, needs_text_index: true, ..Shape::default() };
         let (segments, tail, mut schedule) =
             (&[(EPOCH.object_id(0), shape)], tail(&[]), schedule());
         schedule.plan(&facts(0, &tail));
-        let early = schedule.plan(&Facts { segments, ..facts(60, &tail) });
-        assert_eq!((early.jobs, early.alarm), (vec![], Some(at(62))));
-        let due = schedule.plan(&Facts { segments, ..facts(62, &tail) });
+        let due = schedule.plan(&Facts { segments, ..facts(60, &tail) });
         assert_eq!(due.jobs, [NewJob::Merge { run: 0..1, keep_tombstones: false }]);
     }
 

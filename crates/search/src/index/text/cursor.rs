@@ -8,9 +8,12 @@ use std::ops::Range;
 use bitpacking::{BitPacker, BitPacker4x};
 use freshet_format::Damaged;
 
-use super::list::{GROUP_POSTINGS, List, take};
+use super::lengths::Lengths;
+use super::list::{GROUP_POSTINGS, List, Posting, take};
 use crate::blocks::ensure;
 
+/// Roughly what it takes to move a posting into another list.
+const REWRITTEN_POSTING_NANOS: u64 = 20;
 /// Gaps of up to this many bits cannot add up to a wrap of `u32` within one group.
 const MAX_SAFE_GAP_BITS: u8 = (u32::BITS - 1 - GROUP_POSTINGS.ilog2()) as u8;
 
@@ -36,6 +39,28 @@ impl<'a> Cursor<'a> {
     /// Calls `visit` with the rows of each group in turn.
     pub fn for_each_group(mut self, mut visit: impl FnMut(&[u32])) -> Result<(), Damaged> {
         (0..self.list.groups().len()).try_for_each(|group| self.rows(group).map(&mut visit))
+    }
+
+    /// Appends all its postings, without positions, so that another list can be made of them.
+    pub fn read_postings(
+        mut self,
+        lengths: &Lengths,
+        out: &mut Vec<Posting>,
+    ) -> Result<(), Damaged> {
+        for group in 0..self.list.groups().len() {
+            let (rows, frequencies) = self.decode(group)?;
+            freshet_governor::spend(rows.len() as u64 * REWRITTEN_POSTING_NANOS);
+            out.extend(rows.iter().zip(frequencies).map(|(&row, &frequency)| {
+                // Only a forged list has a frequency of 0.
+                Posting {
+                    row,
+                    frequency: frequency.max(1),
+                    length: lengths.get(row),
+                    position_bytes: 0,
+                }
+            }));
+        }
+        Ok(())
     }
 
     pub fn list(&self) -> &'a List {

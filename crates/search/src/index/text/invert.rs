@@ -16,11 +16,13 @@ use std::collections::BinaryHeap;
 use foldhash::HashMap;
 use freshet_format::Damaged;
 use freshet_model::request::limits::MAX_GIVEN_TOKEN_BYTES;
-use freshet_model::text::{Analysis, Position};
+use freshet_model::text::{Analysis, Place, Position, Role, Spans, Token};
+use smallvec::SmallVec;
 
 use super::extent::{Extent, StreamWriter};
 use super::lengths::{Lengths, Totals};
 use super::list::{List, Posting, put, take};
+use super::positions::pack;
 use crate::key::{Key, KeyList, Keys};
 
 /// The most terms in the hash table. Few texts of a million paragraphs have more.
@@ -29,12 +31,27 @@ pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 }
 /// A finished index is held twice while it is copied into a segment.
 pub(super) const COPIES: u64 = 2;
 
+/// In the table, a term of another lexicon than the tokens' starts with one of these. No byte of UTF-8 is
+/// either, so those terms sort last.
+const SPANS_TAG: u8 = 0xfe;
+const UNSTEMMED_TAG: u8 = 0xff;
+
 /// The index of one attribute's texts.
 pub(crate) struct Inverted {
     pub analysis: Analysis,
     pub totals: Totals,
     pub rows: u32,
     pub lengths: Lengths,
+    /// Whether some tokens do not count towards their rows' lengths.
+    pub has_readings: bool,
+    pub tokens: InvertedTerms,
+    /// The other [lexicons](super::lexicon), unless they are empty.
+    pub spans: Option<Box<InvertedTerms>>,
+    pub unstemmed: Option<Box<InvertedTerms>>,
+}
+
+/// One lexicon.
+pub(crate) struct InvertedTerms {
     /// Ascending.
     pub terms: KeyList,
     /// Where each term's list starts in `lists`, and where the last ends.
@@ -42,15 +59,16 @@ pub(crate) struct Inverted {
     pub lists: Extent,
     /// For each posting of each term, the distance of each position from the one before.
     pub positions: Extent,
-    /// The index of the texts' [marks](Analysis::marks), unless they have none.
-    pub marks: Option<Box<Inverted>>,
 }
 
 impl Inverted {
-    /// The size of its terms, lists and positions, with those of its marks.
+    /// The size of its terms, lists and positions.
     pub fn bytes(&self) -> u64 {
-        let marks = self.marks.as_ref().map_or(0, |it| it.bytes());
-        (term_bytes(&self.terms) + self.lists.len() + self.positions.len()) as u64 + marks
+        let bytes =
+            |it: &InvertedTerms| term_bytes(&it.terms) + it.lists.len() + it.positions.len();
+        let others = self.spans.iter().chain(&self.unstemmed);
+        (bytes(&self.tokens) + others.map(|it| size_of_val(&**it) + bytes(it)).sum::<usize>())
+            as u64
     }
 }
 
@@ -82,8 +100,8 @@ pub(super) struct Inverter {
     runs: Vec<Run>,
     /// What the runs leave of its room. `None` once they have outgrown it.
     room_bytes: Option<u64>,
-    table: HashMap<Box<str>, Sightings>,
-    marks: Option<Box<Inverter>>,
+    table: HashMap<Box<[u8]>, Sightings>,
+    has_readings: bool,
 }
 
 impl Sightings {
@@ -102,41 +120,44 @@ impl Inverter {
             runs: Vec::new(),
             room_bytes: Some(room_bytes),
             table: HashMap::default(),
-            marks: None,
+            has_readings: false,
         }
     }
 
-    pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str> + Clone) {
-        let mut length = 0;
+    pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str>) {
         if self.room_bytes.is_none() {
             return;
         }
-        let analysis = self.analysis;
-        analysis.spell_tokens(elements.clone(), |token, position| {
-            length += 1;
-            // No query asks for a longer one, and every prefix that one can ask for is kept.
-            let is_cut = token.len() > MAX_GIVEN_TOKEN_BYTES && self.analysis.is_pre_tokenized();
-            let token = if is_cut {
-                &token[..token.ceil_char_boundary(MAX_GIVEN_TOKEN_BYTES + 1)]
-            } else {
-                token
+        let (analysis, mut length, mut tagged) = (self.analysis, 0, SmallVec::<[u8; 64]>::new());
+        analysis.spell_tokens(elements, |Token { text, position, spans, role }| {
+            let mut add_tagged = |this: &mut Self, tag, position| {
+                tagged.clear();
+                tagged.push(tag);
+                tagged.extend_from_slice(text.as_bytes());
+                this.add_term(&tagged, row, position);
             };
-            self.add_term(token, row, position);
+            match role {
+                Role::Word => length += 1,
+                Role::Reading => self.has_readings = true,
+                Role::Unstemmed => return add_tagged(self, UNSTEMMED_TAG, position),
+            }
+            if spans != Spans::ONE {
+                add_tagged(self, SPANS_TAG, pack(Place { start: position, spans }));
+            }
+            // No query asks for a longer one, and every prefix that one can ask for is kept.
+            let is_cut = text.len() > MAX_GIVEN_TOKEN_BYTES && analysis.is_pre_tokenized();
+            let end = if is_cut {
+                text.ceil_char_boundary(MAX_GIVEN_TOKEN_BYTES + 1)
+            } else {
+                text.len()
+            };
+            self.add_term(&text.as_bytes()[..end], row, position);
         });
         self.lengths[row as usize] = length.max(1);
-        let marks = analysis.marks(elements);
-        if !marks.is_empty() {
-            // There are few different marks, so the room for the tokens has enough to spare.
-            let rows = self.lengths.len() as u32;
-            let index =
-                self.marks.get_or_insert_with(|| Self::new(analysis, rows, u64::MAX).into());
-            marks.iter().for_each(|mark| index.add_term(mark, row, 0));
-            index.lengths[row as usize] = marks.len() as u32;
-        }
     }
 
     #[inline]
-    fn add_term(&mut self, term: &str, row: u32, position: Position) {
+    fn add_term(&mut self, term: &[u8], row: u32, position: Position) {
         if let Some(sightings) = self.table.get_mut(term) {
             return sightings.add(row, position);
         }
@@ -157,49 +178,55 @@ impl Inverter {
     /// `None` if the runs and the [`COPIES`] of the index do not fit its room.
     pub fn finish(mut self) -> Result<Option<Inverted>, Damaged> {
         self.end_run();
-        let Self { analysis, lengths, runs, table, room_bytes, marks } = self;
+        let Self { analysis, lengths, runs, table, room_bytes, has_readings } = self;
         let Some(room_bytes) = room_bytes else { return Ok(None) };
         drop(table);
-        let marks = marks.map(|marks| marks.finish()).transpose()?.flatten().map(Box::new);
         let mut unread = Vec::from_iter(runs.iter().map(Vec::as_slice));
         let mut next = BinaryHeap::new();
         for (run, rest) in unread.iter_mut().enumerate() {
             next.extend(take_piece(rest)?.map(|term| Reverse((term, run))));
         }
-        let (mut terms, mut starts, mut lists) =
-            (KeyList::default(), vec![0], StreamWriter::default());
-        let mut writer = ListWriter { lengths: &lengths, ..ListWriter::default() };
+        let mut writers =
+            [(); 3].map(|()| ListWriter { lengths: &lengths, ..ListWriter::default() });
         // Each term's runs come oldest first, so its rows ascend.
-        while let Some(Reverse((term, run))) = next.pop() {
+        while let Some(Reverse((tagged, run))) = next.pop() {
+            let (writer, term) = match tagged {
+                [SPANS_TAG, term @ ..] => (&mut writers[1], term),
+                [UNSTEMMED_TAG, term @ ..] => (&mut writers[2], term),
+                token => (&mut writers[0], token),
+            };
             writer.add(take_piece(&mut unread[run])?.unwrap_or_default())?;
             next.extend(take_piece(&mut unread[run])?.map(|term| Reverse((term, run))));
-            if next.peek().is_none_or(|Reverse((other, _))| *other != term) {
-                writer.end_list(&mut lists);
-                terms.push(Key::Bytes(term));
-                starts.push(u32::try_from(lists.len()).map_err(Damaged::new)?);
-                let bytes = term_bytes(&terms) + lists.len() + writer.positions.len();
-                if COPIES * bytes as u64 > room_bytes {
+            if next.peek().is_none_or(|Reverse((other, _))| *other != tagged) {
+                writer.end_list(term)?;
+                if COPIES * writers.iter().map(ListWriter::bytes).sum::<u64>() > room_bytes {
                     return Ok(None);
                 }
             }
         }
-        let (lists, positions) = (lists.finish(), writer.positions.finish());
-        let (rows, totals) = (lengths.len() as u32, Totals::of(lengths.iter().copied()));
-        let lengths = Lengths::new(&lengths);
-        let index =
-            Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions, marks };
-        Ok(Some(index))
+        let [tokens, others @ ..] = writers;
+        let [spans, unstemmed] = others.map(|it| (!it.ends.is_empty()).then(|| it.finish().into()));
+        Ok(Some(Inverted {
+            analysis,
+            totals: Totals::of(lengths.iter().copied()),
+            rows: lengths.len() as u32,
+            lengths: Lengths::new(&lengths),
+            has_readings,
+            tokens: tokens.finish(),
+            spans,
+            unstemmed,
+        }))
     }
 }
 
 /// Empties the table.
-fn to_run(table: &mut HashMap<Box<str>, Sightings>) -> Run {
+fn to_run(table: &mut HashMap<Box<[u8]>, Sightings>) -> Run {
     let mut sorted = Vec::from_iter(table.drain());
     sorted.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    let size = |(term, sightings): &(Box<str>, Sightings)| term.len() + sightings.bytes.len() + 4;
+    let size = |(term, sightings): &(Box<[u8]>, Sightings)| term.len() + sightings.bytes.len() + 4;
     let mut run = Vec::with_capacity(sorted.iter().map(size).sum());
     for (term, sightings) in sorted {
-        for piece in [term.as_bytes(), &sightings.bytes] {
+        for piece in [&*term, &sightings.bytes] {
             put(piece.len() as u64, &mut run);
             run.extend_from_slice(piece);
         }
@@ -216,10 +243,14 @@ fn take_piece<'a>(rest: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Damaged> {
     Ok(rest.split_off(..length))
 }
 
-/// Turns one term's sightings after another into lists and positions.
+/// Turns one term's sightings after another into a lexicon.
 #[derive(Default)]
 struct ListWriter<'a> {
     lengths: &'a [u32],
+    terms: KeyList,
+    /// Where each term's list ends.
+    ends: Vec<u32>,
+    lists: StreamWriter,
     positions: StreamWriter,
     /// Those of the current term, where its positions start, and its last position.
     postings: Vec<Posting>,
@@ -253,12 +284,25 @@ impl ListWriter<'_> {
         Ok(())
     }
 
-    fn end_list(&mut self, lists: &mut StreamWriter) {
-        List::write(&self.postings, self.start as u64, &mut lists.rest);
+    fn end_list(&mut self, term: &[u8]) -> Result<(), Damaged> {
+        List::write(&self.postings, self.start as u64, &mut self.lists.rest);
         self.postings.clear();
         self.start = self.positions.len();
-        lists.flush();
+        self.lists.flush();
         self.positions.flush();
+        self.terms.push(Key::Bytes(term));
+        self.ends.push(u32::try_from(self.lists.len()).map_err(Damaged::new)?);
+        Ok(())
+    }
+
+    fn bytes(&self) -> u64 {
+        (term_bytes(&self.terms) + self.lists.len() + self.positions.len()) as u64
+    }
+
+    fn finish(self) -> InvertedTerms {
+        let Self { terms, ends: mut starts, lists, positions, .. } = self;
+        starts.insert(0, 0);
+        InvertedTerms { terms, starts, lists: lists.finish(), positions: positions.finish() }
     }
 }
 
@@ -282,7 +326,7 @@ mod tests {
             assert!(inverter.table.len() <= MAX_TABLE_TERMS);
         }
         assert!(inverter.runs.len() > 9, "runs end within rows");
-        let index = inverter.finish().unwrap().unwrap();
+        let index = inverter.finish().unwrap().unwrap().tokens;
         for number in 0..450 {
             let term =
                 index.terms.view().find(Key::Bytes(format!("w{number}").as_bytes())).unwrap();

@@ -98,7 +98,7 @@ pub(crate) struct Group {
 }
 
 /// A term's postings in ascending order of row. The default is that of a term which no row holds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct List {
     pub count: u32,
     /// Where the term's positions lie among all the index's.

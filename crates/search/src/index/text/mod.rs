@@ -6,16 +6,24 @@
 //! Chunks, folds and merges all rely on that: they leave out an index that outgrows the memory which was
 //! set aside for it. The merge that then builds it is forecast for the worst text that there can be.
 
+mod check;
 mod cursor;
 mod extent;
 mod invert;
 mod lengths;
+mod lexicon;
 mod list;
 mod live;
 mod matching;
+mod outdated;
+mod phrases;
+mod places;
+mod plain_phrase;
 mod positions;
+mod sets;
 mod stored;
 mod tail;
+mod unchanged;
 mod view;
 
 use std::sync::Arc;
@@ -30,7 +38,8 @@ use self::invert::{COPIES, Inverter};
 pub(crate) use self::lengths::{Lengths, RUN_ROWS, Totals};
 pub(crate) use self::list::{Ceiling, GROUP_POSTINGS, List, Posting};
 pub(crate) use self::matching::matching;
-use self::stored::StoredText;
+pub(crate) use self::outdated::OutdatedText;
+use self::stored::{StoredText, Version};
 use self::tail::TailText;
 pub(crate) use self::view::{Terms, TextView};
 use super::kind::{Benefit, Builder, Kind, NewRows, Prefetch, Source, cover};
@@ -110,7 +119,20 @@ impl Texts {
         if planted("text-index-of-old-setting") {
             return Some(&self.indexes[place].1);
         }
-        Some(&self.indexes[place].1).filter(|index| index.is_of(analysis))
+        Some(&self.indexes[place].1)
+            .filter(|index| index.version_of(analysis) == Some(Version::Current))
+    }
+
+    /// The index that an earlier build made with the options of `analysis`.
+    pub fn outdated(
+        &self,
+        attribute: AttributeId,
+        analysis: &Analysis,
+    ) -> Option<OutdatedText<'_>> {
+        let place = self.indexes.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
+        let index = &self.indexes[place].1;
+        let version = index.version_of(analysis).filter(|it| *it != Version::Current)?;
+        Some(OutdatedText { index, analysis: *analysis, version })
     }
 }
 
@@ -171,7 +193,7 @@ impl Kind for Texts {
 
     fn check(&self, reader: &Reader) -> Result<(), ReadError> {
         let blocks = Blocks { object: self.object, reader };
-        self.indexes.iter().try_for_each(|(_, index)| TextView::check(index, blocks))
+        self.indexes.iter().try_for_each(|(_, index)| check::check(index, blocks))
     }
 
     fn tail(schema: &Schema, documents: &[Document]) -> Result<TailTexts, Damaged> {
@@ -237,7 +259,7 @@ impl Builder for TextsBuilder<'_> {
             // Growing a page at a time would copy this index too. The margin is for headers and lengths.
             writer.reserve(index.bytes() as usize / 32 * 33 + rows.len() * size_of::<u32>());
             let index = StoredText::write(&index, writer)?;
-            let dictionary = cover(index.dictionary.pages.iter().copied());
+            let dictionary = cover(index.dictionary_pages());
             if !dictionary.is_empty() {
                 prefetches.push(Prefetch { benefit: Benefit::SavesRequest, range: dictionary });
             }

@@ -4,11 +4,23 @@ use std::borrow::Cow;
 
 use freshet_format::Damaged;
 use freshet_governor::Scratch;
-use freshet_model::text::Position;
+use freshet_model::text::{Place, Position, Spans};
 
 use super::cursor::Cursor;
 use super::extent::Extent;
 use super::list::{List, take};
+
+/// Roughly what it takes to decode a position.
+pub(super) const POSITION_NANOS: u64 = 3;
+
+/// A place as the lexicon of spans stores it. No array has so many elements that this overflows.
+pub(super) fn pack(Place { start, spans }: Place) -> Position {
+    start << u8::BITS | Position::from(spans.0)
+}
+
+pub(super) fn unpack(packed: Position) -> Place {
+    Place { start: packed >> u8::BITS, spans: Spans(packed as u8) }
+}
 
 pub(super) struct ListPositions<'a> {
     pub cursor: Cursor<'a>,

@@ -7,13 +7,14 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
-use freshet_model::text::Analysis;
+use freshet_model::text::{Analysis, is_earlier_name};
 use serde::{Deserialize, Serialize};
 
 use super::extent::{Extent, PAGE_BYTES};
-use super::invert::{Inverted, MAX_TABLE_TERMS};
+use super::invert::{Inverted, InvertedTerms, MAX_TABLE_TERMS};
 use super::lengths::{Lengths, Totals};
 use super::live::Remembered;
+use super::unchanged::UnchangedRows;
 use crate::blocks::{Blocks, check_pages, ensure};
 use crate::dictionary::Dictionary;
 
@@ -45,6 +46,40 @@ impl Stream {
     }
 }
 
+/// The stored form of a lexicon other than the tokens'.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredLexicon {
+    dictionary: Dictionary,
+    lists: Stream,
+    positions: Stream,
+}
+
+/// Any stored lexicon.
+#[derive(Clone, Copy)]
+pub(super) struct StoredParts<'a> {
+    /// Its "postings" are the bytes of `lists`.
+    pub dictionary: &'a Dictionary,
+    pub lists: &'a Stream,
+    pub positions: &'a Stream,
+}
+
+impl StoredLexicon {
+    pub fn parts(&self) -> StoredParts<'_> {
+        let Self { dictionary, lists, positions } = self;
+        StoredParts { dictionary, lists, positions }
+    }
+}
+
+/// How an index stands to the analysis that a query needs.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Version {
+    Current,
+    /// It has the same tokens, but an earlier build made it without unstemmed words.
+    OnlyStems,
+    /// An earlier build made it with the same options, so most rows have the same tokens.
+    Earlier,
+}
+
 /// The stored form of an [`Inverted`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredText {
@@ -52,48 +87,89 @@ pub(crate) struct StoredText {
     analysis: String,
     /// The analysis of that name, once a query has had it. Naming one takes a microsecond.
     #[serde(skip)]
-    recognised: OnceLock<Analysis>,
+    recognised: OnceLock<(Analysis, Version)>,
     pub(super) totals: Totals,
-    /// Its "postings" are the bytes of `lists`.
-    pub(super) dictionary: Dictionary,
+    /// This, with `lists` and `positions`, is the tokens' lexicon.
+    dictionary: Dictionary,
     lengths: Stream,
     has_wide_lengths: bool,
-    pub(super) lists: Stream,
-    pub(super) positions: Stream,
-    /// An index of its own, since a build that knows no marks would count them as tokens.
+    lists: Stream,
+    positions: Stream,
+    /// Whether some tokens do not count towards their rows' lengths.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_readings: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) marks: Option<Box<StoredText>>,
+    pub(super) spans: Option<Box<StoredLexicon>>,
+    /// Whether it has every word that stemming has cut. There may be none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keeps_unstemmed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) unstemmed: Option<Box<StoredLexicon>>,
     #[serde(skip)]
     pub(super) remembered: Remembered,
+    #[serde(skip)]
+    pub(super) unchanged: UnchangedRows,
 }
 
 impl StoredText {
     pub(super) fn write(index: &Inverted, writer: &mut BlockWriter) -> Result<Self, Damaged> {
+        // The dictionaries lie together, so that one read fetches them all.
+        let mut dictionary_of =
+            |it: &InvertedTerms| Dictionary::write_keys(it.terms.view(), &it.starts, writer);
+        let dictionary = dictionary_of(&index.tokens)?;
+        let [spans, unstemmed] = [&index.spans, &index.unstemmed].map(|it| {
+            it.as_deref().map(|it| Ok::<_, Damaged>((dictionary_of(it)?, it))).transpose()
+        });
+        let streams =
+            [&index.lengths.pages[..], index.tokens.lists.pages(), index.tokens.positions.pages()];
+        let [lengths, lists, positions] = streams.map(|pages| Stream::write(pages, writer));
+        let [spans, unstemmed] = [spans?, unstemmed?].map(|other| {
+            let (dictionary, InvertedTerms { lists, positions, .. }) = other?;
+            let [lists, positions] = [lists, positions].map(|it| Stream::write(it.pages(), writer));
+            Some(Box::new(StoredLexicon { dictionary, lists, positions }))
+        });
         Ok(Self {
             analysis: index.analysis.name(),
             recognised: OnceLock::new(),
             totals: index.totals,
-            dictionary: Dictionary::write_keys(index.terms.view(), &index.starts, writer)?,
-            lengths: Stream::write(&index.lengths.pages, writer),
+            dictionary,
+            lengths,
             has_wide_lengths: index.lengths.are_wide,
-            lists: Stream::write(index.lists.pages(), writer),
-            positions: Stream::write(index.positions.pages(), writer),
-            marks: index
-                .marks
-                .as_ref()
-                .map(|it| Self::write(it, writer))
-                .transpose()?
-                .map(Box::new),
+            lists,
+            positions,
+            has_readings: index.has_readings,
+            spans,
+            keeps_unstemmed: index.analysis.stems(),
+            unstemmed,
             remembered: Remembered::default(),
+            unchanged: UnchangedRows::default(),
         })
     }
 
-    /// Whether `analysis` made its terms.
-    pub(super) fn is_of(&self, analysis: &Analysis) -> bool {
-        if self.recognised.get().is_none() && self.analysis == analysis.name() {
-            self.recognised.get_or_init(|| *analysis);
+    /// `None` if other options than those of `analysis` made its terms.
+    pub(super) fn version_of(&self, analysis: &Analysis) -> Option<Version> {
+        if let Some((known, version)) = self.recognised.get() {
+            return (known == analysis).then_some(*version);
         }
-        self.recognised.get() == Some(analysis)
+        let version = match self.analysis == analysis.name() {
+            true if analysis.stems() && !self.keeps_unstemmed => Version::OnlyStems,
+            true => Version::Current,
+            false if is_earlier_name(analysis, &self.analysis) => Version::Earlier,
+            false => return None,
+        };
+        let (known, version) = self.recognised.get_or_init(|| (*analysis, version));
+        (known == analysis).then_some(*version)
+    }
+
+    pub(super) fn tokens(&self) -> StoredParts<'_> {
+        let Self { dictionary, lists, positions, .. } = self;
+        StoredParts { dictionary, lists, positions }
+    }
+
+    /// The tokens' first.
+    pub(super) fn lexicons(&self) -> impl Iterator<Item = StoredParts<'_>> {
+        let others = self.spans.iter().chain(&self.unstemmed).map(|it| it.parts());
+        std::iter::once(self.tokens()).chain(others)
     }
 
     pub(super) fn rows(&self) -> u32 {
@@ -106,26 +182,29 @@ impl StoredText {
     }
 
     pub(super) fn check(&self, rows: u32) -> Result<(), Damaged> {
-        self.dictionary.check()?;
-        if let Some(marks) = &self.marks {
-            ensure(marks.marks.is_none(), "marks of marks")?;
-            marks.check(rows)?;
+        for StoredParts { dictionary, lists, .. } in self.lexicons() {
+            dictionary.check()?;
+            ensure(
+                lists.bytes == u64::from(dictionary.end().posting),
+                "text index does not add up",
+            )?;
         }
         for Stream { bytes, pages } in self.streams() {
             check_pages(pages, *bytes as usize, PAGE_BYTES, 1)?;
         }
-        let is_valid = self.lists.bytes == u64::from(self.dictionary.end().posting)
-            && self.lengths.bytes == u64::from(rows) * Lengths::width(self.has_wide_lengths) as u64
+        let is_valid = self.lengths.bytes
+            == u64::from(rows) * Lengths::width(self.has_wide_lengths) as u64
             && self.totals.documents <= u64::from(rows);
         ensure(is_valid, "text index does not add up")
     }
 
     /// All its blocks, which lie end to end.
     pub(super) fn blocks(&self) -> impl Iterator<Item = BlockRef> {
-        std::iter::once(self).chain(self.marks.as_deref()).flat_map(|index| {
-            let pages = index.streams().into_iter().flat_map(|stream| &stream.pages);
-            index.dictionary.pages.iter().chain(pages).copied()
-        })
+        self.dictionary_pages().chain(self.streams().flat_map(|stream| &stream.pages).copied())
+    }
+
+    pub(super) fn dictionary_pages(&self) -> impl Iterator<Item = BlockRef> {
+        self.lexicons().flat_map(|it| &it.dictionary.pages).copied()
     }
 
     pub(super) fn stored_bytes(&self) -> u64 {
@@ -133,11 +212,13 @@ impl StoredText {
     }
 
     pub(super) fn merge_bytes(&self) -> u64 {
-        u64::from(self.dictionary.end().ordinal).min(MAX_TABLE_TERMS as u64) * MERGE_BYTES_PER_TERM
+        let terms: u64 = self.lexicons().map(|it| u64::from(it.dictionary.end().ordinal)).sum();
+        terms.min(MAX_TABLE_TERMS as u64) * MERGE_BYTES_PER_TERM
             + self.stored_bytes() * MERGE_BYTES_PER_BYTE
     }
 
-    fn streams(&self) -> [&Stream; 3] {
-        [&self.lengths, &self.lists, &self.positions]
+    fn streams(&self) -> impl Iterator<Item = &Stream> {
+        std::iter::once(&self.lengths)
+            .chain(self.lexicons().flat_map(|it| [it.lists, it.positions]))
     }
 }

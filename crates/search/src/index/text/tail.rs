@@ -9,22 +9,24 @@ use foldhash::fast::RandomState;
 use freshet_format::Damaged;
 use hashbrown::HashTable;
 
-use super::invert::Inverted;
+use super::invert::{Inverted, InvertedTerms};
 use super::list::List;
-use crate::key::{Key, Keys};
+use crate::key::Key;
 
 pub(crate) struct TailText {
     pub(super) index: Inverted,
-    /// Each term's place in the index. It is never iterated, so its order cannot matter.
+    pub(super) hashed: HashedTerms,
+}
+
+pub(super) struct HashedTerms {
+    /// Each token's place in the index. It is never iterated, so its order cannot matter.
     places: HashTable<u32>,
     hasher: RandomState,
-    pub(super) marks: Option<Box<TailText>>,
 }
 
 impl TailText {
-    pub(super) fn new(mut index: Inverted) -> Self {
-        let marks = index.marks.take().map(|marks| Self::new(*marks).into());
-        let (terms, hasher) = (index.terms.view(), RandomState::default());
+    pub(super) fn new(index: Inverted) -> Self {
+        let (terms, hasher) = (index.tokens.terms.view(), RandomState::default());
         let hash = |place: &u32| match terms.get(*place as usize) {
             Ok(Key::Bytes(term)) => hasher.hash_one(term),
             _ => unreachable!("it is the place of a term"),
@@ -33,27 +35,24 @@ impl TailText {
         for place in 0..terms.len() as u32 {
             places.insert_unique(hash(&place), place, hash);
         }
-        Self { index, places, hasher, marks }
+        Self { index, hashed: HashedTerms { places, hasher } }
     }
 
     /// About the memory that it takes.
     pub(super) fn resident_bytes(&self) -> u64 {
-        let Inverted { terms, starts, lists, positions, rows, .. } = &self.index;
-        let term_bytes = match terms.view() {
-            Keys::Bytes { ends, bytes } => size_of_val(ends) + bytes.len(),
-            Keys::Numbers(_) => 0,
-        };
-        let tables = size_of_val(&starts[..]) + self.places.allocation_size();
-        let lengths = *rows as usize * size_of::<u16>();
-        (size_of::<Self>() + term_bytes + tables + lists.len() + positions.len() + lengths) as u64
-            + self.marks.as_ref().map_or(0, |marks| marks.resident_bytes())
+        let lengths = self.index.rows as usize * size_of::<u16>();
+        let beside = size_of::<Self>() + self.hashed.places.allocation_size() + lengths;
+        self.index.bytes() + beside as u64
     }
+}
 
-    pub(super) fn list(&self, term: &[u8]) -> Result<List, Damaged> {
-        let Inverted { terms, starts, lists, rows, .. } = &self.index;
+impl HashedTerms {
+    /// The list of `term` among the `tokens` that were hashed, in an index of so many `rows`.
+    pub fn list(&self, tokens: &InvertedTerms, term: &[u8], rows: u32) -> Result<List, Damaged> {
+        let InvertedTerms { terms, starts, lists, .. } = tokens;
         let is_term = |place: &u32| terms.view().get(*place as usize) == Ok(Key::Bytes(term));
         match self.places.find(self.hasher.hash_one(term), is_term) {
-            Some(place) => List::read(lists, &mut (starts[*place as usize] as usize), *rows),
+            Some(place) => List::read(lists, &mut (starts[*place as usize] as usize), rows),
             None => Ok(List::default()),
         }
     }

@@ -104,7 +104,7 @@ impl Formula {
                 Node::Curve(curve, weight, first..self.functions.len(), part)
             }
             Score::Bm25(query) => {
-                self.first_leaves.push(self.term_count() + query.terms.len());
+                self.first_leaves.push(self.term_count() + query.terms.count());
                 self.queries.push((query, weight));
                 Node::Query(self.queries.len() - 1)
             }
@@ -192,10 +192,10 @@ impl TermScorer {
         let length: f64 = parts.iter().map(|part| part.totals.length as f64).sum();
         let mean_length = length.max(1.0) / documents.max(1.0);
         let (k1, b, k3) = (query.parameters.k1, query.parameters.b, query.parameters.k3);
-        let scorer = |(term, (_, repeats)): (usize, &(String, u32))| {
+        let scorer = |(term, repeats): (usize, u32)| {
             let holding: f64 = parts.iter().map(|part| f64::from(part.live_count(term))).sum();
             let rarity = (((documents - holding).max(0.0) + 0.5) / (holding + 0.5)).ln_1p();
-            let emphasis = f64::from(*repeats) * (k3 + 1.0) / (f64::from(*repeats) + k3);
+            let emphasis = f64::from(repeats) * (k3 + 1.0) / (f64::from(repeats) + k3);
             Self {
                 weight: weight * rarity * emphasis * (k1 + 1.0),
                 // It is never 0, so that a row without the term does not score 0 / 0.
@@ -203,7 +203,7 @@ impl TermScorer {
                 per_token: k1 * b / mean_length,
             }
         };
-        query.terms.iter().enumerate().map(scorer).collect()
+        query.terms.repeats().enumerate().map(scorer).collect()
     }
 
     /// It rises with `frequency`, from 0 at 0, and falls with `length`.

@@ -9,12 +9,12 @@ mod leaf;
 mod maxscore;
 mod scorer;
 mod terms;
+mod text_cost;
 mod ties;
 mod worths;
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::text::Analysis;
-use freshet_model::{AttributeId, Score};
+use freshet_model::Score;
 use freshet_vector::Part;
 
 use self::best::Best;
@@ -23,6 +23,8 @@ use self::leaf::Leaf;
 use self::maxscore::{MaxScore, Scratch};
 pub(super) use self::scorer::DocumentScorer;
 use self::terms::Gathering;
+pub(super) use self::text_cost::token_test_nanos;
+use self::text_cost::{SCORED_ROW_NANOS, ranking_nanos};
 use self::ties::Ties;
 use self::worths::Worths;
 use super::rows::{Ranked, rank};
@@ -31,13 +33,8 @@ use crate::Snapshot;
 use crate::filter::SegmentFilter;
 use crate::predicate::Prepared;
 
-/// Rough warm costs, in nanoseconds.
-const SCORED_ROW_NANOS: u64 = 2;
-/// For each term of a ranking, which skips most of its list. A token filter skips nothing.
-const RANKED_ROWS_PER_NANO: u64 = 4;
+/// A rough warm cost, in nanoseconds.
 const VALUED_ROW_NANOS: u64 = 150;
-const LOOKUP_NANOS: u64 = 500;
-const ANALYSED_ROW_NANOS: u64 = 10_000;
 
 pub(super) struct ByScore {
     formula: Formula,
@@ -74,8 +71,7 @@ impl ByScore {
     /// A rough forecast of the warm CPU time, in nanoseconds, beside that of its filters.
     pub fn cost_nanos(&self, snapshot: &Snapshot) -> u64 {
         let queries = self.formula.queries.iter();
-        let terms = queries
-            .map(|(it, _)| text_nanos(snapshot, it.attribute, &it.analysis, it.terms.len(), true));
+        let terms = queries.map(|(query, _)| ranking_nanos(snapshot, query));
         let valued = self.worths.len() as u64 + u64::from(!self.formula.is_bounded);
         let row_nanos = self.filters.len() as u64 * SCORED_ROW_NANOS + valued * VALUED_ROW_NANOS;
         terms.sum::<u64>() + snapshot.size().rows * row_nanos
@@ -205,27 +201,4 @@ impl Sets {
             None => &self.in_segments[part],
         }
     }
-}
-
-/// A rough forecast of the warm CPU time, in nanoseconds, of searching a text for so many `terms`.
-pub(super) fn text_nanos(
-    snapshot: &Snapshot,
-    attribute: AttributeId,
-    analysis: &Analysis,
-    terms: usize,
-    is_ranking: bool,
-) -> u64 {
-    let segments = snapshot.live_segments().iter().map(|live| &live.segment);
-    let segments = segments.map(|it| (it.rows(), it.lacks_text_index(attribute, analysis)));
-    let chunks = snapshot.tail().chunks().iter().map(|live| &live.chunk);
-    let chunks =
-        chunks.map(|it| (it.rows(), it.indexes().texts.get(attribute, analysis).is_none()));
-    let nanos = |(rows, lacks_index): (u32, bool)| match lacks_index {
-        true => u64::from(rows) * ANALYSED_ROW_NANOS,
-        false if is_ranking => {
-            terms as u64 * (LOOKUP_NANOS + u64::from(rows) / RANKED_ROWS_PER_NANO)
-        }
-        false => terms as u64 * (LOOKUP_NANOS + u64::from(rows) * SCORED_ROW_NANOS),
-    };
-    segments.chain(chunks).map(nanos).sum()
 }

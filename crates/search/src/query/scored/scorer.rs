@@ -4,7 +4,7 @@ use freshet_format::{ReadError, Reader, Round};
 use freshet_model::{Document, Filter, Measure, Scalar, Score};
 
 use super::formula::{Formula, TermScorer};
-use super::terms::{Gathering, count_terms};
+use super::terms::Gathering;
 use crate::Snapshot;
 use crate::query::scope::Scope;
 
@@ -50,7 +50,7 @@ impl DocumentScorer {
             let first = values.len();
             values.resize(first + scorers.len(), 0.0);
             let texts = document.get(query.attribute).into_iter().flat_map(|value| value.texts());
-            let (length, frequencies) = count_terms(query, texts);
+            let (length, frequencies) = query.terms.frequencies(&query.analysis, texts);
             for (term, frequency) in frequencies {
                 values[first + term] = scorers[term].score(frequency, length);
             }

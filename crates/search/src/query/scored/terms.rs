@@ -2,15 +2,17 @@
 //! the live rows. So no fold, merge or delete changes a score except by changing the documents.
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
-use freshet_governor::{Scratch, hold, spend};
+use freshet_governor::{hold, spend};
 use freshet_model::Bm25;
 
-use crate::index::text::{Lengths, List, Posting, Terms, Totals};
+use crate::index::text::{Cursor, Lengths, List, OutdatedText, Posting, Terms, Totals};
 use crate::query::scope::Scope;
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
 use crate::tail::LiveChunk;
-use crate::{Snapshot, bitmap};
+use crate::{Hidden, Snapshot, bitmap};
+
+const COPIED_LENGTH_NANOS: u64 = 10;
 
 /// What each segment holds of one query's terms, which may take several rounds to get.
 pub(super) struct Gathering(Vec<SegmentTerms>);
@@ -87,6 +89,7 @@ impl SegmentTerms {
         window: &mut Window,
     ) -> Result<(), ReadError> {
         let LiveSegment { segment, hidden } = live;
+        let outdated = || segment.outdated_text_index(query.attribute, &query.analysis);
         let terms = match self {
             Self::Ready(_) => return Ok(()),
             Self::Waiting => match segment.text_index(query.attribute, &query.analysis, reader) {
@@ -94,18 +97,26 @@ impl SegmentTerms {
                     Tally::new(query, 0).finish()?
                 }
                 Some(index) => index.terms(query, hidden)?,
+                None if let Some(index) = outdated().filter(OutdatedText::has_same_tokens) => {
+                    index.terms(query, hidden, segment.through(reader))?
+                }
                 None => {
-                    let rows = bitmap::ones(&hidden.live(segment.rows())).collect();
-                    let scan = RowScan::new(rows, window);
-                    *self = Self::Scanning(scan, Tally::new(query, segment.rows()));
+                    let mut unread = hidden.live(segment.rows());
+                    let tally = match outdated() {
+                        Some(index) => Tally::of_outdated(query, index, live, reader, &mut unread)?,
+                        None => Tally::new(query, segment.rows()),
+                    };
+                    let scan = RowScan::new(bitmap::ones(&unread).collect(), window);
+                    *self = Self::Scanning(scan, tally);
                     return self.prepare(query, live, reader, window);
                 }
             },
             Self::Scanning(scan, tally) => {
+                let outdated = outdated();
                 scan.run(segment, reader, window, |row, stored| {
-                    if let Some(cell) = stored.cell(query.attribute)? {
-                        tally.add(query, row, cell.texts()?);
-                    }
+                    let texts = stored.cell(query.attribute)?.map(|it| it.texts()).transpose()?;
+                    outdated.inspect(|index| index.note(row, texts.clone().into_iter().flatten()));
+                    texts.into_iter().for_each(|texts| tally.add(query, row, texts));
                     Ok(())
                 })?;
                 tally.finish()?
@@ -118,23 +129,6 @@ impl SegmentTerms {
     }
 }
 
-/// The length of the text made of `elements`, and how often it holds each of the query's terms.
-pub(super) fn count_terms<'a>(
-    query: &Bm25,
-    elements: impl IntoIterator<Item = &'a str>,
-) -> (u32, Vec<(usize, u32)>) {
-    let mut length = 0;
-    let (mut found, mut memory) = (Vec::new(), Scratch::default());
-    query.analysis.tokenize(elements, |token, _| {
-        length += 1;
-        memory.grow(size_of::<usize>() as u64);
-        found.extend(query.terms.binary_search_by(|(term, _)| term.as_str().cmp(token)));
-    });
-    found.sort_unstable();
-    let repeats = found.chunk_by(|left, right| left == right);
-    (length.max(1), repeats.map(|same| (same[0], same.len() as u32)).collect())
-}
-
 /// Works [`Terms`] out from the texts themselves.
 struct Tally {
     lengths: Vec<u32>,
@@ -145,7 +139,31 @@ impl Tally {
     fn new(query: &Bm25, rows: u32) -> Self {
         // The lengths stay until the query ends, once for each keyword query of a score.
         hold(u64::from(rows) * size_of::<u32>() as u64);
-        Self { lengths: vec![0; rows as usize], postings: vec![Vec::new(); query.terms.len()] }
+        Self { lengths: vec![0; rows as usize], postings: vec![Vec::new(); query.terms.count()] }
+    }
+
+    /// Starts with the rows that an outdated `index` answers for, and takes those out of `unread`.
+    fn of_outdated(
+        query: &Bm25,
+        index: OutdatedText<'_>,
+        LiveSegment { segment, .. }: &LiveSegment,
+        reader: &Reader,
+        unread: &mut [u64],
+    ) -> Result<Self, ReadError> {
+        let terms = index.terms(query, &Hidden::default(), segment.through(reader))?;
+        let (mut tally, mut answered) =
+            (Self::new(query, segment.rows()), index.answered_rows(false));
+        bitmap::intersect(&mut answered, unread);
+        bitmap::subtract(unread, &answered);
+        spend(u64::from(segment.rows()) * COPIED_LENGTH_NANOS);
+        bitmap::ones(&answered)
+            .for_each(|row| tally.lengths[row as usize] = terms.lengths.get(row));
+        for (list, postings) in terms.lists.iter().zip(&mut tally.postings) {
+            hold(u64::from(list.count) * size_of::<Posting>() as u64);
+            Cursor::new(list).read_postings(&terms.lengths, postings)?;
+            postings.retain(|posting| bitmap::contains(&answered, posting.row));
+        }
+        Ok(tally)
     }
 
     fn add<'a>(&mut self, query: &Bm25, row: u32, elements: impl IntoIterator<Item = &'a str>) {
@@ -153,7 +171,7 @@ impl Tally {
         if self.lengths[row as usize] > 0 {
             return;
         }
-        let (length, frequencies) = count_terms(query, elements);
+        let (length, frequencies) = query.terms.frequencies(&query.analysis, elements);
         self.lengths[row as usize] = length;
         hold((frequencies.len() * size_of::<Posting>()) as u64);
         for (term, frequency) in frequencies {

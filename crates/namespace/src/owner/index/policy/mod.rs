@@ -104,7 +104,8 @@ pub(super) struct Shape {
 }
 
 impl Shape {
-    pub fn of(segment: &Segment, hidden: u32, schema: &Schema) -> Self {
+    /// An outdated text index counts as lacking only once the whole cluster `is_upgraded`.
+    pub fn of(segment: &Segment, hidden: u32, schema: &Schema, is_upgraded: bool) -> Self {
         let &SegmentInfo { bytes, rows, tombstones, family, .. } = segment.info();
         let (merge_bytes, tombstone_bytes) =
             (segment.merge_bytes(schema, hidden), segment.merge_bytes_for_tombstones());
@@ -116,7 +117,8 @@ impl Shape {
             merge_bytes,
             tombstone_bytes,
             family,
-            needs_text_index: segment.needs_text_index(schema),
+            needs_text_index: segment.needs_text_index(schema)
+                || is_upgraded && segment.has_outdated_text_index(schema),
             ..Self::default()
         }
     }
@@ -143,9 +145,10 @@ pub(super) fn may_fold(segments: &[Shape], limit_bytes: u64) -> bool {
 }
 
 /// Whether no merge would be worth doing, even once writes have stopped.
-pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64) -> bool {
-    let shapes =
-        snapshot.segments().map(|(segment, hidden)| Shape::of(segment, hidden, snapshot.schema()));
+pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64, is_upgraded: bool) -> bool {
+    let shapes = snapshot
+        .segments()
+        .map(|(segment, hidden)| Shape::of(segment, hidden, snapshot.schema(), is_upgraded));
     let shapes = Vec::from_iter(shapes);
     shapes.iter().all(|shape| !shape.needs_text_index)
         && choose_merge(&shapes, true, limit_bytes).is_none()

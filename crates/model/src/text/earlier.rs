@@ -1,0 +1,67 @@
+//! What an index is still good for if an earlier version of its analysis built it.
+//!
+//! Most texts have had the same tokens in every version. So until such an index has been rebuilt, it
+//! answers for those rows, and only the others are read. The test here errs towards "it has changed".
+
+use unicode_normalization::UnicodeNormalization;
+
+use super::analysis::{Analysis, Tokenizer};
+use super::filters::is_refolded;
+use super::legal::PlainText;
+use super::tokens::{Buffers, Role};
+
+/// The versions that released builds have stored.
+const LEGAL_VERSIONS: [u32; 2] = [2, 6];
+const OTHER_VERSIONS: [u32; 2] = [2, 3];
+
+/// Whether `name` is that of the same options as `analysis` has, in an earlier version.
+pub fn is_earlier_name(analysis: &Analysis, name: &str) -> bool {
+    let versions =
+        if analysis.tokenizer == Tokenizer::Legal { LEGAL_VERSIONS } else { OTHER_VERSIONS };
+    let options = Analysis { spelling: None, ..*analysis };
+    versions.into_iter().any(|it| it < analysis.version() && options.name_in(it) == name)
+}
+
+/// Whether every earlier version gave `text` the tokens that it has now, but for unstemmed words.
+pub fn has_earlier_tokens(analysis: &Analysis, text: &str) -> bool {
+    if analysis.tokenizer == Tokenizer::Legal {
+        let plain = PlainText::new(text, analysis.orthography(), false);
+        let straight = text.chars().map(|it| if matches!(it, '‘' | '’') { '\'' } else { it });
+        let is_only_normalized = text.is_ascii() || straight.nfkc().eq(plain.as_str().chars());
+        if !is_only_normalized || has_guessed_initials(plain.as_str()) {
+            return false;
+        }
+    }
+    let (mut is_same, mut buffers) = (true, Buffers::default());
+    analysis.split([text], |words, _| {
+        let word = &words[0];
+        is_same &= words.len() == 1 && !word.is_clitic && !is_refolded(analysis, &word.text);
+        if is_same && (word.keeps_stop_word || !word.text.is_ascii() || analysis.spelling.is_some())
+        {
+            analysis.read_word(&word.text, word.keeps_stop_word, &mut buffers, |_, role| {
+                is_same &= role != Role::Reading;
+            });
+        }
+    });
+    is_same
+}
+
+/// Whether `text` has two lone letters that were joined or parted by the words around them.
+fn has_guessed_initials(text: &str) -> bool {
+    let is_letter = |it: char| it.is_ascii_alphabetic();
+    let mut lone = text.match_indices(char::is_alphabetic).filter(|(at, letter)| {
+        !text[..*at].ends_with(is_letter) && !text[at + letter.len()..].starts_with(is_letter)
+    });
+    let Some(mut last) = lone.next() else { return false };
+    lone.any(|(at, right)| {
+        let (start, left) = std::mem::replace(&mut last, (at, right));
+        let gap = &text[start + left.len()..at];
+        let is_bound = |it: Option<char>| it.is_none_or(|it| ".,;()[] \n".contains(it));
+        // `U.S` has always been one word.
+        let is_tight = gap == "."
+            && text[start..at + right.len()].is_ascii()
+            && is_bound(text[..start].chars().next_back())
+            && is_bound(text[at + right.len()..].chars().next());
+        !is_tight && !gap.is_empty() && gap.chars().all(|it| it == '.' || it.is_whitespace())
+    })
+}
