@@ -90,7 +90,11 @@ def test_search_that_is_turned_on_or_changed_is_right_at_once_and_gets_its_index
         sdk(namespace).update_schema(schema={"text": {"type": "string", "full_text_search": options}})
         for _ in range(2):
             assert [id for id, _ in ranked(namespace, ("text", "BM25", "duty"))] == expected
-            assert matching(namespace, "text", "ContainsAnyToken", "duty") == expected
+            if expected:
+                assert matching(namespace, "text", "ContainsAnyToken", "duty") == expected
+            else:
+                with pytest.raises(turbopuffer.BadRequestError, match="max_token_length"):
+                    matching(namespace, "text", "ContainsAnyToken", "duty")
             if namespace.indexed:
                 namespace.wait_for_index()
     assert matching(namespace, "text", "Eq", "a duty") == [2]

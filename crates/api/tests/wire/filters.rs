@@ -53,7 +53,6 @@ fn operators_match_as_documented_and_not_is_their_complement() {
         1   | ["tags", "AnyGte", ""]
             | ["body", "ContainsAnyToken", "§"]
             | ["body", "ContainsAllTokens", "§"]
-            | ["body", "ContainsTokenSequence", "da39a3ee5e6b4b0d3255bfef95601890afd80709"]
         1   | ["tags", "Eq", ["x", "y"]]
             | ["tags", "Eq", ["y", "x"]]
         2   | ["tags", "Eq", []]
@@ -188,7 +187,6 @@ const DROPS_WORDS: &str =
 fn a_dropped_word_stands_for_one_word_at_the_ends_of_a_phrase_too() {
     let table = r#"
         found guilty, found not guilty, so. Guilty | "ContainsTokenSequence", "not guilty"
-        found guilty, found not guilty, so. Guilty | "ContainsTokenSequence", "innocently guilty"
         found not guilty                           | "ContainsTokenSequence", "is not guilty"
         guilty as, guilty found                    | "ContainsTokenSequence", "guilty not"
                                                    | "ContainsTokenSequence", "not guilty not"
@@ -275,11 +273,10 @@ fn legal_filter_finds(stemming: bool, operator: &str, query: &str, text: &str) -
 }
 
 #[test]
-#[should_panic(expected = "known bug possessive_of_initials")]
 fn a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods() {
     let phrase = |query, text| legal_filter_finds(false, "ContainsTokenSequence", query, text);
     let (plain, dotted) = ("the SEC's rule", "the S.E.C.'s rule");
-    assert!(phrase(plain, dotted) && phrase(dotted, plain), "known bug possessive_of_initials");
+    assert!(phrase(plain, dotted) && phrase(dotted, plain));
 }
 
 #[test]
@@ -461,34 +458,36 @@ fn a_token_with_too_many_final_sigmas_is_refused_unless_it_is_dropped() {
             "upsert_rows": [{"id": 1, "text": "a"}]}"#,
     );
     let is_taken = |words: usize| {
-        let filter = format!(r#"["text", "ContainsAnyToken", "{}"]"#, "ας.".repeat(words));
-        bind(&namespace, &filter).is_ok()
+        let score = format!(r#"["text", "BM25", "{}"]"#, "ας.".repeat(words));
+        let is_filter_taken = bind(&namespace, &score.replace("BM25", "ContainsAnyToken")).is_ok();
+        (is_filter_taken, namespace.query(format!(r#"{{"top_k": 1, "rank_by": {score}}}"#)).is_ok())
     };
-    assert_eq!([6, 7, 100].map(is_taken), [true, false, true]);
+    assert_eq!([6, 7, 100].map(is_taken), [(true, true), (false, false), (false, true)]);
 }
 
 #[test]
 fn a_phrase_of_stop_words_matches_by_the_reading_that_joins_its_letters() {
     let schema = r#"{"full_text_search": {"tokenizer": "legal", "remove_stopwords": true}}"#;
-    let table = r#"AA cells | "ContainsTokenSequence", "A. A the"
+    let table = r#"AA cells, a a the | "ContainsTokenSequence", "A. A the"
                             | "ContainsTokenSequence", "A the""#;
     assert_matches(schema, "AA cells, AA, a a the", table);
 }
 
 #[test]
-fn letters_are_kept_apart_only_in_a_text_that_leaves_them_in_doubt() {
+fn spaced_letters_are_found_both_apart_and_joined() {
     let table = r#"
         the S. E. C. B sued | "ContainsTokenSequence", "B sued"
         the S. E. C. B sued | "ContainsAllTokens", "sued B"
         the S. E. C. B sued | "ContainsAnyToken", "B"
         the S. E. C. B sued, the S. E. C. | "ContainsTokenSequence", "the S. E. C"
-        the S. E. C. | "ContainsTokenSequence", "the SEC"
+        the S. E. C. B sued, the S. E. C. | "ContainsTokenSequence", "the SEC"
         | "ContainsTokenSequence", "the B"
         | "ContainsTokenSequence", "S. E. C. sued"
-        Roe v. A. Smith | "ContainsTokenSequence", "V. A."
-        | "ContainsTokenSequence", "A. I."
-        | "ContainsTokenSequence", "U. S."
-        | "ContainsTokenSequence", "C. 78j""#;
+        Roe v. A. Smith, 2(v)(a)(i) | "ContainsTokenSequence", "V. A."
+        2(v)(a)(i) | "ContainsTokenSequence", "A. I."
+        | "ContainsTokenSequence", "A.I."
+        15 U. S. C. 78j | "ContainsTokenSequence", "U. S."
+        15 U. S. C. 78j | "ContainsTokenSequence", "C. 78j""#;
     let texts = "the S. E. C. B sued, the S. E. C., Roe v. A. Smith, 2(v)(a)(i), 15 U. S. C. 78j, SECB sued";
     assert_matches(
         r#"{"type": "string", "full_text_search": {"tokenizer": "legal"}}"#,
@@ -500,11 +499,11 @@ fn letters_are_kept_apart_only_in_a_text_that_leaves_them_in_doubt() {
 #[test]
 fn a_request_is_charged_for_every_reading_of_its_texts() {
     let fits = |bind: &dyn Fn() -> bool| within(Duration::from_secs(60), 384 << 10, bind);
-    let padding = ";".repeat(8000);
+    let (padding, initials) = (";".repeat(7250), "N. Y. ".repeat(125));
     for (tokenizer, text, expected) in [
-        (r#"{"tokenizer": "legal"}"#, format!("NY {padding} DC"), Some(true)),
-        (r#"{"tokenizer": "legal"}"#, format!("N. Y {padding} D. C"), None),
-        ("true", format!("N. Y {padding} D. C"), Some(true)),
+        (r#"{"tokenizer": "legal"}"#, format!("{} {padding}", "NY DC ".repeat(125)), Some(true)),
+        (r#"{"tokenizer": "legal"}"#, format!("{initials} {padding}"), None),
+        ("true", format!("{initials} {padding}"), Some(true)),
     ] {
         let namespace = Namespace::with(&format!(
             r#"{{"schema": {{"text": {{"type": "string", "full_text_search": {tokenizer}}}}},
@@ -543,6 +542,20 @@ fn a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word() {
         assert_refusals(table, bind);
         bind(r#""ContainsAllTokens", "found no", {"last_as_prefix": true}"#).unwrap();
     }
+}
+
+#[test]
+fn a_query_cannot_be_filtered_by_a_word_that_is_too_long_to_index() {
+    let table = r#"
+        400 | max_token_length | "ContainsAllTokens", "commit 3f3f3f3f3f"
+        400 | max_token_length | "ContainsAllTokens", "3f3f3f3f3f", {"last_as_prefix": true}
+        400 | max_token_length | "ContainsAnyToken", "3f3f3f3f3f"
+        400 | max_token_length | "ContainsTokenSequence", "innocently guilty"
+        400 | max_token_length | "ContainsNear", ["commit", {"prefix": "3f3f3f3f3f"}], {"within": 0}"#;
+    let namespace = Namespace::with(&format!(
+        r#"{{"schema": {{"text": {DROPS_WORDS}}}, "upsert_rows": [{{"id": 1, "text": "a"}}]}}"#
+    ));
+    assert_refusals(table, |test| bind(&namespace, &format!(r#"["text", {test}]"#)));
 }
 
 #[test]

@@ -16,7 +16,7 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/segme
 const ROWS: u32 = 150;
 
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Fixture(SegmentInfo, #[serde(with = "freshet_format::packed")] Vec<u8>);
+pub struct Fixture(pub SegmentInfo, #[serde(with = "freshet_format::packed")] pub Vec<u8>);
 
 impl envelope::Stored for Fixture {
     const MAGIC: [u8; 4] = *b"TEST";

@@ -95,7 +95,7 @@ fn only_the_legal_tokenizer_charges_for_the_other_readings_of_initials() {
             let schema =
                 json!({"plain": text(json!(true)), "legal": text(json!({"tokenizer": "legal"}))});
             assert_eq!(send("", json!({"schema": schema, "upsert_rows": [{"id": 1}]})).await, 200);
-            let phrase = format!("N. Y {} D. C", ";".repeat(8000));
+            let phrase = format!("{} {}", "N. Y. ".repeat(125), ";".repeat(7250));
             for (name, status) in [("plain", 200), ("legal", 413)] {
                 let filter =
                     json!(["Or", vec![json!([name, "ContainsTokenSequence", phrase]); 16]]);

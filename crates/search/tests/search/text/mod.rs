@@ -2,11 +2,12 @@
 
 mod attributes;
 mod model;
+mod readings;
 
 use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey};
-use freshet_model::text::{Phrase, Proximity, TextOptions, TokenRule, TokenTest};
+use freshet_model::text::{Phrase, Proximity, ScoredTerms, TextOptions, TokenRule, TokenTest};
 use freshet_model::{
     AttributeId, Bm25, Computation, Computed, Curve, Document, Field, Filter, Id, Measure, Output,
     Query, Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, Vectors,
@@ -131,13 +132,13 @@ impl World {
             _ => {
                 (terms, prefixes) = (vec!["w1".into(), "w2".into()], vec!["w3".into()]);
                 let (gap, first) = (1 + self.below(2) as u64, self.below(2));
-                let mut operands = vec![vec![Phrase(vec![(first, 0), (1 - first, gap)])]];
+                let mut operands = vec![vec![Phrase::of_tokens(&[(first, 0), (1 - first, gap)])]];
                 for _ in 0..self.below(3) {
-                    operands.push(vec![Phrase(vec![(self.below(3), 0)])]);
+                    operands.push(vec![Phrase::of_tokens(&[(self.below(3), 0)])]);
                 }
                 if self.below(3) == 0 {
                     let (operand, term) = (self.below(operands.len()), self.below(3));
-                    operands[operand].push(Phrase(vec![(term, 0)]));
+                    operands[operand].push(Phrase::of_tokens(&[(term, 0)]));
                 }
                 let (within, ordered) = (self.below(4) as u32, self.below(2) == 0);
                 TokenRule::Near(Proximity { operands, within, ordered })
@@ -297,8 +298,12 @@ fn a_text_of_more_than_65535_tokens_has_its_exact_length() {
     world.table.merge(0..2);
     let (attribute, options) = (TEXTS[0], world.table.schema.attributes[0].text_options().unwrap());
     let (analysis, parameters) = (options.analysis(), options.parameters);
-    let score =
-        Score::Bm25(Bm25 { attribute, analysis, parameters, terms: vec![("w4".into(), 1)] });
+    let score = Score::Bm25(Bm25 {
+        attribute,
+        analysis,
+        parameters,
+        terms: ScoredTerms::from_iter([("w4".into(), 1)]),
+    });
     let model = Model { schema: &world.table.schema, documents: &world.table.documents };
     let best = model.scores(&score).into_iter().fold(0.0, f64::max) as f32;
     let answer = world.table.query(&rows(None, Ranking::Score(score), 1));
@@ -306,31 +311,25 @@ fn a_text_of_more_than_65535_tokens_has_its_exact_length() {
 }
 
 #[test]
-fn an_index_knows_which_rows_have_doubtful_initials_and_counts_no_word_for_that() {
+fn an_index_counts_no_word_for_another_reading() {
     let mut world = World::new(1, 4);
     let setting = Some(r#"{"tokenizer": "legal"}"#.into());
     Arc::make_mut(&mut world.table.schema).attributes[0].full_text_search = setting;
-    let texts = ["the S. E. C. B sued", "Roe v. A. Smith", "the SECB sued", "2(v)(a)"];
-    let documents = Vec::from_iter((0..).zip(texts).map(|(id, text)| {
+    let texts = ["the S. E. C. B sued", "Roe v. A. Smith", "the SECB then at last sued"];
+    let documents = (0..).zip(texts).map(|(id, text)| {
         let attributes = vec![(TEXTS[0], Value::Scalar(Scalar::String(text.into())))];
         Document { id: Id(Scalar::Uint(id)), vectors: Vectors::NONE, attributes }
-    }));
-    world.table.write(documents.clone(), Vec::new());
+    });
+    world.table.write(documents.collect(), Vec::new());
     let options = world.table.schema.attributes[0].text_options().unwrap();
     let (attribute, analysis, parameters) = (TEXTS[0], options.analysis(), options.parameters);
     for _ in ["in the tail", "in a segment"] {
-        for (text, document) in texts.iter().zip(&documents).take(2) {
-            let terms = Vec::from_iter(analysis.marks([*text]));
-            let test = TokenTest { analysis, terms, prefixes: Vec::new(), rule: TokenRule::All };
-            let by_id = Ranking::Field { field: Field::Id, descending: false };
-            let query = rows(Some(Filter::Tokens(attribute, Arc::new(test))), by_id, 9);
-            let found = world.table.query(&query).into_rows();
-            assert!(found.iter().map(|it| &it.document.id).eq([&document.id]));
+        for token in ["sued", "secb"] {
+            let terms = ScoredTerms::from_iter([(token.into(), 1)]);
+            let score = Score::Bm25(Bm25 { attribute, analysis, parameters, terms });
+            let found = world.table.query(&rows(None, Ranking::Score(score), 9)).into_rows();
+            assert!(found.len() == 2 && found[0].distance == found[1].distance);
         }
-        let terms = vec![("sued".into(), 1)];
-        let score = Score::Bm25(Bm25 { attribute, analysis, parameters, terms });
-        let found = world.table.query(&rows(None, Ranking::Score(score), 9)).into_rows();
-        assert!(found.len() == 2 && found[0].distance == found[1].distance);
         world.table.fold_all();
     }
     assert!(world.verify());
@@ -371,7 +370,7 @@ fn the_spellings_of_final_sigmas_are_one_token_in_every_index() {
         let mut scores =
             vec![Score::Bm25(Bm25 { attribute, analysis, parameters, terms: counted })];
         let phrase = |last| {
-            let operands = vec![vec![Phrase(vec![(1, 0), (0, 1), (last, 2)])]];
+            let operands = vec![vec![Phrase::of_tokens(&[(1, 0), (0, 1), (last, 2)])]];
             TokenRule::Near(Proximity { operands, within: 0, ordered: true })
         };
         for (prefixes, rule) in
@@ -392,7 +391,8 @@ fn the_spellings_of_final_sigmas_are_one_token_in_every_index() {
 fn a_computed_keyword_score_is_never_judged_beside_entries_in_doubt() {
     let mut world = World::indexed(0, 10);
     let (attribute, options) = world.text_attribute();
-    let (analysis, parameters, terms) = (options.analysis(), options.parameters, Vec::new());
+    let (analysis, parameters, terms) =
+        (options.analysis(), options.parameters, ScoredTerms::default());
     let mut query = rows(None, Ranking::Field { field: Field::Id, descending: false }, 1);
     assert!(Widened::new(query.clone()).is_some());
     let Output::Rows { projection, .. } = &mut query.output else { unreachable!() };
@@ -410,7 +410,7 @@ fn a_merge_builds_a_missing_index_and_then_a_query_reads_little() {
     world.write(0);
     let options = world.table.schema.attributes[0].text_options().unwrap();
     let (analysis, parameters, terms) =
-        (options.analysis(), options.parameters, vec![("w700".into(), 1)]);
+        (options.analysis(), options.parameters, ScoredTerms::from_iter([("w700".into(), 1)]));
     let query = rows(
         None,
         Ranking::Score(Score::Bm25(Bm25 { attribute: TEXTS[0], analysis, parameters, terms })),
@@ -448,7 +448,7 @@ fn a_tie_at_the_end_of_a_cold_page_costs_no_further_round() {
     let options = world.table.schema.attributes[0].text_options().unwrap();
     let (analysis, parameters) = (options.analysis(), options.parameters);
     let rounds = |limit| {
-        let terms = vec![("rare".into(), 1)];
+        let terms = ScoredTerms::from_iter([("rare".into(), 1)]);
         let score = Score::Bm25(Bm25 { attribute: TEXTS[0], analysis, parameters, terms });
         world.table.query_from(Arc::default(), &rows(None, Ranking::Score(score), limit)).1.rounds
     };

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_model::text::{Phrase, Proximity, TokenRule, TokenTest};
+use freshet_model::text::{Proximity, TokenRule, TokenTest};
 use freshet_model::{AttributeId, Bm25, Document, Field, Filter, Id, Scalar, Schema, Score};
 
 /// The origin of every `Dist` in the random histories.
@@ -56,6 +56,7 @@ impl Model<'_> {
         match &test.rule {
             TokenRule::Any => found.any(|found| found),
             TokenRule::All => found.all(|found| found),
+            TokenRule::Each(_) => unreachable!("plain words have one reading"),
             TokenRule::Near(near) => elements.iter().any(|words| place(test, near, words, &[])),
         }
     }
@@ -131,7 +132,7 @@ impl Model<'_> {
         let mean = texts.iter().flatten().map(length).sum::<f64>() / count;
         let (k1, b, k3) = (query.parameters.k1, query.parameters.b, query.parameters.k3);
         let mut scores = vec![0.0; texts.len()];
-        for (term, repeats) in &query.terms {
+        for (term, repeats) in &query.terms.tokens {
             let holding = texts.iter().flatten().filter(|text| text.contains(term)).count() as f64;
             let rarity = (1.0 + (count - holding + 0.5) / (holding + 0.5)).ln();
             let emphasis = f64::from(*repeats) * (k3 + 1.0) / (f64::from(*repeats) + k3);
@@ -159,7 +160,8 @@ fn place(
         return end.unwrap() - start.unwrap() - taken <= near.within as usize;
     };
     let mut places = phrases.iter().flat_map(|it| (0..words.len()).map(move |start| (it, start)));
-    places.any(|(Phrase(phrase), start)| {
+    places.any(|(phrase, start)| {
+        let phrase = phrase.to_tokens().unwrap();
         let end = start + phrase.last().unwrap().1 as usize + 1;
         let is_at = |(term, offset): &(usize, u64)| {
             let word = words.get(start + *offset as usize).and_then(Option::as_ref);

@@ -1,0 +1,84 @@
+//! Where the `legal` tokenizer ends a sentence.
+
+use super::*;
+
+#[test]
+fn no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced() {
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    for name in [
+        "Roe v. Wade, 93 S. Ct. 705,",
+        "B&O. R. Co. v. Baugh",
+        "AT&T. Co. v. Smith",
+        "pre-1990-U. S. law",
+        "Def's. Ex. 4",
+        "Pl.’s. Mot. 4",
+    ] {
+        for space in [". ", ".\u{202f}", ".\u{2009}", ".\u{2002}"] {
+            let text = format!("The court in {} held so.", name.replace(". ", space));
+            let found = Fragmenting::Sentence.divide(&text, &analysis, &mut Default::default());
+            assert_eq!(found.len(), 1, "{text}");
+        }
+    }
+}
+
+fn legal_sentences(text: &str) -> usize {
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    Fragmenting::Sentence.divide(text, &analysis, &mut Default::default()).len()
+}
+
+#[test]
+fn a_sentence_ends_only_where_that_is_certain() {
+    for end in ["sold to DEF. ", "lives at 12 Park Pl. ", "failed its MOT. ", "answer: No.\t"] {
+        assert_eq!(legal_sentences(&format!("ABC {end}Smith left.")), 1, "{end}");
+    }
+    for end in
+        ["sold it. ", "sold to Jones. ", "sold to DEF! ", "sold to DEF.\n", "paid in 1990.\t"]
+    {
+        assert_eq!(legal_sentences(&format!("ABC {end}Smith left.")), 2, "{end}");
+    }
+}
+
+#[test]
+fn no_sentence_ends_at_a_tab_inside_a_citation() {
+    assert!(legal_sentences("See Roe v.\tWade.") == 1);
+}
+
+#[test]
+fn no_sentence_ends_at_the_short_form_of_a_party() {
+    assert!(legal_sentences("See Def. Ex. 4.") == 1);
+}
+
+#[test]
+fn only_the_legal_tokenizer_keeps_a_citation_in_its_sentence() {
+    let text = "See Roe v. Wade, 93 S. Ct. 705.  It held so.\n\nNext";
+    let divide = |setting, fragmenting: Fragmenting| {
+        let analysis = TextOptions::parse(setting, None).unwrap().analysis();
+        Vec::from_iter(
+            fragmenting
+                .divide(text, &analysis, &mut Default::default())
+                .into_iter()
+                .map(|it| &text[it]),
+        )
+        .join("|")
+    };
+    assert_eq!(
+        divide(LEGAL, Fragmenting::Sentence),
+        "See Roe v. Wade, 93 S. Ct. 705.|It held so.|Next"
+    );
+    assert!(divide("true", Fragmenting::Sentence).starts_with("See Roe v.|Wade"));
+    assert!(divide("true", Fragmenting::Paragraph).ends_with("705.  It held so.|Next"));
+}
+
+#[test]
+fn the_end_of_a_longer_word_is_no_initial_or_abbreviation() {
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    let ends = "tenant's|tenant’s|TENANT'S|wasn't|Inc.'s|10-K|AT&T|want\u{ad}ed|cafe\u{301}s|다";
+    let goes_on = "J|‘J|'S|É|E\u{301}|J.-P|non-U|B.&O|Nat'l|Gov’t|aff'd|then-Rep|‘Mr";
+    for (words, sentences) in [(ends, 2), (goes_on, 1)] {
+        for word in words.split('|') {
+            let text = format!("It was the {word}. Notice came.");
+            let found = Fragmenting::Sentence.divide(&text, &analysis, &mut Default::default());
+            assert_eq!(found.len(), sentences, "{text}");
+        }
+    }
+}
