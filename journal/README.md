@@ -62,6 +62,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Kinds of index, and several vectors](index-kinds.md)
 - [Filter indexes](filter-indexes.md)
 - [The text index](text-index.md)
+- [Indexing every reading: citations, spellings, prefixes and upgrades](every-reading.md)
 
 ## Caches and disks
 - [The block caches](caches.md)

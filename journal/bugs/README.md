@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 311: 20 open, 24 partly fixed, 266 fixed, 1 refuted.
+There are 315: 18 open, 19 partly fixed, 277 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -15,19 +15,12 @@ There are 311: 20 open, 24 partly fixed, 266 fixed, 1 refuted.
 | [transport_copies_deletion](transport_copies_deletion.md) | open | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
-| [folding_after_stemming](folding_after_stemming.md) | partly fixed | wrong answer | With `ascii_folding`, a word without its accents could miss the word with them |
-| [fraction_joins_number](fraction_joins_number.md) | open | wrong answer | Under the legal tokenizer, `59½` has the word `591⁄2` |
-| [initials_across_a_line_break](initials_across_a_line_break.md) | partly fixed | wrong answer | Under the legal tokenizer, a citation that wrapped between two initials was not found |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
-| [possessive_of_initials](possessive_of_initials.md) | open | wrong answer | Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other |
-| [sentence_cut_in_a_name](sentence_cut_in_a_name.md) | partly fixed | wrong answer | Under the legal tokenizer, a sentence ended inside a name or a citation |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
-| [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | open | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [versus_joined_to_initials](versus_joined_to_initials.md) | partly fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
@@ -95,8 +88,10 @@ There are 311: 20 open, 24 partly fixed, 266 fixed, 1 refuted.
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [flipped_peer_frame](flipped_peer_frame.md) | fixed | wrong answer | Frames between peers had no checksum, so one flipped bit stored a wrong value or reached another tenant |
+| [folding_after_stemming](folding_after_stemming.md) | fixed | wrong answer | With `ascii_folding`, a word without its accents could miss the word with them |
 | [follower_of_a_lost_head](follower_of_a_lost_head.md) | fixed | wrong answer | A new follower said that a namespace did not exist, when its head and floor were lost |
 | [foreign_head_over_one_entry](foreign_head_over_one_entry.md) | fixed | wrong answer | Another cluster's head and floor over a log of one entry were never noticed |
+| [fraction_joins_number](fraction_joins_number.md) | fixed | wrong answer | Under the legal tokenizer, `59½` has the word `591⁄2` |
 | [frozen_clock](frozen_clock.md) | fixed | wrong answer | A node that was frozen with its clock answered from old state, with default settings |
 | [frozen_owner_reports_damage](frozen_owner_reports_damage.md) | fixed | wrong answer | An owner that woke from a long freeze reported a sound namespace as damaged |
 | [fused_name_twice](fused_name_twice.md) | fixed | wrong answer | A fused row could have one name twice, for an attribute and for a computed value |
@@ -108,12 +103,14 @@ There are 311: 20 open, 24 partly fixed, 266 fixed, 1 refuted.
 | [import_misreads_ordinary_files](import_misreads_ordinary_files.md) | fixed | wrong answer | `freshet import` gave ordinary files wrong types, and reported success |
 | [import_resend_passes_the_gap](import_resend_passes_the_gap.md) | fixed | wrong answer | An import's resend created a namespace again that had been deleted as a repair |
 | [import_splits_a_batch_in_doubt](import_splits_a_batch_in_doubt.md) | fixed | wrong answer | An import split a batch that had already been applied, and a deleted row came back |
+| [initials_across_a_line_break](initials_across_a_line_break.md) | fixed | wrong answer | Under the legal tokenizer, a citation that wrapped between two initials was not found |
 | [initials_after_single_quote](initials_after_single_quote.md) | fixed | wrong answer | Under the legal tokenizer, initials after an opening single quote were not found |
 | [initials_by_case](initials_by_case.md) | fixed | wrong answer | The legal tokenizer joined two letters before any capitalised word, so a phrase could miss its own text |
 | [listing_leaves_its_prefix](listing_leaves_its_prefix.md) | fixed | wrong answer | On SeaweedFS 4.18, a listing that started before its prefix gave keys without it |
 | [long_integers_tie](long_integers_tie.md) | fixed | wrong answer | A score could not tell apart integers above 2^53 that round to one float |
 | [long_number](long_number.md) | fixed | wrong answer | The number 1, spelled with 700,000 zeros and an exponent, was stored as 0 |
 | [long_scores_at_extremes](long_scores_at_extremes.md) | fixed | wrong answer | Long scores that overflowed or underflowed could put rows out of order, or out of an answer |
+| [long_token](long_token.md) | fixed | wrong answer | A filter ignored a word that was too long to index |
 | [lucky_estimates](lucky_estimates.md) | fixed | wrong answer | Estimates that were only lucky ruled out rows of the answer |
 | [metadata_shows_half_an_update](metadata_shows_half_an_update.md) | fixed | wrong answer | The metadata showed half of an update |
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
@@ -124,13 +121,17 @@ There are 311: 20 open, 24 partly fixed, 266 fixed, 1 refuted.
 | [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
 | [possessive_ends_no_sentence](possessive_ends_no_sentence.md) | fixed | wrong answer | Under the legal tokenizer, a sentence that ended in `'s.` or `n't.` ran into the next |
 | [possessive_joins_next_initials](possessive_joins_next_initials.md) | fixed | wrong answer | Under the legal tokenizer, the `s` of some possessives was joined to the next initials |
+| [possessive_of_initials](possessive_of_initials.md) | fixed | wrong answer | Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other |
+| [prefix_longer_than_stem](prefix_longer_than_stem.md) | fixed | wrong answer | Under stemming, a prefix that was longer than the stem found nothing |
 | [probe_ends_too_soon](probe_ends_too_soon.md) | fixed | wrong answer | A follower took a false 404, or a lost entry beside an old floor, for the end of the log |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
+| [same_word_other_token](same_word_other_token.md) | fixed | wrong answer | Keyword search missed words that a reader could see |
 | [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
 | [scores_at_the_cap](scores_at_the_cap.md) | fixed | wrong answer | A sum that only rounded to the greatest score ranked above greater sums that were cut to it |
 | [scores_stop_short](scores_stop_short.md) | fixed | wrong answer | Scores stopped at 1e300, so the greatest floats tied and came in the order of their ids |
+| [sentence_cut_in_a_name](sentence_cut_in_a_name.md) | fixed | wrong answer | Under the legal tokenizer, a sentence ended inside a name or a citation |
 | [shown_ahead_of_the_floor](shown_ahead_of_the_floor.md) | fixed | wrong answer | A query can show a deletion that the floor does not mention, and an older head then undoes it unnoticed |
 | [signs_beside_a_near_row](signs_beside_a_near_row.md) | fixed | wrong answer | Signs ruled out too many rows when the nearest row was far nearer than the rest |
 | [slow_upload_outlasts_key](slow_upload_outlasts_key.md) | fixed | wrong answer | A slow upload outlasted the five minutes of its key, and was applied a second time |
@@ -140,8 +141,10 @@ There are 311: 20 open, 24 partly fixed, 266 fixed, 1 refuted.
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
+| [two_initials_before_a_word](two_initials_before_a_word.md) | fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
+| [versus_joined_to_initials](versus_joined_to_initials.md) | fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
@@ -272,6 +275,7 @@ There are 311: 20 open, 24 partly fixed, 266 fixed, 1 refuted.
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
+| [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |

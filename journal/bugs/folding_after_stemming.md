@@ -1,9 +1,12 @@
 # With `ascii_folding`, a word without its accents could miss the word with them
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `folding_reaches_an_accent_that_is_a_character_of_its_own`, `stemming_keeps_the_matches_of_folding_in_english_german_and_dutch` and `indexes_of_folded_words_are_rebuilt` in `crates/model/src/text/tests.rs`
-- **Left:** With `stemming` in a language other than English, German or Dutch, an ending that lacks its accent may get another stem, so `indemnizacion` misses `indemnización`. Leave `stemming` off where queries lack accents. Likewise a stop word is known only with its accents, so `fur` is not dropped as `für` is. `stemming_keeps_the_matches_of_folding_in_spanish` and `a_stop_word_is_dropped_without_its_accents_too` are expected to fail.
+- **Test:** `stemming_keeps_the_matches_of_folding_in_spanish`, `a_stop_word_is_found_without_its_accents_too`, `folding_reaches_an_accent_that_is_a_character_of_its_own`, `stemming_keeps_the_matches_of_folding_in_english_german_and_dutch` and `indexes_of_folded_words_are_rebuilt` in `crates/model/src/text/tests/`
+
+## How it ended
+
+It was closed by [indexing every reading](../every-reading.md). `indemnizacion` still missed `indemnización`, and `fur` the stop word `für`. Such a word now also has the token of its bare spelling, at the same position. The sections below tell of the tokenizer that guessed.
 
 ## How it showed
 

@@ -1,9 +1,12 @@
 # Under the legal tokenizer, `59½` has the word `591⁄2`
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_fraction_is_not_joined_to_the_number_before_it` in `crates/model/src/text/tests.rs` is expected to fail
-- **Left:** Under `legal`, a fraction that is one character joins the number or word before it, so neither `59` nor `59 1/2` finds `age 59½`. Search for both spellings. `a_fraction_is_not_joined_to_the_number_before_it` is expected to fail.
+- **Test:** `a_fraction_is_not_joined_to_the_number_before_it` in `crates/model/src/text/tests/`
+
+## How it ended
+
+It was closed by [indexing every reading](../every-reading.md). The gap before a fraction is open, and so is the slash of `1/2`. So `59½` has the tokens `59`, `1⁄2` and `591⁄2`. The sections below tell of the tokenizer that guessed.
 
 ## How it showed
 

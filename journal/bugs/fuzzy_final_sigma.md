@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_fuzzy_text_can_ignore_the_case_of_a_letter_that_has_two_small_forms` in `crates/model/src/text/tests.rs`
+- **Test:** `a_fuzzy_text_can_ignore_the_case_of_a_letter_that_has_two_small_forms` in `crates/model/src/text/tests/`
 
 ## How it showed
 

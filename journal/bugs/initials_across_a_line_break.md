@@ -1,9 +1,12 @@
 # Under the legal tokenizer, a citation that wrapped between two initials was not found
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_cited_code_is_one_word_across_a_line_break` in `crates/model/src/text/tests.rs`; `a_legal_query_finds_the_wrapped_text_that_it_was_copied_from` in `crates/api/tests/wire/filters.rs`
-- **Left:** A line break or a tab still parts all initials but those of `U. S. C.` and `C. F. R.` between a number and a `§`, so `J.P. Morgan` misses a text that wraps after the `J.` So does a gap of over four characters, such as an indented line. `any_initials_are_one_word_across_a_line_break` is expected to fail.
+- **Test:** `any_initials_are_one_word_across_a_line_break`, `a_cited_code_is_one_word_across_a_line_break` in `crates/model/src/text/tests/`; `a_legal_query_finds_the_wrapped_text_that_it_was_copied_from` in `crates/api/tests/wire/filters.rs`
+
+## How it ended
+
+It was closed by [indexing every reading](../every-reading.md). Other initials were still parted by a line break. Any white space after their periods is now an open gap. The sections below tell of the tokenizer that guessed.
 
 ## How it showed
 

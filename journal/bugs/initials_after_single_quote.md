@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `initials_in_single_quotes_are_read_as_in_double_quotes` and `an_s_after_punctuation_is_a_possessive_unless_it_begins_a_quotation` in `crates/model/src/text/tests.rs`
+- **Test:** `initials_in_single_quotes_are_read_as_in_double_quotes` and `an_s_after_punctuation_is_a_possessive_unless_it_begins_a_quotation` in `crates/model/src/text/tests/`
 
 ## How it showed
 

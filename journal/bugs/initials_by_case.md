@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_case_of_the_next_word_does_not_decide_whether_two_letters_are_joined` in `crates/model/src/text/tests.rs`
+- **Test:** `the_case_of_the_next_word_does_not_decide_whether_two_letters_are_joined` in `crates/model/src/text/tests/`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_end_of_a_longer_word_is_no_initial_or_abbreviation` and `no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced` in `crates/model/src/text/tests.rs`
+- **Test:** `the_end_of_a_longer_word_is_no_initial_or_abbreviation` and `no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced` in `crates/model/src/text/tests/`
 
 ## How it showed
 

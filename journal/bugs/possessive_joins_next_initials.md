@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `an_s_after_punctuation_is_a_possessive_unless_it_begins_a_quotation` in `crates/model/src/text/tests.rs`
+- **Test:** `an_s_after_punctuation_is_a_possessive_unless_it_begins_a_quotation` in `crates/model/src/text/tests/`
 
 ## How it showed
 

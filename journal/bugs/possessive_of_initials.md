@@ -1,9 +1,12 @@
 # Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` in `crates/api/tests/wire/filters.rs` is expected to fail
-- **Left:** Under `legal`, `the SEC's rule` and `the S.E.C.'s rule` do not find each other, since the last period parts the `s` from the initials. Search for both spellings. `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` is expected to fail.
+- **Test:** `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` in `crates/api/tests/wire/filters.rs`
+
+## How it ended
+
+It was closed by [indexing every reading](../every-reading.md). The gap before the `s` is open. The joined token keeps its apostrophe, so `DOJ's` does not match `DOJ, S. Rep.` The sections below tell of the tokenizer that guessed.
 
 ## How it showed
 

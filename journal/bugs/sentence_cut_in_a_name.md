@@ -1,9 +1,12 @@
 # Under the legal tokenizer, a sentence ended inside a name or a citation
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced` and `a_sentence_ends_at_a_word_that_only_looks_like_an_abbreviation` in `crates/model/src/text/tests.rs`
-- **Left:** Under `legal`, a sentence still ends at an abbreviation that a tab follows, and at `Def.`, `Pl.` and `Mot.` So `ContainsNear` by sentence misses words on either side of `Def. Ex. 4`. `no_sentence_ends_at_a_tab_inside_a_citation` and `no_sentence_ends_at_the_short_form_of_a_party` are expected to fail.
+- **Test:** `no_sentence_ends_at_a_tab_inside_a_citation`, `no_sentence_ends_at_the_short_form_of_a_party`, `no_sentence_ends_inside_a_name_or_a_citation_however_it_is_spaced` and `a_sentence_ends_only_where_that_is_certain` in `crates/model/src/text/tests/`
+
+## How it ended
+
+It was closed by [indexing every reading](../every-reading.md). Sentences still ended at a tab and at `Def.` Now one ends only where that is certain, so `12 Park Pl. Smith left` is one sentence too. The sections below tell of the tokenizer that guessed.
 
 ## How it showed
 

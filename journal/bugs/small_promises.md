@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `top_k_cuts_a_fusion_as_limit_does` in `crates/api/tests/wire/queries.rs`, `a_schema_may_be_at_both_its_limits` in `crates/api/tests/wire/schemas.rs`, `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters` and `only_indexes_whose_tokens_have_changed_are_rebuilt` in `crates/model/src/text/tests.rs`
+- **Test:** `top_k_cuts_a_fusion_as_limit_does` in `crates/api/tests/wire/queries.rs`, `a_schema_may_be_at_both_its_limits` in `crates/api/tests/wire/schemas.rs`, `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters` and `only_indexes_whose_tokens_have_changed_are_rebuilt` in `crates/model/src/text/tests/`
 
 ## How it showed
 

@@ -1,9 +1,12 @@
 # The legal tokenizer left two spaced initials apart if the second had no period and a word followed
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters`, `two_spaced_initials_of_a_jurisdiction_need_no_last_period`, `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` and `a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials` in `crates/model/src/text/tests.rs`; `a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_initials` in `crates/api/tests/wire/filters.rs`
-- **Left:** Letters that could as well end one sentence and begin the next stay two words, so the phrase `B.C. courts` does not find `B. C courts`, nor `J.P. Morgan` `J. P Morgan`. Joining them would hide the parties of `A sold to B. C sued`. Letters that are far likelier to be one name are joined. Token filters find them apart all the same, but BM25 gives nothing for the `B` of `the S. E. C. B sued`, which has the shape of `the N. L. R. B held`. `two_spaced_initials_without_the_last_period_are_one_word_before_any_other` and `a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name` are expected to fail.
+- **Test:** `two_spaced_initials_without_the_last_period_are_one_word_before_any_other`, `a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name`, `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters`, `two_spaced_initials_of_a_jurisdiction_need_no_last_period`, `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` and `a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials` in `crates/model/src/text/tests/`; `a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_initials` in `crates/api/tests/wire/filters.rs`
+
+## How it ended
+
+It was closed by [indexing every reading](../every-reading.md). `B.C. courts` still missed `B. C courts`. A joined token now says how many words it spans, which rules out the false matches `to C` and `B judges`. The sections below tell of the tokenizer that guessed.
 
 ## How it showed
 

@@ -1,9 +1,12 @@
 # The legal tokenizer joined the `v.` of a caption to the initials before it
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_v_between_parties_is_not_joined_to_their_initials` in `crates/model/src/text/tests.rs`; `a_legal_phrase_finds_a_caption_in_any_case` in `crates/api/tests/wire/filters.rs`
-- **Left:** Where a caption is all in capitals or all in small letters, or has no space beside its `v.`, that letter is still joined to the initials. So `J.E.B.` does not find `J. E. B. V. ALABAMA`, which has the shape of `D. M. V. RECORDS`, and `U.S.` does not find `U.S.v.Nixon`. Nor do `R. v. Smith` and `R.v. Smith` find each other, as they did before the fix. `the_v_of_a_caption_in_capitals_stays_apart_from_any_initials` and `the_v_of_a_caption_without_spaces_stays_apart` are expected to fail.
+- **Test:** `the_v_of_a_caption_in_capitals_stays_apart_from_any_initials`, `the_v_of_a_caption_without_spaces_stays_apart`, `the_v_between_parties_is_not_joined_to_their_initials` in `crates/model/src/text/tests/`; `a_legal_phrase_finds_a_caption_in_any_case` in `crates/api/tests/wire/filters.rs`
+
+## How it ended
+
+It was closed by [indexing every reading](../every-reading.md). A `V.` in capitals or without spaces was still joined. The gaps around it are now open. The sections below tell of the tokenizer that guessed.
 
 ## How it showed
 

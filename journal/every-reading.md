@@ -1,0 +1,7 @@
+# Indexing every reading
+
+## The same word
+
+## Prefixes
+
+## Upgrades
