@@ -56,10 +56,8 @@ impl ScoredTerms {
         let (mut found, mut memory) = (Vec::new(), Scratch::default());
         analysis.tokenize(elements.iter().copied(), |Token { text, role, .. }| {
             length += u32::from(role == Role::Word);
-            if role != Role::Unstemmed {
-                memory.grow(size_of::<usize>() as u64);
-                found.extend(self.tokens.binary_search_by(|(term, _)| term.as_str().cmp(text)));
-            }
+            memory.grow(size_of::<usize>() as u64);
+            found.extend(self.tokens.binary_search_by(|(term, _)| term.as_str().cmp(text)));
         });
         found.sort_unstable();
         let repeats = found.chunk_by(|left, right| left == right);

@@ -38,8 +38,8 @@ pub fn has_earlier_tokens(analysis: &Analysis, text: &str) -> bool {
         is_same &= words.len() == 1 && !word.is_clitic && !is_refolded(analysis, &word.text);
         if is_same && (word.keeps_stop_word || !word.text.is_ascii() || analysis.spelling.is_some())
         {
-            analysis.read_word(&word.text, word.keeps_stop_word, &mut buffers, |_, role| {
-                is_same &= role != Role::Reading;
+            analysis.read_word(&word.text, word.keeps_stop_word, &mut buffers, |token| {
+                is_same &= token.role != Role::Reading;
             });
         }
     });

@@ -6,7 +6,7 @@ use freshet_governor::{Scratch, spend};
 
 use super::analysis::Analysis;
 use super::phrase::Place;
-use super::tokens::{Position, Role, Token};
+use super::tokens::{Position, Spans, Token};
 
 /// A list that grows is copied.
 pub(super) const PLACE_BYTES: u64 = 2 * size_of::<Place>() as u64;
@@ -25,22 +25,29 @@ pub(super) fn places_of(
 ) -> Vec<Vec<Place>> {
     spend(terms.len() as u64);
     let mut places = vec![Vec::<Place>::new(); terms.len() + prefixes.len()];
-    analysis.tokenize(elements.iter().copied(), |Token { text, position, spans, role }| {
-        spend(prefixes.len() as u64);
-        let whole = terms.binary_search_by(|term| term.as_ref().cmp(text));
-        let whole = whole.ok().filter(|_| role != Role::Unstemmed);
-        let prefixes = prefixes.iter().zip(terms.len()..);
-        let begun = prefixes.filter(|(prefix, _)| analysis.has_prefix(text, prefix));
-        for term in whole.into_iter().chain(begun.map(|(_, term)| term)) {
-            match places[term].last_mut() {
-                Some(last) if last.start == position => last.spans.0 |= spans.0,
-                _ => {
-                    memory.grow(PLACE_BYTES);
-                    places[term].push(Place { start: position, spans });
+    analysis.tokenize(
+        elements.iter().copied(),
+        |Token { text, unstemmed, position, spans, .. }| {
+            spend(prefixes.len() as u64);
+            let whole =
+                terms.binary_search_by(|term| term.as_ref().cmp(text)).map(|term| (term, spans));
+            let begun = prefixes.iter().zip(terms.len()..).filter_map(|(prefix, term)| {
+                match analysis.has_prefix(text, prefix) {
+                    true => Some((term, spans)),
+                    false => analysis.has_prefix(unstemmed?, prefix).then_some((term, Spans::ONE)),
+                }
+            });
+            for (term, spans) in whole.into_iter().chain(begun) {
+                match places[term].last_mut() {
+                    Some(last) if last.start == position => last.spans.0 |= spans.0,
+                    _ => {
+                        memory.grow(PLACE_BYTES);
+                        places[term].push(Place { start: position, spans });
+                    }
                 }
             }
-        }
-    });
+        },
+    );
     places
 }
 

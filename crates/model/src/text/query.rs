@@ -95,11 +95,10 @@ impl QueryText {
         let (first, mut is_kept) = (self.readings.len(), false);
         let (usual, others) = spellings(&analysis, text);
         for spelling in std::iter::once(&*usual).chain(others.iter().map(String::as_str)) {
-            analysis.read_word(spelling, keeps_stop_word, buffers, |token, role| {
-                is_kept |= role == Role::Word && spelling == usual;
-                let text = analysis.token_of(token);
-                let is_new = self.readings[first..].iter().all(|it| it.text != text);
-                if is_new && role != Role::Unstemmed {
+            analysis.read_word(spelling, keeps_stop_word, buffers, |token| {
+                is_kept |= token.role == Role::Word && spelling == usual;
+                let text = analysis.token_of(token.text);
+                if self.readings[first..].iter().all(|it| it.text != text) {
                     self.readings.push(Reading {
                         words: words.clone(),
                         text: text.into(),

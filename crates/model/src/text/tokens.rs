@@ -3,6 +3,7 @@
 //! Each word has one position and usually one token. Where a text can be read in several ways, each
 //! reading adds a token at the position where it starts, and says how many words it spans.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_governor::spend;
@@ -46,21 +47,28 @@ pub enum Role {
     Word,
     /// It is another way to read one or more words.
     Reading,
-    /// It is a word that its stem does not start with. Only a prefix matches it.
-    Unstemmed,
 }
 
-/// One token of a text. Each position has a token once at most, beside an unstemmed word.
+/// One token of a text. Each position has a token once at most.
 #[derive(Clone, Copy, Debug)]
 pub struct Token<'a> {
     /// The token itself.
     pub text: &'a str,
+    /// The word that it is the stem of, unless it starts with that. Only a prefix matches this.
+    pub unstemmed: Option<&'a str>,
     /// Where it starts.
     pub position: Position,
     /// How far it reaches.
     pub spans: Spans,
     /// Why it is there.
     pub role: Role,
+}
+
+impl<'a> Token<'a> {
+    /// As it is in a text of just one word.
+    fn alone(text: &'a str, role: Role) -> Self {
+        Self { text, unstemmed: None, position: 0, spans: Spans::ONE, role }
+    }
 }
 
 impl Analysis {
@@ -84,34 +92,38 @@ impl Analysis {
             joins += words.len() - 1;
             if words.len() == 1 || joins > MAX_JOINS {
                 let Word { text, keeps_stop_word, .. } = &words[0];
-                return self.read_word(text, *keeps_stop_word, &mut buffers, |text, role| {
-                    found(Token { text, position, spans: Spans::ONE, role });
-                });
+                let found = |token: Token<'_>| found(Token { position, ..token });
+                return self.read_word(text, *keeps_stop_word, &mut buffers, found);
             }
-            for (text, spans, role) in self.read_run(words, &mut buffers) {
-                found(Token { text: &text, position, spans, role });
-            }
+            self.read_run(words, &mut buffers, |token| found(Token { position, ..token }));
         });
     }
 
-    /// The distinct tokens that start at the first of `words`, which have open gaps between them.
-    fn read_run(&self, words: &[Word<'_>], buffers: &mut Buffers) -> Vec<(String, Spans, Role)> {
-        let mut tokens = Vec::new();
-        self.read_word(&words[0].text, true, buffers, |text, role| {
-            tokens.push((text.to_owned(), Spans::ONE, role));
-        });
+    /// Calls `found` with each distinct token that starts at the first of `words`, which have open gaps
+    /// between them.
+    fn read_run(
+        &self,
+        words: &[Word<'_>],
+        buffers: &mut Buffers,
+        mut found: impl FnMut(Token<'_>),
+    ) {
+        let mut joins = BTreeMap::<String, u8>::new();
         join(words, |joined, span| {
             spend(READING_NANOS);
-            // Unstemmed words have no spans, so one that is joined counts as a reading too.
-            self.read_word(joined, true, buffers, |text, _| {
-                let bit = 1 << (span - 1);
-                match tokens.iter_mut().find(|it| it.0 == text && it.2 != Role::Unstemmed) {
-                    Some((_, spans, _)) => spans.0 |= bit,
-                    None => tokens.push((text.to_owned(), Spans(bit), Role::Reading)),
+            self.read_word(joined, true, buffers, |token| {
+                // An unstemmed word has no spans, so one that is joined counts as a reading too.
+                for text in token.unstemmed.into_iter().chain([token.text]) {
+                    *joins.entry(text.to_owned()).or_default() |= 1 << (span - 1);
                 }
             });
         });
-        tokens
+        self.read_word(&words[0].text, true, buffers, |token| {
+            let spans = Spans(token.spans.0 | joins.remove(token.text).unwrap_or(0));
+            found(Token { spans, ..token });
+        });
+        for (text, spans) in joins {
+            found(Token { spans: Spans(spans), ..Token::alone(&text, Role::Reading) });
+        }
     }
 
     /// Calls `found` with each distinct token of one `word`.
@@ -121,10 +133,10 @@ impl Analysis {
         word: &str,
         keeps_stop_word: bool,
         Buffers { token, unstemmed }: &mut Buffers,
-        mut found: impl FnMut(&str, Role),
+        mut found: impl FnMut(Token<'_>),
     ) {
         if self.is_pre_tokenized() {
-            return found(word, Role::Word);
+            return found(Token::alone(word, Role::Word));
         }
         let (token, role) = match token_in(self, word, token) {
             "" if keeps_stop_word => {
@@ -133,15 +145,14 @@ impl Analysis {
             own => (own, Role::Word),
         };
         if !token.is_empty() {
-            found(token, role);
+            let is_cut = self.stems() && !token.starts_with(word);
+            let unstemmed = is_cut.then(|| token_in(&self.for_prefix(), word, unstemmed));
+            let unstemmed = unstemmed.filter(|word| !token.starts_with(word));
+            found(Token { unstemmed, ..Token::alone(token, role) });
         }
         if self.spelling == Some(Language::Turkish) || self.ascii_folding && !word.is_ascii() {
-            self.other_tokens(word, token).iter().for_each(|other| found(other, Role::Reading));
-        }
-        if self.stems() && !token.is_empty() && !token.starts_with(word) {
-            let unstemmed = token_in(&self.for_prefix(), word, unstemmed);
-            if !token.starts_with(unstemmed) {
-                found(unstemmed, Role::Unstemmed);
+            for other in self.other_tokens(word, token) {
+                found(Token::alone(&other, Role::Reading));
             }
         }
     }

@@ -5,18 +5,23 @@ use freshet_format::{Damaged, ReadError};
 use super::cursor::Cursor;
 use super::extent::Extent;
 use super::lengths::Totals;
-use super::lexicon::{Lexicon, Source};
+use super::lexicon::{ABOVE_ALL, Lexicon, Source};
 use super::list::{Ceiling, List};
 use super::stored::{StoredParts, StoredText};
+use super::unstemmed::CutWords;
+use super::view::TextView;
 use crate::blocks::{Blocks, ensure};
 use crate::key::Key;
 
 pub(super) fn check(index: &StoredText, blocks: Blocks<'_>) -> Result<(), ReadError> {
     let stored_lengths = index.lengths(blocks)?;
     let lengths = Vec::from_iter((0..index.rows()).map(|row| stored_lengths.get(row)));
-    for other in index.lexicons().skip(1) {
-        count_terms(other, blocks, &lengths)?;
+    if let Some(spans) = &index.spans {
+        count_terms(spans.parts(), blocks, &lengths)?;
     }
+    let lexicons = TextView::Stored(index, blocks).lexicons();
+    let entries = lexicons.unstemmed.lists_between(&[], ABOVE_ALL)?;
+    CutWords::read(lexicons, &[entries], |_| true, drop)?;
     let agrees = |(tokens, length): (u64, &u32)| {
         let (tokens, length) = (tokens.max(1), u64::from(*length).max(1));
         tokens == length || index.has_readings && tokens > length

@@ -19,22 +19,21 @@ use freshet_model::request::limits::MAX_GIVEN_TOKEN_BYTES;
 use freshet_model::text::{Analysis, Place, Position, Role, Spans, Token};
 use smallvec::SmallVec;
 
-use super::extent::{Extent, StreamWriter};
+use super::extent::Extent;
 use super::lengths::{Lengths, Totals};
-use super::list::{List, Posting, put, take};
+use super::list::{put, put_piece, take_piece};
 use super::positions::pack;
-use crate::key::{Key, KeyList, Keys};
+use super::writer::{IndexWriter, SPANS_TAG, STEM_MARK, UNSTEMMED_TAG};
+use crate::key::{KeyList, Keys};
 
 /// The most terms in the hash table. Few texts of a million paragraphs have more.
 pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 };
 
+/// One for each lexicon.
+const TERMS_PER_TOKEN: usize = 3;
+
 /// A finished index is held twice while it is copied into a segment.
 pub(super) const COPIES: u64 = 2;
-
-/// In the table, a term of another lexicon than the tokens' starts with one of these. No byte of UTF-8 is
-/// either, so those terms sort last.
-const SPANS_TAG: u8 = 0xfe;
-const UNSTEMMED_TAG: u8 = 0xff;
 
 /// The index of one attribute's texts.
 pub(crate) struct Inverted {
@@ -73,7 +72,7 @@ impl Inverted {
 }
 
 /// With their places, and those of their lists.
-fn term_bytes(terms: &KeyList) -> usize {
+pub(super) fn term_bytes(terms: &KeyList) -> usize {
     match terms.view() {
         Keys::Bytes { ends, bytes } => 2 * size_of_val(ends) + bytes.len(),
         Keys::Numbers(_) => 0,
@@ -86,6 +85,7 @@ struct Sightings {
     /// For each, how many rows it lies after the one before, and then its distance in that row.
     bytes: Vec<u8>,
     last: (u32, Position),
+    count: u32,
 }
 
 /// The sightings in some consecutive tokens. For each term in ascending order, it has the term and
@@ -105,10 +105,13 @@ pub(super) struct Inverter {
 }
 
 impl Sightings {
-    fn add(&mut self, row: u32, position: Position) {
+    /// Says how many came before it.
+    fn add(&mut self, row: u32, position: Position) -> u32 {
         let (last_row, last_position) = std::mem::replace(&mut self.last, (row, position));
         put(row - last_row, &mut self.bytes);
         put(if row == last_row { position - last_position } else { position }, &mut self.bytes);
+        self.count += 1;
+        self.count - 1
     }
 }
 
@@ -128,21 +131,16 @@ impl Inverter {
         if self.room_bytes.is_none() {
             return;
         }
-        let (analysis, mut length, mut tagged) = (self.analysis, 0, SmallVec::<[u8; 64]>::new());
-        analysis.spell_tokens(elements, |Token { text, position, spans, role }| {
-            let mut add_tagged = |this: &mut Self, tag, position| {
-                tagged.clear();
-                tagged.push(tag);
-                tagged.extend_from_slice(text.as_bytes());
-                this.add_term(&tagged, row, position);
-            };
-            match role {
-                Role::Word => length += 1,
-                Role::Reading => self.has_readings = true,
-                Role::Unstemmed => return add_tagged(self, UNSTEMMED_TAG, position),
+        let (analysis, mut length, mut term) = (self.analysis, 0, SmallVec::<[u8; 96]>::new());
+        analysis.spell_tokens(elements, |Token { text, unstemmed, position, spans, role }| {
+            length += u32::from(role == Role::Word);
+            self.has_readings |= role == Role::Reading;
+            // A word counts its stem's occurrences within a run, so one token's terms stay together.
+            if self.table.len() + TERMS_PER_TOKEN > MAX_TABLE_TERMS {
+                self.end_run();
             }
-            if spans != Spans::ONE {
-                add_tagged(self, SPANS_TAG, pack(Place { start: position, spans }));
+            if self.room_bytes.is_none() {
+                return;
             }
             // No query asks for a longer one, and every prefix that one can ask for is kept.
             let is_cut = text.len() > MAX_GIVEN_TOKEN_BYTES && analysis.is_pre_tokenized();
@@ -151,21 +149,33 @@ impl Inverter {
             } else {
                 text.len()
             };
-            self.add_term(&text.as_bytes()[..end], row, position);
+            let token = &text.as_bytes()[..end];
+            let occurrence = self.add_term(token, row, position);
+            let mut add_joined = |parts: &[&[u8]], row, position| {
+                term.clear();
+                parts.iter().for_each(|part| term.extend_from_slice(part));
+                self.add_term(&term, row, position);
+            };
+            if spans != Spans::ONE {
+                add_joined(&[&[SPANS_TAG], token], row, pack(Place { start: position, spans }));
+            }
+            if let Some(word) = unstemmed {
+                add_joined(
+                    &[&[UNSTEMMED_TAG], word.as_bytes(), &[STEM_MARK], token],
+                    0,
+                    occurrence.into(),
+                );
+            }
         });
         self.lengths[row as usize] = length.max(1);
     }
 
+    /// Says how often the table had `term` before.
     #[inline]
-    fn add_term(&mut self, term: &[u8], row: u32, position: Position) {
-        if let Some(sightings) = self.table.get_mut(term) {
-            return sightings.add(row, position);
-        }
-        if self.table.len() == MAX_TABLE_TERMS {
-            self.end_run();
-        }
-        if self.room_bytes.is_some() {
-            self.table.entry(term.into()).or_default().add(row, position);
+    fn add_term(&mut self, term: &[u8], row: u32, position: Position) -> u32 {
+        match self.table.get_mut(term) {
+            Some(sightings) => sightings.add(row, position),
+            None => self.table.entry(term.into()).or_default().add(row, position),
         }
     }
 
@@ -186,33 +196,26 @@ impl Inverter {
         for (run, rest) in unread.iter_mut().enumerate() {
             next.extend(take_piece(rest)?.map(|term| Reverse((term, run))));
         }
-        let mut writers =
-            [(); 3].map(|()| ListWriter { lengths: &lengths, ..ListWriter::default() });
+        let mut writer = IndexWriter::new(&lengths);
         // Each term's runs come oldest first, so its rows ascend.
-        while let Some(Reverse((tagged, run))) = next.pop() {
-            let (writer, term) = match tagged {
-                [SPANS_TAG, term @ ..] => (&mut writers[1], term),
-                [UNSTEMMED_TAG, term @ ..] => (&mut writers[2], term),
-                token => (&mut writers[0], token),
-            };
-            writer.add(take_piece(&mut unread[run])?.unwrap_or_default())?;
+        while let Some(Reverse((term, run))) = next.pop() {
+            writer.add(term, run, take_piece(&mut unread[run])?.unwrap_or_default())?;
             next.extend(take_piece(&mut unread[run])?.map(|term| Reverse((term, run))));
-            if next.peek().is_none_or(|Reverse((other, _))| *other != tagged) {
-                writer.end_list(term)?;
-                if COPIES * writers.iter().map(ListWriter::bytes).sum::<u64>() > room_bytes {
+            if next.peek().is_none_or(|Reverse((other, _))| *other != term) {
+                writer.end_term(term)?;
+                if COPIES * writer.bytes() > room_bytes {
                     return Ok(None);
                 }
             }
         }
-        let [tokens, others @ ..] = writers;
-        let [spans, unstemmed] = others.map(|it| (!it.ends.is_empty()).then(|| it.finish().into()));
+        let (tokens, [spans, unstemmed]) = writer.finish();
         Ok(Some(Inverted {
             analysis,
             totals: Totals::of(lengths.iter().copied()),
             rows: lengths.len() as u32,
             lengths: Lengths::new(&lengths),
             has_readings,
-            tokens: tokens.finish(),
+            tokens,
             spans,
             unstemmed,
         }))
@@ -226,92 +229,20 @@ fn to_run(table: &mut HashMap<Box<[u8]>, Sightings>) -> Run {
     let size = |(term, sightings): &(Box<[u8]>, Sightings)| term.len() + sightings.bytes.len() + 4;
     let mut run = Vec::with_capacity(sorted.iter().map(size).sum());
     for (term, sightings) in sorted {
-        for piece in [&*term, &sightings.bytes] {
-            put(piece.len() as u64, &mut run);
-            run.extend_from_slice(piece);
-        }
+        put_piece(&term, &mut run);
+        put_piece(&sightings.bytes, &mut run);
     }
     run
-}
-
-/// Takes a term or its sightings off the front of what is left of a run, unless nothing is.
-fn take_piece<'a>(rest: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Damaged> {
-    if rest.is_empty() {
-        return Ok(None);
-    }
-    let length: usize = take(rest)?;
-    Ok(rest.split_off(..length))
-}
-
-/// Turns one term's sightings after another into a lexicon.
-#[derive(Default)]
-struct ListWriter<'a> {
-    lengths: &'a [u32],
-    terms: KeyList,
-    /// Where each term's list ends.
-    ends: Vec<u32>,
-    lists: StreamWriter,
-    positions: StreamWriter,
-    /// Those of the current term, where its positions start, and its last position.
-    postings: Vec<Posting>,
-    start: usize,
-    last_position: Position,
-}
-
-impl ListWriter<'_> {
-    /// The first of the `sightings` may be in the same row as the last of the run before.
-    fn add(&mut self, mut sightings: &[u8]) -> Result<(), Damaged> {
-        let (mut row, mut position): (u32, Position) = (0, 0);
-        while !sightings.is_empty() {
-            let (skipped, distance): (u32, Position) =
-                (take(&mut sightings)?, take(&mut sightings)?);
-            row += skipped;
-            position = if skipped == 0 { position + distance } else { distance };
-            if self.postings.last().is_none_or(|last| last.row != row) {
-                let length = self.lengths[row as usize];
-                self.postings.push(Posting { row, frequency: 0, length, position_bytes: 0 });
-                self.last_position = 0;
-            }
-            let before = self.positions.len();
-            put(
-                position - std::mem::replace(&mut self.last_position, position),
-                &mut self.positions.rest,
-            );
-            let posting = self.postings.last_mut().expect("one has been pushed");
-            posting.frequency += 1;
-            posting.position_bytes += (self.positions.len() - before) as u32;
-        }
-        Ok(())
-    }
-
-    fn end_list(&mut self, term: &[u8]) -> Result<(), Damaged> {
-        List::write(&self.postings, self.start as u64, &mut self.lists.rest);
-        self.postings.clear();
-        self.start = self.positions.len();
-        self.lists.flush();
-        self.positions.flush();
-        self.terms.push(Key::Bytes(term));
-        self.ends.push(u32::try_from(self.lists.len()).map_err(Damaged::new)?);
-        Ok(())
-    }
-
-    fn bytes(&self) -> u64 {
-        (term_bytes(&self.terms) + self.lists.len() + self.positions.len()) as u64
-    }
-
-    fn finish(self) -> InvertedTerms {
-        let Self { terms, ends: mut starts, lists, positions, .. } = self;
-        starts.insert(0, 0);
-        InvertedTerms { terms, starts, lists: lists.finish(), positions: positions.finish() }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use freshet_model::text::TextOptions;
 
+    use super::super::list::List;
     use super::super::positions::ListPositions;
     use super::*;
+    use crate::key::Key;
 
     #[test]
     fn a_text_with_more_terms_than_the_table_holds_keeps_every_position() {

@@ -2,7 +2,8 @@
 //! memory and in a segment.
 //!
 //! A text index has three. One has its tokens. One has the spans of the few tokens that stand for
-//! several words, which only phrases need. And one has the words that stemming has cut, for prefixes.
+//! several words, which only phrases need. And one has [unstemmed words](super::unstemmed), for
+//! prefixes, with entries in the place of lists.
 
 use std::ops::Range;
 
@@ -24,6 +25,9 @@ use crate::key::{Cut, Key, Side};
 const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
 /// Roughly what it takes to read the start of a list.
 const LIST_NANOS: u64 = 100;
+
+/// No term has this byte, so it lies above every way for one to go on.
+pub(super) const ABOVE_ALL: &[u8] = &[0xff];
 
 /// An index's lexicons.
 #[derive(Clone, Copy)]
@@ -70,20 +74,28 @@ impl Lexicon<'_> {
         analysis: &Analysis,
         prefix: &str,
     ) -> Result<impl Iterator<Item = Result<List, Damaged>> + use<>, ReadError> {
-        let (mut round, mut found, rows) = (Round::default(), Vec::new(), self.rows);
-        for spelling in analysis.spellings(prefix) {
-            // No byte of UTF-8 is 0xff, so this lies above every such term.
-            let last = [spelling.as_bytes(), &[0xff]].concat();
-            found.extend(round.attempt(self.lists_between(spelling.as_bytes(), &last))?);
-        }
-        round.finish()?;
-        Ok(found.into_iter().flat_map(move |stored| {
+        let rows = self.rows;
+        Ok(self.stored_with_prefix(analysis, prefix)?.into_iter().flat_map(move |stored| {
             let mut offset = 0;
             std::iter::from_fn(move || {
                 spend(LIST_NANOS);
                 (offset < stored.len()).then(|| List::read(&stored, &mut offset, rows))
             })
         }))
+    }
+
+    /// The same lists as they are stored, end to end, for each spelling of `prefix`.
+    pub fn stored_with_prefix(
+        self,
+        analysis: &Analysis,
+        prefix: &str,
+    ) -> Result<Vec<Extent>, ReadError> {
+        let (mut round, mut found) = (Round::default(), Vec::new());
+        for spelling in analysis.spellings(prefix) {
+            let last = [spelling.as_bytes(), ABOVE_ALL].concat();
+            found.extend(round.attempt(self.lists_between(spelling.as_bytes(), &last))?);
+        }
+        round.finish().map(|()| found)
     }
 
     pub fn list(self, term: &[u8]) -> Result<List, ReadError> {
@@ -97,7 +109,7 @@ impl Lexicon<'_> {
     }
 
     /// The stored lists of the terms from `first` to `last`, end to end.
-    fn lists_between(self, first: &[u8], last: &[u8]) -> Result<Extent, ReadError> {
+    pub fn lists_between(self, first: &[u8], last: &[u8]) -> Result<Extent, ReadError> {
         let (index, blocks) = match self.source {
             Source::Empty => return Ok(Extent::default()),
             Source::Stored(index, blocks) => (index, blocks),
@@ -119,6 +131,15 @@ impl Lexicon<'_> {
             }
         }
         index.lists.read(widen(found?.postings()), blocks)
+    }
+
+    /// The size of all its positions.
+    pub fn position_bytes(self) -> u64 {
+        match self.source {
+            Source::Empty => 0,
+            Source::Memory(index, _) => index.positions.len() as u64,
+            Source::Stored(index, _) => index.positions.bytes,
+        }
     }
 
     pub fn positions(self, list: &List) -> Result<Extent, ReadError> {

@@ -135,6 +135,21 @@ pub(super) fn take<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Result<T, Damaged> {
     Err(bad_number())
 }
 
+/// Appends `piece` after its length.
+pub(super) fn put_piece(piece: &[u8], out: &mut Vec<u8>) {
+    put(piece.len() as u64, out);
+    out.extend_from_slice(piece);
+}
+
+/// Takes a [piece](put_piece) off the front of `rest`, unless nothing is left.
+pub(super) fn take_piece<'a>(rest: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Damaged> {
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    let length: usize = take(rest)?;
+    rest.split_off(..length).map(Some).ok_or_else(bad_number)
+}
+
 #[cold]
 fn bad_number() -> Damaged {
     Damaged::new("number in a text index cut short or too large")

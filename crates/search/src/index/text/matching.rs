@@ -8,6 +8,7 @@ use super::lexicon::Lexicons;
 use super::list::List;
 use super::phrases::PhraseSearch;
 use super::sets::{holding_all, holding_any};
+use super::unstemmed::{CutWords, add_rows};
 use super::view::TextView;
 use crate::bitmap;
 
@@ -33,23 +34,30 @@ fn holding_terms(
     let whole = round
         .attempt(lexicons.tokens.lists(analysis, terms.iter().map(String::as_str)))?
         .unwrap_or_default();
-    let _memory = Scratch::of(whole.iter().map(List::resident_bytes).sum());
+    let mut memory = Scratch::of(whole.iter().map(List::resident_bytes).sum());
     let mut prefixed = Vec::new();
     for prefix in prefixes {
         let tokens = round.attempt(lexicons.tokens.lists_with_prefix(analysis, prefix))?;
-        let unstemmed = round.attempt(lexicons.unstemmed.lists_with_prefix(analysis, prefix))?;
-        prefixed.push(tokens.into_iter().chain(unstemmed).flatten());
+        let cut = round.attempt(CutWords::with_prefix(lexicons, analysis, prefix, &mut memory))?;
+        prefixed.extend(tokens.zip(cut));
     }
     round.finish()?;
+    let holding_prefix = |candidates: &[u64], (lists, cut): (_, Vec<CutWords>)| {
+        let mut holding = holding_any(lists, candidates)?;
+        add_rows(&cut, candidates, &mut holding).map(|()| holding)
+    };
     if *rule == TokenRule::Any {
-        let lists = whole.into_iter().map(Ok).chain(prefixed.into_iter().flatten());
-        return Ok(holding_any(lists, &candidates)?);
+        let mut holding = holding_any(whole.iter().map(Ok), &candidates)?;
+        for prefix in prefixed {
+            bitmap::unite(&mut holding, &holding_prefix(&candidates, prefix)?);
+        }
+        return Ok(holding);
     }
     // A term has a list for each of its spellings.
     let mut rest = &whole[..];
     let terms = terms.iter().filter_map(|it| rest.split_off(..analysis.spelling_count(it)));
     let candidates = holding_all(terms.collect(), candidates)?;
-    let narrow = |candidates: Vec<u64>, lists| holding_any(lists, &candidates);
+    let narrow = |candidates: Vec<u64>, prefix| holding_prefix(&candidates, prefix);
     Ok(prefixed.into_iter().try_fold(candidates, narrow)?)
 }
 

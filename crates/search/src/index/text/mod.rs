@@ -24,7 +24,9 @@ mod sets;
 mod stored;
 mod tail;
 mod unchanged;
+mod unstemmed;
 mod view;
+mod writer;
 
 use std::sync::Arc;
 

@@ -14,7 +14,8 @@ use super::lexicon::{Lexicon, Lexicons};
 use super::list::{List, Posting};
 use super::places::{TermLists, TermPlaces};
 use super::plain_phrase::holding_phrase;
-use super::sets::{holding_all, holding_any};
+use super::sets::holding_any;
+use super::unstemmed::CutWords;
 use crate::bitmap;
 
 /// The lists that one index has for a query's terms.
@@ -34,17 +35,17 @@ impl<'a> PhraseSearch<'a> {
     ) -> Result<Self, ReadError> {
         let mut memory = Scratch::of((tokens.len() * size_of::<TermLists>()) as u64);
         let mut round = Round::default();
-        let mut add = |lexicon, term, is_prefix, lists: &mut Vec<List>| {
-            round.attempt(add_lists(lexicon, analysis, term, is_prefix, lists, &mut memory))
-        };
         let mut terms = Vec::with_capacity(tokens.len() + prefixes.len());
         for term in tokens.iter().chain(prefixes) {
             let (mut lists, is_prefix) = (TermLists::default(), terms.len() >= tokens.len());
-            add(lexicons.tokens, term, is_prefix, &mut lists.starts)?;
-            add(lexicons.spans, term, is_prefix, &mut lists.spans)?;
-            lists.token_count = lists.starts.len();
+            for (lexicon, own) in
+                [(lexicons.tokens, &mut lists.tokens), (lexicons.spans, &mut lists.spans)]
+            {
+                round.attempt(add_lists(lexicon, analysis, term, is_prefix, own, &mut memory))?;
+            }
             if is_prefix {
-                add(lexicons.unstemmed, term, is_prefix, &mut lists.starts)?;
+                let cut = CutWords::with_prefix(lexicons, analysis, term, &mut memory);
+                lists.cut = round.attempt(cut)?.unwrap_or_default();
             }
             terms.push(lists);
         }
@@ -53,25 +54,19 @@ impl<'a> PhraseSearch<'a> {
 
     /// How many postings the terms of `phrase` have.
     pub fn postings(&self, phrase: &Phrase) -> u64 {
-        self.lists_of(phrase).map(|list| u64::from(list.count)).sum()
-    }
-
-    fn lists_of(&self, phrase: &Phrase) -> impl Iterator<Item = &List> {
-        phrase.terms().flat_map(|term| &self.terms[term].starts)
+        phrase.terms().map(|term| self.terms[term].postings()).sum()
     }
 
     /// The readings of `phrase` whose terms the index has.
     fn possible(&self, phrase: &Phrase) -> Option<Phrase> {
-        phrase.limited_to(|term| !self.terms[term].starts.is_empty())
+        phrase.limited_to(|term| self.terms[term].lists().next().is_some())
     }
 
     /// The lists of a phrase that has one reading, if each of its terms has just one, of a token.
     fn plain_tokens(&self, phrase: &Phrase) -> Option<Vec<(&List, Position)>> {
-        let only_list = |(term, offset): (usize, Position)| match &self.terms[term] {
-            TermLists { starts, token_count: 1, .. } if starts.len() == 1 => {
-                Some((&starts[0], offset))
-            }
-            _ => None,
+        let only_list = |(term, offset): (usize, Position)| {
+            let TermLists { tokens, cut, .. } = &self.terms[term];
+            (tokens.len() == 1 && cut.is_empty()).then(|| (&tokens[0], offset))
         };
         phrase.to_tokens()?.into_iter().map(only_list).collect()
     }
@@ -81,7 +76,7 @@ impl<'a> PhraseSearch<'a> {
         let mut matched = vec![0; candidates.len()];
         let Some(phrase) = &self.possible(phrase) else { return Ok(matched) };
         if phrase.is_one_word() {
-            return Ok(holding_any(self.lists_of(phrase).map(Ok), candidates)?);
+            return Ok(self.holding_terms(phrase, candidates.to_vec())?);
         }
         let mut undecided = candidates.to_vec();
         if let Some(tokens) = self.plain_tokens(phrase) {
@@ -174,16 +169,21 @@ impl<'a> PhraseSearch<'a> {
 
     /// Those of the `candidates` that hold all the terms of some reading of `phrase`.
     fn holding_terms(&self, phrase: &Phrase, candidates: Vec<u64>) -> Result<Vec<u64>, Damaged> {
-        let lists = |term: usize| &self.terms[term].starts[..];
-        if let Some(tokens) = phrase.to_tokens() {
-            return holding_all(tokens.iter().map(|it| lists(it.0)).collect(), candidates);
+        if phrase.to_tokens().is_some() {
+            let mut terms = Vec::from_iter(phrase.terms());
+            terms.sort_by_cached_key(|term| (self.terms[*term].postings(), *term));
+            terms.dedup();
+            return terms
+                .into_iter()
+                .try_fold(candidates, |rows, it| self.terms[it].holding(&rows));
         }
         // For each count of the phrase's first words, the rows that have a reading of those.
         let mut reached = BTreeMap::from([(0, candidates)]);
         for steps in phrase.steps().chunk_by(|left, right| left.from == right.from) {
             let before = reached.remove(&steps[0].from).expect("each step is part of a reading");
             for Step { to, term, .. } in steps {
-                let after = holding_all(Vec::from_iter(term.map(lists)), before.clone())?;
+                let after =
+                    term.map_or_else(|| Ok(before.clone()), |it| self.terms[it].holding(&before))?;
                 reached.entry(*to).and_modify(|it| bitmap::unite(it, &after)).or_insert(after);
             }
         }

@@ -8,7 +8,8 @@ use super::extent::Extent;
 use super::lexicon::Lexicons;
 use super::list::List;
 use super::positions::{ListPositions, POSITION_NANOS, unpack};
-use super::sets::has_any;
+use super::sets::{has_any, holding_any};
+use super::unstemmed::{CutWords, add_rows};
 use crate::bitmap;
 
 /// Roughly what it takes to sort a position among those of other lists.
@@ -17,17 +18,18 @@ const GATHERED_NANOS: u64 = 40;
 /// The lists of a token's spellings, or of all the terms that have a prefix. None is empty.
 #[derive(Default)]
 pub(super) struct TermLists {
-    /// Those of tokens, and then those of unstemmed words.
-    pub starts: Vec<List>,
-    pub token_count: usize,
+    pub tokens: Vec<List>,
     /// Where those tokens stand for several words.
     pub spans: Vec<List>,
+    /// The words that have the prefix, though their stems lack it.
+    pub cut: Vec<CutWords>,
 }
 
 /// Those of a term's lists that may have a candidate, with their positions.
 pub(super) struct LoadedTerm<'a> {
     starts: Vec<(&'a List, Extent)>,
     spans: Vec<(&'a List, Extent)>,
+    cut: Vec<(&'a CutWords, Extent)>,
 }
 
 /// Walks forward through the places of one term.
@@ -39,29 +41,46 @@ pub(super) struct TermPlaces<'a> {
 }
 
 impl TermLists {
+    /// Its tokens' lists, and those of the stems that it has a part of.
+    pub fn lists(&self) -> impl Iterator<Item = &List> {
+        self.tokens.iter().chain(self.cut.iter().map(|it| &it.stem))
+    }
+
+    pub fn postings(&self) -> u64 {
+        self.lists().map(|list| u64::from(list.count)).sum()
+    }
+
+    /// Those of the `candidates` that hold the term.
+    pub fn holding(&self, candidates: &[u64]) -> Result<Vec<u64>, Damaged> {
+        let mut holding = holding_any(self.tokens.iter().map(Ok), candidates)?;
+        add_rows(&self.cut, candidates, &mut holding).map(|()| holding)
+    }
+
     /// All that is missing is noted at once.
     pub fn load(
         &self,
         lexicons: Lexicons<'_>,
         candidates: &[u64],
     ) -> Result<LoadedTerm<'_>, ReadError> {
-        let (tokens, unstemmed) = self.starts.split_at(self.token_count);
-        let (mut round, mut loaded) = (Round::default(), [Vec::new(), Vec::new()]);
-        for (lexicon, lists, kind) in [
-            (lexicons.tokens, tokens, 0),
-            (lexicons.unstemmed, unstemmed, 0),
-            (lexicons.spans, &self.spans[..], 1),
+        let (mut round, mut starts, mut spans) = (Round::default(), Vec::new(), Vec::new());
+        for (lexicon, lists, loaded) in [
+            (lexicons.tokens, &self.tokens, &mut starts),
+            (lexicons.spans, &self.spans, &mut spans),
         ] {
             for list in lists {
                 // A prefix may have thousands of lists, and few of them hold a candidate.
                 if lists.len() == 1 || has_any(list, candidates)? {
-                    let stored = round.attempt(lexicon.positions(list))?;
-                    loaded[kind].extend(stored.map(|stored| (list, stored)));
+                    loaded.extend(round.attempt(lexicon.positions(list))?.map(|it| (list, it)));
                 }
             }
         }
-        let [starts, spans] = loaded;
-        round.finish().map(|()| LoadedTerm { starts, spans })
+        let mut cut = Vec::new();
+        for words in &self.cut {
+            cut.extend(
+                round.attempt(lexicons.tokens.positions(&words.stem))?.map(|it| (words, it)),
+            );
+        }
+        round.finish().map(|()| LoadedTerm { starts, spans, cut })
     }
 }
 
@@ -72,8 +91,8 @@ impl<'a> TermPlaces<'a> {
         memory: &mut Scratch,
     ) -> Result<Self, Damaged> {
         Ok(Self {
-            starts: TermPositions::new(&term.starts, candidates, memory)?,
-            spans: TermPositions::new(&term.spans, candidates, memory)?,
+            starts: TermPositions::new(&term.starts, &term.cut, candidates, memory)?,
+            spans: TermPositions::new(&term.spans, &[], candidates, memory)?,
             buffers: Default::default(),
         })
     }
@@ -112,28 +131,41 @@ enum TermPositions<'a> {
 impl<'a> TermPositions<'a> {
     fn new(
         lists: &'a [(&List, Extent)],
+        cut: &[(&CutWords, Extent)],
         candidates: &[u64],
         memory: &mut Scratch,
     ) -> Result<Self, Damaged> {
-        if let [(list, stored)] = lists {
+        if let ([(list, stored)], []) = (lists, cut) {
             return Ok(Self::OfList(Box::new(ListPositions::new(list, stored))));
         }
-        if lists.len() == 2 {
+        if lists.len() == 2 && cut.is_empty() {
             let readers = [0, 1].map(|it| ListPositions::new(lists[it].0, &lists[it].1));
             return Ok(Self::OfTwo(Box::new(readers)));
         }
         let (mut gathered, mut rows) = (Vec::new(), Vec::new());
+        let mut gather = |row, at| {
+            spend(GATHERED_NANOS);
+            memory.grow(2 * size_of::<(u32, Position)>() as u64);
+            gathered.push((row, at));
+        };
+        for (words, stored) in cut {
+            let mut reader = ListPositions::new(&words.stem, stored);
+            words.for_each_row(candidates, |row, place, mut number| {
+                reader.visit(place, |at| {
+                    if words.has(number) {
+                        gather(row, at);
+                    }
+                    number += 1;
+                })
+            })?;
+        }
         for (list, stored) in lists {
             let mut reader = ListPositions::new(list, stored);
             for group in 0..list.groups().len() {
                 reader.cursor.rows(group)?.clone_into(&mut rows);
                 for (posting, &row) in rows.iter().enumerate() {
                     if bitmap::contains(candidates, row) {
-                        reader.visit((group, posting), |at| {
-                            spend(GATHERED_NANOS);
-                            memory.grow(2 * size_of::<(u32, Position)>() as u64);
-                            gathered.push((row, at));
-                        })?;
+                        reader.visit((group, posting), |at| gather(row, at))?;
                     }
                 }
             }

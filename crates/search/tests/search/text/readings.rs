@@ -161,3 +161,20 @@ fn an_outdated_index_spares_later_queries_the_rows_that_have_not_changed() {
         assert!(second * 10 < first, "{operator} read {first} bytes, and then {second}");
     }
 }
+
+/// An inverter's table holds 200,000 terms, and it counts a stem's occurrences anew each time it is full.
+#[test]
+fn a_prefix_tells_the_words_of_one_stem_apart_among_very_many_terms() {
+    let word = |id: u64| ["terminal", "termination", "terminal terminated"][id as usize % 7 % 3];
+    let text = |id: u64| Vec::from_iter((0..500).map(|it| format!("w{id}x{it}"))).join(" ");
+    let mut documents =
+        Vec::from_iter((0..900).map(|id| document(id, [text(id), word(id).into()])));
+    documents.iter_mut().for_each(|it| drop(it.attributes.drain(..4)));
+    let mut table = unindexed(documents);
+    table.merge(0..1);
+    assert!(!table.snapshot.segments().any(|(it, _)| it.needs_text_index(&table.schema)));
+    let filter = json!(["t4", "ContainsAllTokens", "terminat", {"last_as_prefix": true}]);
+    let found = table.query(&bind(&table, &json!({"filters": filter, "top_k": 1000})).unwrap());
+    let expected = (0..900).filter(|id| word(*id) != "terminal").map(|id| Id(Scalar::Uint(id)));
+    assert!(found.into_rows().into_iter().map(|it| it.document.id).eq(expected));
+}
