@@ -29,6 +29,7 @@ mod row;
 mod scan;
 mod segment;
 mod snapshot;
+mod survey;
 mod tail;
 mod validate;
 

@@ -27,7 +27,8 @@ pub fn has_earlier_tokens(analysis: &Analysis, text: &str) -> bool {
     if analysis.tokenizer == Tokenizer::Legal {
         let plain = PlainText::new(text, analysis.orthography(), false);
         let straight = text.chars().map(|it| if matches!(it, '‘' | '’') { '\'' } else { it });
-        let is_only_normalized = text.is_ascii() || straight.nfkc().eq(plain.as_str().chars());
+        let is_only_normalized =
+            plain.as_str() == text || straight.nfkc().eq(plain.as_str().chars());
         if !is_only_normalized || has_guessed_initials(plain.as_str()) {
             return false;
         }
@@ -49,8 +50,11 @@ pub fn has_earlier_tokens(analysis: &Analysis, text: &str) -> bool {
 /// Whether `text` has two lone letters that were joined or parted by the words around them.
 fn has_guessed_initials(text: &str) -> bool {
     let is_letter = |it: char| it.is_ascii_alphabetic();
-    let mut lone = text.match_indices(char::is_alphabetic).filter(|(at, letter)| {
-        !text[..*at].ends_with(is_letter) && !text[at + letter.len()..].starts_with(is_letter)
+    let bytes = text.as_bytes();
+    let starts = (0..bytes.len()).filter(|at| *at == 0 || !bytes[at - 1].is_ascii_alphabetic());
+    let mut lone = starts.filter_map(|at| {
+        let rest = text.get(at..)?.strip_prefix(char::is_alphabetic)?;
+        (!rest.starts_with(is_letter)).then(|| (at, &text[at..text.len() - rest.len()]))
     });
     let Some(mut last) = lone.next() else { return false };
     lone.any(|(at, right)| {

@@ -3,8 +3,6 @@
 //! Getting ready may take several rounds, and asking afterwards takes none. A hidden row never
 //! matches, whatever the filter, so no later stage needs to know about deletes or overwrites.
 
-use std::collections::BTreeMap;
-
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Schema};
 
@@ -16,6 +14,7 @@ use crate::predicate::{Intervals, Predicate, Prepared, Test};
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
 use crate::segment::{Access, Segment};
+use crate::survey::Survey;
 use freshet_vector::Candidates;
 
 /// One segment's part of a filter, which may take several rounds to get ready.
@@ -24,6 +23,8 @@ pub(crate) enum SegmentFilter {
     Waiting {
         share: f64,
     },
+    /// An outdated text index may answer for more rows than is known so far.
+    Surveying(Box<Survey>),
     /// Indexes cannot answer all of the filter here. The rows that they leave open are being tested.
     Scanning {
         scan: RowScan,
@@ -50,12 +51,12 @@ impl SegmentFilter {
             _ if live.live_rows() == 0 => Plan::constant(false),
             (_, None) => Plan::constant(true),
             (Self::Waiting { .. }, Some(prepared)) if needs_rows(prepared, segment) => {
-                let mut undecided = select_assuming(true, &prepared.predicate, live, reader)?;
-                let matched = select_assuming(false, &prepared.predicate, live, reader)?;
-                bitmap::subtract(&mut undecided, &matched);
-                let scan = RowScan::new(bitmap::ones(&undecided).collect(), window);
-                window.keep(bitmap::bytes_for(segment.rows()));
-                *self = Self::Scanning { scan, matched };
+                *self = Self::reading_rows(prepared, live, reader, window)?;
+                return self.prepare(filter, schema, live, reader, window);
+            }
+            (Self::Surveying(survey), Some(_)) => {
+                survey.run(segment, reader, window)?;
+                *self = Self::NEW;
                 return self.prepare(filter, schema, live, reader, window);
             }
             (Self::Waiting { share }, Some(prepared)) => {
@@ -69,16 +70,8 @@ impl SegmentFilter {
                 plan
             }
             (Self::Scanning { scan, matched }, Some(prepared)) => {
-                let tests = prepared.predicate.token_tests().into_iter();
-                let outdated = BTreeMap::from_iter(tests.filter_map(|(id, test)| {
-                    Some((id, segment.outdated_text_index(id, &test.analysis)?))
-                }));
                 scan.run(segment, reader, window, |row, stored| {
-                    let document = stored.decode(schema, &prepared.attributes)?;
-                    for (id, index) in &outdated {
-                        index.note(row, document.get(*id).into_iter().flat_map(|it| it.texts()));
-                    }
-                    if prepared.filter.matches(&document) {
+                    if prepared.filter.matches(&stored.decode(schema, &prepared.attributes)?) {
                         bitmap::set(matched, row);
                     }
                     Ok(())
@@ -88,6 +81,30 @@ impl SegmentFilter {
         };
         *self = Self::Ready(plan);
         Ok(())
+    }
+
+    /// Starts on the rows that the indexes leave open.
+    fn reading_rows(
+        prepared: &Prepared,
+        live: &LiveSegment,
+        reader: &Reader,
+        window: &mut Window,
+    ) -> Result<Self, ReadError> {
+        let segment = &*live.segment;
+        let mut undecided = select_assuming(true, &prepared.predicate, live, reader)?;
+        let matched = select_assuming(false, &prepared.predicate, live, reader)?;
+        bitmap::subtract(&mut undecided, &matched);
+        // No such index has the unstemmed words that a prefix needs.
+        let tests = prepared.predicate.token_tests().into_iter();
+        let mut tests = tests.filter(|(_, it)| it.prefixes.is_empty() || !it.analysis.stems());
+        if let Some(survey) =
+            tests.find_map(|(id, it)| Survey::new(segment, id, it.analysis, &undecided, window))
+        {
+            return Ok(Self::Surveying(survey.into()));
+        }
+        let scan = RowScan::new(bitmap::ones(&undecided).collect(), window);
+        window.keep(bitmap::bytes_for(segment.rows()));
+        Ok(Self::Scanning { scan, matched })
     }
 
     /// Whether getting ready tests rows, because `segment` lacks an index that `filter` needs.
@@ -122,7 +139,7 @@ impl SegmentFilter {
     pub fn estimate(&self, live: &LiveSegment) -> Option<u32> {
         match self {
             Self::Waiting { share } => Some(estimate(*share, live.live_rows())),
-            Self::Scanning { .. } => None,
+            Self::Surveying(_) | Self::Scanning { .. } => None,
             Self::Ready(..) => self.matches(live).ok().map(|matches| matches.estimate()),
         }
     }

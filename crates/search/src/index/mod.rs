@@ -34,6 +34,8 @@ pub(crate) enum Layout {
     /// Indexes under the earlier name have another layout. They are skipped, and so built again.
     #[serde(rename = "TextsV2")]
     Texts(<Texts as Kind>::Layout),
+    /// Those that have more tokens than words, which older builds would take for damage.
+    TextsWithReadings(<Texts as Kind>::Layout),
 }
 
 /// All of a segment's indexes.
@@ -87,14 +89,15 @@ impl Kind for Indexes {
         object: ObjectId,
         table: &Arc<RowTable>,
     ) -> Result<Self, Damaged> {
-        let (mut columns, mut vectors, mut texts) = Default::default();
+        let ((mut columns, mut vectors), mut texts) = (Default::default(), Vec::new());
         for layout in layouts.0 {
             match layout {
                 Layout::Columns(layout) => columns = layout,
                 Layout::Vectors(layout) => vectors = layout,
-                Layout::Texts(layout) => texts = layout,
+                Layout::Texts(layout) | Layout::TextsWithReadings(layout) => texts.extend(layout),
             }
         }
+        texts.sort_by_key(|(attribute, _)| *attribute);
         Ok(Self {
             columns: Columns::open(columns, object, table)?,
             vectors: VectorIndexes::open(vectors, object, table)?,
@@ -158,7 +161,10 @@ impl Builder for Builders<'_> {
             Layout::Vectors(vectors.finish(row_numbers, writer, prefetches)?),
         ];
         let texts = texts.finish(row_numbers, writer, prefetches)?;
+        let (newer, texts): (Vec<_>, Vec<_>) =
+            texts.into_iter().partition(|(_, it)| it.has_readings);
         layouts.extend((!texts.is_empty()).then_some(Layout::Texts(texts)));
+        layouts.extend((!newer.is_empty()).then_some(Layout::TextsWithReadings(newer)));
         Ok(Kinds(layouts))
     }
 }

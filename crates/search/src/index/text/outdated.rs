@@ -1,7 +1,7 @@
 //! An index that an earlier build made, which serves after an upgrade until it has been rebuilt.
 //!
-//! It is right for most rows, but does not say which. So the first query reads the rows, as if there
-//! were no index, and notes those whose tokens have not changed. Later ones read only the rest.
+//! It is right for most rows, but does not say which. So the first query reads the rows, and
+//! notes those whose tokens have not changed. Later ones read only the rest.
 
 use freshet_format::ReadError;
 use freshet_model::Bm25;
@@ -45,12 +45,20 @@ impl OutdatedText<'_> {
         bitmap::count(&rows)
     }
 
-    /// Learns from the `texts` of a row that had to be read.
-    pub fn note<'t>(&self, row: u32, texts: impl IntoIterator<Item = &'t str>) {
-        let is_unchanged = || texts.into_iter().all(|it| has_earlier_tokens(&self.analysis, it));
-        if !self.has_same_tokens() {
-            self.index.unchanged.test(row, self.index.rows(), is_unchanged);
+    /// Those of `rows` that it may yet prove to answer for.
+    pub fn untested_among(&self, rows: &[u64]) -> Vec<u64> {
+        if self.has_same_tokens() {
+            return Vec::new();
         }
+        let mut untested = rows.to_vec();
+        bitmap::subtract(&mut untested, &self.index.unchanged.tested(self.index.rows()));
+        untested
+    }
+
+    /// Finds out from the `texts` of `row` whether it answers for that.
+    pub fn test<'t>(&self, row: u32, texts: impl IntoIterator<Item = &'t str>) {
+        let is_unchanged = || texts.into_iter().all(|it| has_earlier_tokens(&self.analysis, it));
+        self.index.unchanged.test(row, self.index.rows(), is_unchanged);
     }
 
     /// The rows that pass `test`, if those that it cannot answer for go as `unanswered` says.

@@ -97,7 +97,7 @@ pub(crate) struct StoredText {
     positions: Stream,
     /// Whether some tokens do not count towards their rows' lengths.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) has_readings: bool,
+    pub has_readings: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) spans: Option<Box<StoredLexicon>>,
     /// Whether it has every word that stemming has cut. There may be none.

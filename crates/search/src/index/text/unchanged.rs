@@ -1,4 +1,4 @@
-//! The rows that an outdated index is known to have right. Queries add to it as they read the others.
+//! The rows that an outdated index is known to have right. Queries add to it as they test more.
 //!
 //! The set only grows, and each row in it is right for good. So an answer is the same whatever is in it.
 
@@ -25,6 +25,11 @@ impl UnchangedRows {
     /// The set as it is now, in an index of so many `rows`.
     pub fn to_bitmap(&self, rows: u32) -> Vec<u64> {
         self.words(rows).iter().map(|word| word.unchanged.load(Relaxed)).collect()
+    }
+
+    /// The rows that have been tested.
+    pub fn tested(&self, rows: u32) -> Vec<u64> {
+        self.words(rows).iter().map(|word| word.tested.load(Relaxed)).collect()
     }
 
     /// Adds `row` if it passes `is_unchanged`, unless it has been tested already.

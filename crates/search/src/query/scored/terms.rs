@@ -9,6 +9,7 @@ use crate::index::text::{Cursor, Lengths, List, OutdatedText, Posting, Terms, To
 use crate::query::scope::Scope;
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
+use crate::survey::Survey;
 use crate::tail::LiveChunk;
 use crate::{Hidden, Snapshot, bitmap};
 
@@ -75,7 +76,9 @@ fn of_chunk(query: &Bm25, LiveChunk { chunk, hidden }: &LiveChunk) -> Result<Ter
 
 enum SegmentTerms {
     Waiting,
-    /// The segment has no index of the query's analysis, so every live row is being analysed.
+    /// An outdated index may answer for more rows than is known so far.
+    Surveying(Survey),
+    /// The live rows that no index answers for are being analysed.
     Scanning(RowScan, Tally),
     Ready(Terms),
 }
@@ -89,7 +92,6 @@ impl SegmentTerms {
         window: &mut Window,
     ) -> Result<(), ReadError> {
         let LiveSegment { segment, hidden } = live;
-        let outdated = || segment.outdated_text_index(query.attribute, &query.analysis);
         let terms = match self {
             Self::Ready(_) => return Ok(()),
             Self::Waiting => match segment.text_index(query.attribute, &query.analysis, reader) {
@@ -97,26 +99,26 @@ impl SegmentTerms {
                     Tally::new(query, 0).finish()?
                 }
                 Some(index) => index.terms(query, hidden)?,
-                None if let Some(index) = outdated().filter(OutdatedText::has_same_tokens) => {
-                    index.terms(query, hidden, segment.through(reader))?
-                }
-                None => {
-                    let mut unread = hidden.live(segment.rows());
-                    let tally = match outdated() {
-                        Some(index) => Tally::of_outdated(query, index, live, reader, &mut unread)?,
-                        None => Tally::new(query, segment.rows()),
-                    };
-                    let scan = RowScan::new(bitmap::ones(&unread).collect(), window);
-                    *self = Self::Scanning(scan, tally);
-                    return self.prepare(query, live, reader, window);
-                }
+                None => match segment.outdated_text_index(query.attribute, &query.analysis) {
+                    Some(index) if index.has_same_tokens() => {
+                        index.terms(query, hidden, segment.through(reader))?
+                    }
+                    _ => {
+                        *self = Self::reading_rows(query, live, reader, window)?;
+                        return self.prepare(query, live, reader, window);
+                    }
+                },
             },
+            Self::Surveying(survey) => {
+                survey.run(segment, reader, window)?;
+                *self = Self::Waiting;
+                return self.prepare(query, live, reader, window);
+            }
             Self::Scanning(scan, tally) => {
-                let outdated = outdated();
                 scan.run(segment, reader, window, |row, stored| {
-                    let texts = stored.cell(query.attribute)?.map(|it| it.texts()).transpose()?;
-                    outdated.inspect(|index| index.note(row, texts.clone().into_iter().flatten()));
-                    texts.into_iter().for_each(|texts| tally.add(query, row, texts));
+                    if let Some(cell) = stored.cell(query.attribute)? {
+                        tally.add(query, row, cell.texts()?);
+                    }
                     Ok(())
                 })?;
                 tally.finish()?
@@ -126,6 +128,25 @@ impl SegmentTerms {
         count_lists(&terms, window);
         *self = Self::Ready(terms);
         Ok(())
+    }
+
+    /// Starts on the live rows that no index answers for.
+    fn reading_rows(
+        query: &Bm25,
+        live: &LiveSegment,
+        reader: &Reader,
+        window: &mut Window,
+    ) -> Result<Self, ReadError> {
+        let (segment, Bm25 { attribute, analysis, .. }) = (&live.segment, query);
+        let mut unread = live.hidden.live(segment.rows());
+        if let Some(survey) = Survey::new(segment, *attribute, *analysis, &unread, window) {
+            return Ok(Self::Surveying(survey));
+        }
+        let tally = match segment.outdated_text_index(*attribute, analysis) {
+            Some(index) => Tally::of_outdated(query, index, live, reader, &mut unread)?,
+            None => Tally::new(query, segment.rows()),
+        };
+        Ok(Self::Scanning(RowScan::new(bitmap::ones(&unread).collect(), window), tally))
     }
 }
 
