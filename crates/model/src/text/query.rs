@@ -20,8 +20,9 @@ use super::proximity::Proximity;
 use super::tokens::{Buffers, Role};
 use super::words::{Gap, Word, join};
 
-/// The parser has charged for one token for each word. This is for each further one, with its step.
-const READING_BYTES: u64 = 192;
+/// The parser has charged for one token for each word. This is for each further one, its term and its
+/// step, in lists that are copied as they grow.
+const READING_BYTES: u64 = 256;
 const READING_NANOS: u64 = 500;
 
 /// A text to search for, after analysis.

@@ -3,6 +3,8 @@
 
 use std::ops::Range;
 
+use unicode_normalization::char::is_combining_mark;
+
 use crate::text::language::Language;
 use crate::text::words::{Word, split_at_boundaries};
 
@@ -29,7 +31,9 @@ pub(super) fn split<'a>(
         for (at, byte) in (start..).zip(text[start..end].bytes()) {
             if byte == b'.' || byte.is_ascii_digit() && starts_series(text, at) {
                 split_clitics(text, start..at, language, &mut visit);
-                start = at + usize::from(byte == b'.');
+                // An accent after a period belongs to no word.
+                let rest = &text[at + usize::from(byte == b'.')..end];
+                start = end - rest.trim_start_matches(is_combining_mark).len();
             }
         }
         split_clitics(text, start..end, language, &mut visit);
