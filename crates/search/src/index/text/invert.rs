@@ -19,12 +19,10 @@ use freshet_model::request::limits::MAX_GIVEN_TOKEN_BYTES;
 use freshet_model::text::{Analysis, Place, Position, Role, Spans, Token};
 use smallvec::SmallVec;
 
-use super::extent::Extent;
 use super::lengths::{Lengths, Totals};
 use super::list::{put, put_piece, take_piece};
 use super::positions::pack;
-use super::writer::{IndexWriter, SPANS_TAG, STEM_MARK, UNSTEMMED_TAG};
-use crate::key::{KeyList, Keys};
+use super::writer::{IndexWriter, InvertedTerms, SPANS_TAG, STEM_MARK, UNSTEMMED_TAG, term_bytes};
 
 /// The most terms in the hash table. Few texts of a million paragraphs have more.
 pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 };
@@ -49,17 +47,6 @@ pub(crate) struct Inverted {
     pub unstemmed: Option<Box<InvertedTerms>>,
 }
 
-/// One lexicon.
-pub(crate) struct InvertedTerms {
-    /// Ascending.
-    pub terms: KeyList,
-    /// Where each term's list starts in `lists`, and where the last ends.
-    pub starts: Vec<u32>,
-    pub lists: Extent,
-    /// For each posting of each term, the distance of each position from the one before.
-    pub positions: Extent,
-}
-
 impl Inverted {
     /// The size of its terms, lists and positions.
     pub fn bytes(&self) -> u64 {
@@ -68,14 +55,6 @@ impl Inverted {
         let others = self.spans.iter().chain(&self.unstemmed);
         (bytes(&self.tokens) + others.map(|it| size_of_val(&**it) + bytes(it)).sum::<usize>())
             as u64
-    }
-}
-
-/// With their places, and those of their lists.
-pub(super) fn term_bytes(terms: &KeyList) -> usize {
-    match terms.view() {
-        Keys::Bytes { ends, bytes } => 2 * size_of_val(ends) + bytes.len(),
-        Keys::Numbers(_) => 0,
     }
 }
 

@@ -12,10 +12,10 @@ use freshet_governor::spend;
 use freshet_model::text::Analysis;
 
 use super::extent::Extent;
-use super::invert::InvertedTerms;
 use super::list::List;
 use super::stored::StoredParts;
 use super::tail::HashedTerms;
+use super::writer::InvertedTerms;
 use crate::blocks::Blocks;
 use crate::dictionary::Finder;
 use crate::key::{Cut, Key, Side};

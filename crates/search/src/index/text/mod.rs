@@ -8,6 +8,7 @@
 
 mod check;
 mod cursor;
+mod entry;
 mod extent;
 mod invert;
 mod lengths;

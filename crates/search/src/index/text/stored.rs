@@ -11,10 +11,11 @@ use freshet_model::text::{Analysis, is_earlier_name};
 use serde::{Deserialize, Serialize};
 
 use super::extent::{Extent, PAGE_BYTES};
-use super::invert::{Inverted, InvertedTerms, MAX_TABLE_TERMS};
+use super::invert::{Inverted, MAX_TABLE_TERMS};
 use super::lengths::{Lengths, Totals};
 use super::live::Remembered;
 use super::unchanged::UnchangedRows;
+use super::writer::InvertedTerms;
 use crate::blocks::{Blocks, check_pages, ensure};
 use crate::dictionary::Dictionary;
 

@@ -9,8 +9,9 @@ use foldhash::fast::RandomState;
 use freshet_format::Damaged;
 use hashbrown::HashTable;
 
-use super::invert::{Inverted, InvertedTerms};
+use super::invert::Inverted;
 use super::list::List;
+use super::writer::InvertedTerms;
 use crate::key::Key;
 
 pub(crate) struct TailText {

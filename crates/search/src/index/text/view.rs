@@ -6,7 +6,6 @@ use freshet_host::planted;
 use freshet_model::Bm25;
 
 use super::cursor::Cursor;
-use super::invert::InvertedTerms;
 use super::lengths::{Lengths, Totals};
 use super::lexicon::{Lexicon, Lexicons, Source};
 use super::list::{List, Posting};
@@ -14,6 +13,7 @@ use super::live::count_hidden;
 use super::phrases::PhraseSearch;
 use super::stored::{StoredLexicon, StoredText};
 use super::tail::TailText;
+use super::writer::InvertedTerms;
 use crate::Hidden;
 use crate::blocks::Blocks;
 

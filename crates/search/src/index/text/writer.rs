@@ -3,11 +3,10 @@
 use freshet_format::Damaged;
 use freshet_model::text::Position;
 
-use super::extent::StreamWriter;
-use super::invert::{InvertedTerms, term_bytes};
+use super::entry::write_entry;
+use super::extent::{Extent, StreamWriter};
 use super::list::{List, Posting, put, take};
-use super::unstemmed::write_entry;
-use crate::key::{Key, KeyList};
+use crate::key::{Key, KeyList, Keys};
 
 /// A term of another lexicon than the tokens' comes with one of these before it. No byte of UTF-8 is
 /// either, so those terms come last.
@@ -15,6 +14,25 @@ pub(super) const SPANS_TAG: u8 = 0xfe;
 pub(super) const UNSTEMMED_TAG: u8 = 0xff;
 /// It parts an unstemmed word from its stem in their term. Folding can give one word several stems.
 pub(super) const STEM_MARK: u8 = 0xfe;
+
+/// One lexicon.
+pub(crate) struct InvertedTerms {
+    /// Ascending.
+    pub terms: KeyList,
+    /// Where each term's list starts in `lists`, and where the last ends.
+    pub starts: Vec<u32>,
+    pub lists: Extent,
+    /// For each posting of each term, the distance of each position from the one before.
+    pub positions: Extent,
+}
+
+/// With their places, and those of their lists.
+pub(super) fn term_bytes(terms: &KeyList) -> usize {
+    match terms.view() {
+        Keys::Bytes { ends, bytes } => 2 * size_of_val(ends) + bytes.len(),
+        Keys::Numbers(_) => 0,
+    }
+}
 
 #[derive(Default)]
 pub(super) struct IndexWriter<'a> {
