@@ -134,7 +134,8 @@ def test_a_delete_by_a_word_that_is_too_long_to_be_a_token_deletes_nothing(names
     hashes = [f"{number:040x}" for number in range(3)]
     load(namespace, hashes)
     namespace.try_write(delete_by_filter=["text", "ContainsAllTokens", hashes[0]]).refused()
-    assert matching(namespace, "text", "ContainsAllTokens", hashes[0]) == []
+    with pytest.raises(turbopuffer.BadRequestError, match="max_token_length"):
+        matching(namespace, "text", "ContainsAllTokens", hashes[0])
     assert namespace.ids() == [1, 2, 3]
 
 
