@@ -9,6 +9,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [From the baseline to the headline](query-path.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
+- [A request that would lose part of itself is refused](nothing-lost.md)
 - [Tests that were changed](changed-tests.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What the corrections cost](cost-of-corrections.md)

@@ -21,15 +21,28 @@ impl Operations {
         let id = match (declared, self.tables().flat_map(|table| &table.ids).next()) {
             (Some(DeclaredType::Value(value_type)), _) => value_type.element,
             (_, Some(Id(Scalar::String(_)))) => ScalarType::String,
-            (_, None) if create => {
-                refuse!("creating a namespace with no rows needs the type of `id` in `schema`")
-            }
+            (_, None) if create => return Err(untyped_id()),
             _ => ScalarType::Uint,
         };
         Ok(Schema {
             shards: self.shards,
             ..Schema::new(id, self.first_vectors(create)?, Vec::new())
         })
+    }
+
+    /// Refuses to create a namespace by its `schema` alone, if that leaves open what only a first write
+    /// can settle. Such a client expects its first rows to do that.
+    pub(super) fn check_schema_suffices(&self, schema: &Schema) -> Result<(), Error> {
+        if self.declaration("id").is_none_or(|it| it.declared_type.is_none()) {
+            return Err(untyped_id());
+        }
+        if self.metric.is_some() && schema.vectors.is_empty() {
+            refuse!(
+                "creating a namespace with no rows and a `distance_metric` needs its vector in \
+                 `schema`: declare it, or send the schema with the first rows"
+            );
+        }
+        Ok(())
     }
 
     /// The vectors that are declared, and the attribute `vector` if rows have it. That one comes
@@ -286,4 +299,12 @@ fn late_vector(name: &str) -> Error {
         "cannot add the vector `{name}`: after a namespace's first write, it must be declared \
          with `\"nullable\": true`"
     ))
+}
+
+fn untyped_id() -> Error {
+    Error::Invalid(
+        "creating a namespace with no rows needs the type of `id` in `schema`: declare it, or send \
+         the schema with the first rows"
+            .into(),
+    )
 }

@@ -22,7 +22,7 @@ pub struct Operations {
     /// `sharding.num_shards`
     pub shards: Option<u16>,
     /// Whether a missing namespace is created (`true`) or an error (`false`). Left out, it is
-    /// created by upserts.
+    /// created by upserts, or by a schema that would otherwise be lost.
     pub create_namespace: Option<bool>,
     /// `delete_by_filter`
     pub delete_by_filter: Option<ByFilter>,
@@ -99,8 +99,8 @@ impl WriteRequest {
 
     /// Whether it would create a namespace that does not exist.
     pub fn creates(&self) -> bool {
-        let has_upserts = self.0.upserts.as_ref().is_some_and(|table| table.rows() > 0);
-        self.0.create_namespace.unwrap_or(has_upserts)
+        let declares = || self.0.schema.iter().flatten().any(|declaration| !declaration.drop);
+        self.0.create_namespace.unwrap_or_else(|| has_rows(&self.0.upserts) || declares())
     }
 
     /// Checks the write against `schema` (`None`: the namespace does not exist) and infers what it
@@ -108,7 +108,8 @@ impl WriteRequest {
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
     pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
         let operations = &self.0;
-        let exists_after = schema.is_some() || self.creates();
+        let is_first = schema.is_none();
+        let exists_after = !is_first || self.creates();
         let schema = match schema {
             Some(schema) => schema.clone(),
             None if operations.create_namespace == Some(false) => {
@@ -120,6 +121,9 @@ impl WriteRequest {
         if !exists_after {
             // Its filters name attributes of a namespace that is not there, which is no error.
             return Ok(None);
+        }
+        if is_first && operations.create_namespace.is_none() && batch.upserts.is_empty() {
+            operations.check_schema_suffices(&batch.schema)?;
         }
         operations.bind_filters(&mut batch)?;
         Ok(Some(batch))
@@ -158,7 +162,7 @@ impl Operations {
             ("patch_condition", &self.patch_condition, &self.patches, patches),
             ("delete_condition", &self.delete_condition, &self.deletes, deletes),
         ] {
-            let is_idle = list.as_ref().is_none_or(|list| list.rows() == 0);
+            let is_idle = !has_rows(list);
             if condition.is_some() && (has_own_filter || is_idle && (deletes || patches)) {
                 refuse!(
                     "`{name}` applies only to rows that are listed by id, not to this by-filter \
@@ -221,6 +225,10 @@ impl ByFilter {
         let filter = self.filter.bind(binder)?;
         Ok(Selection { filter, row_limit, allow_partial: self.allow_partial })
     }
+}
+
+fn has_rows(list: &Option<Table>) -> bool {
+    list.as_ref().is_some_and(|table| table.rows() > 0)
 }
 
 fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> {
