@@ -35,18 +35,19 @@ fn a_patch_sets_and_clears_only_what_it_names() {
 }
 
 #[test]
-fn only_upserts_or_the_flag_create_a_namespace() {
+fn only_upserts_a_schema_or_the_flag_create_a_namespace() {
     for body in [
         r#"{"deletes": [1]}"#,
         r#"{"upsert_rows": []}"#,
         r#"{"patch_rows": [{"id": "a", "b": 1}], "patch_condition": ["c", "Eq", 1]}"#,
         r#"{"delete_by_filter": ["a", "Eq", 1]}"#,
-        r#"{"schema": {"id": "uuid", "vector": {"type": "[2]f32", "ann": true}}}"#,
+        r#"{"schema": {"a": {"drop": true}}}"#,
     ] {
         assert!(Namespace::default().bind(body).unwrap().is_none(), "{body}");
     }
     let empty = Namespace::with(r#"{"create_namespace": true, "schema": {"id": "uuid"}}"#);
     assert_eq!(empty.described()["id"]["type"], "uuid");
+    assert_eq!(Namespace::with(r#"{"schema": {"id": "uuid"}}"#).schema, empty.schema);
 }
 
 #[test]
@@ -56,6 +57,7 @@ fn a_bad_first_write_is_refused() {
         400 | type of `id` | {"create_namespace": true}
         400 | needs `distance_metric` | {"upsert_rows": [{"id": 1, "vector": [1]}]}
         400 | needs `distance_metric` | {"create_namespace": true, "schema": {"id": "uint", "v": {"type": "[1]f32", "ann": true}}}
+        400 | needs `distance_metric` | {"schema": {"id": "uuid", "vector": {"type": "[2]f32", "ann": true}}}
         400 | must have the vector | {"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1}, {"id": 2, "vector": [1]}]}
         400 | id type is uint | {"upsert_rows": [{"id": 1}, {"id": "a"}]}
         400 | id type is uuid | {"schema": {"id": "uuid"}, "upsert_rows": [{"id": "a"}]}

@@ -201,7 +201,7 @@ pub enum Answer {
     Groups(Vec<[u64; 3]>),
     /// A count.
     Count(u64),
-    /// The schema does not allow the query.
+    /// The schema does not allow the query, or is not enough to create the namespace.
     Disallowed,
 }
 
@@ -231,9 +231,11 @@ impl Operation {
             {
                 Answer::ReadOnly
             }
-            (Self::Write(batch), None) if batch.upserts.is_empty() => {
-                Answer::Affected(Default::default())
-            }
+            (Self::Write(batch), None) if batch.upserts.is_empty() => match batch.options {
+                // Its schema would be lost, and does not declare the id.
+                Some(_) => Answer::Disallowed,
+                None => Answer::Affected(Default::default()),
+            },
             (Self::Write(batch), _) => batch.apply(Arc::make_mut(state.get_or_insert_default())),
             (Self::Copy(..), Some(contents)) if !contents.rows.is_empty() => Answer::Occupied,
             (Self::Copy(_, contents), _) => {
