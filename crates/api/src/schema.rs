@@ -165,7 +165,7 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
     }
     for (_, attribute) in schema.live_attributes() {
         let setting = attribute.text_options().map(|options| json!(options));
-        let type_name = attribute.value_type().to_string();
+        let type_name = DeclaredType::from(attribute).to_string();
         let mut described = entry(type_name, Some(attribute.filterable), setting);
         let patterns =
             [("glob", attribute.glob), ("regex", attribute.regex), ("fuzzy", attribute.fuzzy)];

@@ -1,5 +1,5 @@
 //! A namespace's schema. It only grows: an attribute keeps its number and its type for ever, even
-//! once it is dropped.
+//! once it is dropped. An array gets the type of its elements with the first of them.
 //!
 //! So a segment or log entry that was written under an older schema reads the same under every later
 //! one, and changing the schema rewrites nothing.
@@ -139,6 +139,10 @@ pub struct Attribute {
     /// No request can name it, and every new segment leaves its values out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dropped: bool,
+    /// Set while all its values are empty arrays. Those are stored and indexed alike under every type,
+    /// so `element` is only a stand-in, which the first real element or a declaration replaces.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub untyped: bool,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -157,6 +161,7 @@ impl Attribute {
             regex: false,
             fuzzy: false,
             dropped: false,
+            untyped: false,
             unknown: Unknown::NONE,
         }
     }
@@ -310,6 +315,11 @@ impl Schema {
     /// Whether the attribute has been dropped.
     pub fn is_dropped(&self, id: AttributeId) -> bool {
         self.attributes.get(usize::from(id.0)).is_some_and(|attribute| attribute.dropped)
+    }
+
+    /// Whether `field` has had [only empty arrays](Attribute::untyped).
+    pub fn is_untyped(&self, field: Field) -> bool {
+        field.attribute().is_some_and(|id| self.attributes[usize::from(id.0)].untyped)
     }
 
     /// The vector attribute with that id.

@@ -18,3 +18,37 @@ def test_a_schema_that_comes_before_any_row_holds_or_is_refused(plain, rest):
     plain.write(upsert_rows=[{"id": 1, "vector": [1, 0], "signed": "2024-01-01T23:00:00-08:00", "fee": 100}])
     plain.write(delete_by_filter=["signed", "Lt", "2024-01-02T00:00:00Z"], patch_rows=[{"id": 1, "fee": 0.5}])
     assert plain.ids(filters=["fee", "Eq", 0.5]) == [1]
+
+
+@pytest.mark.parametrize(
+    "declared, element",
+    [(None, "ann"), (None, 7), (None, 0.5), (None, True), ("[]datetime", "2024-01-01T00:00:00.000000000Z")],
+)
+def test_an_empty_array_is_kept_before_its_type_is_known(namespace, declared, element):
+    namespace.write(upsert_rows=[{"id": 1, "readers": []}, {"id": 2}, {"id": 3}])
+    namespace.write(patch_rows=[{"id": 3, "patched": []}], schema=namespace.schema())
+    assert namespace.schema()["readers"]["type"] == "[]unknown"
+    namespace.try_write(upsert_rows=[{"id": 9, "readers": element}]).refused(400, saying="[]unknown")
+    namespace.try_write(schema={"readers": "string"}).refused(400, saying="[]unknown")
+
+    def find():
+        tests = [("Eq", None), ("Eq", []), ("NotEq", None), ("Contains", element), ("NotContainsAny", [element]), ("AnyLte", element)]
+        return [namespace.ids(filters=["readers", *test]) for test in tests]
+
+    assert find() == [[2, 3], [1], [1], [], [1, 2, 3], []]
+    assert namespace.ids(filters=["readers", "NotGlob", "a*"]) == [1, 2, 3]
+    namespace.write(upsert_rows=[{"id": 4, "readers": [element]}], schema=declared and {"readers": declared})
+    assert find() == [[2, 3], [1], [1, 4], [4], [1, 2, 3], [4]]
+    assert namespace.rows() == [{"id": 1, "readers": []}, {"id": 2}, {"id": 3, "patched": []}, {"id": 4, "readers": [element]}]
+
+    settled = namespace.schema()
+    namespace.write(schema={"readers": "[]unknown"})
+    other = [1] if isinstance(element, str) else ["x"]
+    namespace.try_write(upsert_rows=[{"id": 9, "readers": other}]).refused(400, saying="readers")
+    assert namespace.schema() == settled
+
+
+def test_an_option_for_text_makes_strings_of_an_untyped_array(plain):
+    plain.write(upsert_rows=[{"id": 1, "tags": []}])
+    plain.write(schema={"tags": {"full_text_search": True}})
+    plain.try_write(upsert_rows=[{"id": 2, "tags": [1]}]).refused(400, saying="[]string")

@@ -64,7 +64,11 @@ fn metadata_update() -> Value {
 
 fn type_name() -> Value {
     let scalars = ScalarType::ALL.map(ScalarType::name).join("|");
-    with(string(), "pattern", format!(r"^((\[\])?({scalars})|\[[1-9][0-9]*\](f16|f32|i8))$"))
+    with(
+        string(),
+        "pattern",
+        format!(r"^((\[\])?({scalars})|\[\]unknown|\[[1-9][0-9]*\](f16|f32|i8))$"),
+    )
 }
 
 #[rustfmt::skip]

@@ -5,7 +5,8 @@ use std::fmt;
 use super::vector::check_dimensions;
 use super::{VECTOR, check_attribute_name, excerpt, unsupported};
 use crate::{
-    Error, Metric, Precision, RecallTarget, ScalarType, ValueType, VectorAttribute, refuse,
+    Attribute, Error, Metric, Precision, RecallTarget, ScalarType, ValueType, VectorAttribute,
+    refuse,
 };
 
 /// One entry of `schema`. What it leaves out stays as it is, or for a new attribute is the default.
@@ -44,6 +45,8 @@ pub enum DeclaredType {
     Value(ValueType),
     /// Such as `[768]f32`.
     Vector(u32, Precision),
+    /// `[]unknown`, for an array that has had no element. As a declaration it fits any array.
+    UntypedArray,
 }
 
 impl DeclaredType {
@@ -64,6 +67,7 @@ impl DeclaredType {
             (false, Some((dimensions, "f32")), _) => Ok(Self::Vector(dimensions, Precision::F32)),
             (false, Some((dimensions, "f16")), _) => Ok(Self::Vector(dimensions, Precision::F16)),
             (false, Some((dimensions, "i8")), _) => Ok(Self::Vector(dimensions, Precision::I8)),
+            (true, _, "unknown") => Ok(Self::UntypedArray),
             (true, Some(_), _) => Err(unsupported(&format!("multi-vector type `{text}`"))),
             (_, _, "{}f16") => Err(unsupported("sparse vector type `{}f16`")),
             _ => Err(Error::WrongShape(format!("attribute `{name}` has unknown type `{text}`"))),
@@ -77,10 +81,17 @@ impl From<&VectorAttribute> for DeclaredType {
     }
 }
 
+impl From<&Attribute> for DeclaredType {
+    fn from(attribute: &Attribute) -> Self {
+        if attribute.untyped { Self::UntypedArray } else { Self::Value(attribute.value_type()) }
+    }
+}
+
 impl fmt::Display for DeclaredType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Value(value_type) => value_type.fmt(formatter),
+            Self::UntypedArray => formatter.write_str("[]unknown"),
             Self::Vector(dimensions, Precision::F32) => write!(formatter, "[{dimensions}]f32"),
             Self::Vector(dimensions, Precision::F16) => write!(formatter, "[{dimensions}]f16"),
             Self::Vector(dimensions, Precision::I8) => write!(formatter, "[{dimensions}]i8"),
@@ -97,7 +108,7 @@ impl Declaration {
     }
 
     /// Whether it turns on any way of searching text.
-    fn searches_text(&self) -> bool {
+    pub(super) fn searches_text(&self) -> bool {
         matches!(self.full_text_search, Some(Some(_)))
             || [self.glob, self.regex, self.fuzzy].contains(&Some(true))
     }

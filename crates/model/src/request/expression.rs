@@ -8,7 +8,10 @@ use super::binder::{Binder, filterable_field, find_field, in_key};
 use super::pattern::PatternRequest;
 use super::text::{TextField, TokenRequest};
 use crate::operator::Expects;
-use crate::{Condition, Error, Field, Filter, Operator, Scalar, Schema, ValueTest, ValueType};
+use crate::{
+    Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Value,
+    ValueTest, ValueType, Vectors,
+};
 
 /// A filter or a condition, not yet bound. Its depth and size are within the limits.
 #[derive(Clone, Debug, PartialEq)]
@@ -92,6 +95,7 @@ struct Comparison<'a> {
     field: Field,
     field_type: ValueType,
     operator: Operator,
+    is_untyped: bool,
 }
 
 impl<'a> Comparison<'a> {
@@ -102,11 +106,32 @@ impl<'a> Comparison<'a> {
             let problem = format!("type mismatch, {operator} does not apply to {field_type}");
             return Err(in_key(name, problem));
         }
-        Ok(Self { name, field, field_type, operator })
+        Ok(Self { name, field, field_type, operator, is_untyped: schema.is_untyped(field) })
     }
 
     fn with_literal(&self, literal: &Literal) -> Result<Filter, Error> {
-        let element = self.field_type.element;
+        let declared = self.field_type;
+        if !self.is_untyped {
+            return self.with_literal_as(literal, declared.element);
+        }
+        // An operand of any type will do, since every row has null or an empty array. Only the verdicts
+        // on those are kept, so that no index is ever asked for a value of another type than its own.
+        let filter =
+            self.with_literal_as(literal, literal.inferred_type().unwrap_or(declared).element)?;
+        let passes = |value: Option<Value>| {
+            let attributes = Vec::from_iter(self.field.attribute().zip(value));
+            filter.matches(&Document {
+                id: Id(Scalar::Uint(0)),
+                vectors: Vectors::NONE,
+                attributes,
+            })
+        };
+        let cases = [(None, Operator::Eq), (Some(Value::Array([].into())), Operator::NotEq)];
+        let passing = cases.into_iter().filter_map(|(value, test)| passes(value).then_some(test));
+        Ok(Filter::Or(passing.map(|test| test.filter(self.field, Vec::new())).collect()))
+    }
+
+    fn with_literal_as(&self, literal: &Literal, element: ScalarType) -> Result<Filter, Error> {
         let one = || literal.to_scalar(element).map(|scalar| vec![scalar]);
         let operand: Option<Vec<Scalar>> = match self.expects() {
             Expects::ScalarOrNull | Expects::ArrayOrNull if matches!(literal, Literal::Null) => {
@@ -140,7 +165,8 @@ impl<'a> Comparison<'a> {
             Expects::List => source_type.array,
             Expects::ListOrScalar => true,
         };
-        if !shape_fits || source_type.element != self.field_type.element {
+        let has_no_element = self.is_untyped || schema.is_untyped(source);
+        if !shape_fits || source_type.element != self.field_type.element && !has_no_element {
             return Err(self.mismatch(format!("`{name}`, which is {source_type}")));
         }
         Ok(Condition::Incoming { field: self.field, operator: self.operator, source })

@@ -55,6 +55,9 @@ impl PatternRequest {
             }
         };
         let test = test.map_err(|problem| in_key(name, format!("invalid pattern: {problem}")))?;
+        if binder.schema.is_untyped(field) {
+            return Ok(Filter::Or(Vec::new()));
+        }
         let filter = Filter::Value(field, Arc::new(test));
         Ok(match self.narrowing(field).filter(|_| is_filterable) {
             Some(range) => Filter::And(vec![range, filter]),

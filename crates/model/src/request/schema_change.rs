@@ -1,6 +1,6 @@
 //! The schema that a write leaves behind: the old one, plus what it declares, plus what its values
-//! imply. No attribute ever changes its number or its type, and a write that adds nothing gets the
-//! old `Arc` back.
+//! imply. No attribute ever changes its number, or the type of any value, and a write that adds nothing
+//! gets the old `Arc` back.
 
 use std::sync::Arc;
 
@@ -12,6 +12,8 @@ use crate::{
     Attribute, Error, Id, Metric, Precision, Scalar, ScalarType, Schema, ValueType,
     VectorAttribute, refuse,
 };
+
+const STRINGS: ValueType = ValueType { element: ScalarType::String, array: true };
 
 impl Operations {
     /// The id and the vectors, which a namespace's first write fixes. If the write does not
@@ -95,6 +97,7 @@ impl Operations {
         for column in self.tables().flat_map(|table| &table.columns) {
             let name = &*column.name;
             if schema.vector_named(name).is_some() || schema.attribute(name).is_some() {
+                settle_type(&mut schema, name, || self.infer(name));
                 continue;
             }
             if name == VECTOR && column.values().next().is_some() {
@@ -104,6 +107,8 @@ impl Operations {
                 add_attribute(&mut schema, name, value_type)?;
             } else if column.values().any(|value| value.array_length() != Some(0)) {
                 refuse!("attribute `{name}` must be a scalar or an array without nulls");
+            } else if column.values().next().is_some() {
+                add_untyped_array(&mut schema, name)?;
             }
         }
         Ok(schema)
@@ -137,9 +142,16 @@ impl Operations {
             return self.add_vector(schema, declaration);
         }
         let is_new = schema.attribute(name).is_none();
+        if is_new && declaration.declared_type == Some(DeclaredType::UntypedArray) {
+            add_untyped_array(schema, name)?;
+        }
+        settle_type(schema, name, || match declaration.declared_type {
+            Some(DeclaredType::Value(declared)) => Some(declared),
+            _ => declaration.searches_text().then_some(STRINGS),
+        });
         let index = match (schema.attribute(name), declaration.declared_type) {
             (Some((id, attribute)), _) => {
-                check_same_type(declaration, DeclaredType::Value(attribute.value_type()))?;
+                check_same_type(declaration, attribute.into())?;
                 usize::from(id.0)
             }
             (None, Some(DeclaredType::Value(declared))) => add_attribute(schema, name, declared)?,
@@ -164,7 +176,7 @@ impl Operations {
         if let Some((_, attribute)) = schema.attribute(name) {
             refuse!(
                 "cannot change the type of `{name}` from {} to a vector",
-                attribute.value_type()
+                DeclaredType::from(attribute)
             );
         }
         if schema.vectors.len() == MAX_VECTORS {
@@ -256,6 +268,9 @@ fn text_options(attribute: &Attribute, setting: &str) -> Result<TextOptions, Err
 
 fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(), Error> {
     match declaration.declared_type {
+        Some(DeclaredType::UntypedArray) if matches!(current, DeclaredType::Value(it) if it.array) => {
+            Ok(())
+        }
         Some(declared) if declared != current => {
             refuse!("cannot change the type of `{}` from {current} to {declared}", declaration.name)
         }
@@ -279,6 +294,22 @@ fn add_attribute(
     }
     Arc::make_mut(schema).attributes.push(Attribute::new(name, value_type));
     Ok(index)
+}
+
+fn add_untyped_array(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
+    let index = add_attribute(schema, name, STRINGS)?;
+    Arc::make_mut(schema).attributes[index].untyped = true;
+    Ok(())
+}
+
+/// Gives an untyped array the type that is now `known`, provided that it is an array's.
+fn settle_type(schema: &mut Arc<Schema>, name: &str, known: impl FnOnce() -> Option<ValueType>) {
+    if let Some((id, Attribute { untyped: true, .. })) = schema.attribute(name)
+        && let Some(ValueType { element, array: true }) = known()
+    {
+        let attribute = &mut Arc::make_mut(schema).attributes[usize::from(id.0)];
+        (attribute.element, attribute.untyped) = (element, false);
+    }
 }
 
 fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::binder::{Binder, Purpose};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
-use super::{Declaration, Expression, Literal, Table, VECTOR};
+use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
 use crate::{
     Affected, AttributeId, Batch, Document, Error, Metric, Name, Patch, ScalarType, Schema,
     Selection, Value, Vector, VectorAttribute, VectorId, Vectors, WriteOutcome, refuse,
@@ -282,7 +282,7 @@ fn for_each_vector(
 }
 
 /// Gives `visit` each cell with its row, in ascending order of attribute. A column that is not in
-/// the schema is a vector, or has only nulls and empty arrays, which cannot be stored untyped.
+/// the schema is a vector, or has only nulls.
 fn for_each_cell(
     table: &Table,
     schema: &Schema,
@@ -301,7 +301,8 @@ fn for_each_cell(
         for (row, literal) in &column.cells {
             let value = literal.to_value(value_type);
             if value.is_none() && !matches!(literal, Literal::Null) {
-                refuse!("attribute `{name}` has type {value_type}, but row {row} has {literal}");
+                let shown = DeclaredType::from(attribute);
+                refuse!("attribute `{name}` has type {shown}, but row {row} has {literal}");
             }
             visit(*row, id, value);
         }

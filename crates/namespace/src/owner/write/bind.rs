@@ -9,7 +9,8 @@ use std::time::Duration;
 use freshet_governor::{Pool, Reservation, UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Host, Lane, Share};
 use freshet_model::request::WriteRequest;
-use freshet_model::{Batch, Error, Name, Schema};
+use freshet_model::{Batch, Error, Name, Schema, refuse};
+use freshet_storage::features::FORMAT_5;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
@@ -39,7 +40,26 @@ pub(super) async fn bind(
     schema: &Option<Arc<Schema>>,
     held_bytes: u64,
 ) -> Outcome {
-    bind_within(&context.host, name, request, schema, reserve(context, held_bytes)).await
+    let bound = bind_within(&context.host, name, request, schema, reserve(context, held_bytes));
+    check_format(bound.await?, schema.as_deref(), has_format_5(context))
+}
+
+fn has_format_5(context: &Context) -> bool {
+    context.cluster.view().roster.is_on(FORMAT_5)
+}
+
+/// Refuses to add an untyped array while an older build could take its stand-in type for the real one.
+fn check_format(bound: Option<Bound>, old: Option<&Schema>, has_format_5: bool) -> Outcome {
+    let attributes = bound.iter().flat_map(|bound| &bound.batch.schema.attributes);
+    let mut added = attributes.skip(old.map_or(0, |old| old.attributes.len()));
+    if !has_format_5 && let Some(attribute) = added.find(|it| it.untyped) {
+        refuse!(
+            "attribute `{}` has only empty arrays, so declare its type in `schema`: \
+             this cluster has yet to enable `format-5`",
+            attribute.name
+        );
+    }
+    Ok(bound)
 }
 
 /// The memory counts against the key of the current task, whose request has `held_bytes` already.
@@ -81,7 +101,14 @@ impl FirstBinding {
     pub fn new(context: &Context, call: &Call, request: Arc<WriteRequest>) -> Self {
         let (host, name) = (context.host.clone(), call.name.clone());
         let memory = reserve(context, call.held_bytes);
-        let bound = async move { bind_within(&host, &name, &request, &None, memory).await };
+        let has_format_5 = has_format_5(context);
+        let bound = async move {
+            check_format(
+                bind_within(&host, &name, &request, &None, memory).await?,
+                None,
+                has_format_5,
+            )
+        };
         Self(bound.boxed().shared())
     }
 
@@ -92,5 +119,29 @@ impl FirstBinding {
 
     pub(super) async fn into_batch(self) -> Outcome {
         self.0.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_model::request::{Literal, Operations, Table};
+
+    use super::*;
+
+    #[test]
+    fn an_untyped_array_is_added_only_once_no_older_build_can_read_it() {
+        let mut table = Table::default();
+        table.push_id(Literal::Unsigned(1)).unwrap();
+        let column = table.column("tags").unwrap();
+        table.set(column, 0, Literal::List([].into())).unwrap();
+        let write = WriteRequest::new(Operations { upserts: Some(table), ..Operations::default() });
+        let batch = Arc::new(write.unwrap().bind(&Name::new("a").unwrap(), None).unwrap().unwrap());
+        let passes = |old, has_format_5| {
+            check_format(Some(Bound { batch: batch.clone(), _memory: None }), old, has_format_5)
+                .is_ok()
+        };
+        assert!(!passes(None, false) && passes(None, true));
+        // A node may learn of the feature later than the namespace's last owner did.
+        assert!(passes(Some(&batch.schema), false));
     }
 }
