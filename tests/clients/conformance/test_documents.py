@@ -66,6 +66,7 @@ def test_types_are_inferred_from_the_first_value(namespace):
         "id": "uint",
         "n": "int",
         "f": "float",
+        "list": "[]unknown",
     }
     namespace.try_query(top_k=1, filters=["late", "Eq", None]).refused(saying="attribute not found")
     namespace.write(upsert_rows=[{"id": 3, "f": 7, "late": "x", "list": ["a"]}])

@@ -20,9 +20,11 @@ fn types_are_inferred_from_the_whole_request() {
     let types: Vec<_> = types.map(|(name, entry)| format!("{name} {}", entry["type"])).collect();
     assert_eq!(
         types.join(", ").replace('"', ""),
-        "b []bool, e float, f float, id string, l []float, n int, s string"
+        "b []bool, e float, empty []unknown, f float, id string, l []float, n int, s string"
     );
-    assert!(namespace.rows().starts_with(r#"[{"id":"a","n":1,"f":1.0,"e":1.0,"l":[]},"#));
+    assert!(
+        namespace.rows().starts_with(r#"[{"id":"a","n":1,"f":1.0,"e":1.0,"l":[],"empty":[]},"#)
+    );
 }
 
 #[test]
