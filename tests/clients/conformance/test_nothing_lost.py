@@ -52,3 +52,16 @@ def test_an_option_for_text_makes_strings_of_an_untyped_array(plain):
     plain.write(upsert_rows=[{"id": 1, "tags": []}])
     plain.write(schema={"tags": {"full_text_search": True}})
     plain.try_write(upsert_rows=[{"id": 2, "tags": [1]}]).refused(400, saying="[]string")
+
+
+def test_an_integer_that_a_float_would_round_is_refused(plain):
+    plain.try_write(upsert_rows=[{"id": 1, "n": 2**53 + 1}, {"id": 2, "n": 0.5}]).refused(400, saying="would round")
+    # The last is 2^60 as JavaScript writes it.
+    kept = [0.5, 2**53, -(2**53), 2**60, -(2**63), 2**100, 10**22, 1152921504606847000]
+    plain.write(upsert_rows=[{"id": id, "n": n, "all": [n]} for id, n in enumerate(kept)])
+    for n in [2**53 + 1, -(2**53) - 1, 2**64 - 1, 2**100 + 1]:
+        for row in [{"n": n}, {"all": [1, n]}, {"new": [n, 0.5]}]:
+            plain.try_write(patch_rows=[{"id": 1, **row}]).refused(400, saying="would round")
+        for test in [["Eq", n], ["In", [n]], ["Gte", n]]:
+            plain.try_write(delete_by_filter=["n", *test]).refused(400, saying="would round")
+    assert [row["n"] for row in plain.rows()] == [float(n) for n in kept]

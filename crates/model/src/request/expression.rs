@@ -132,20 +132,21 @@ impl<'a> Comparison<'a> {
     }
 
     fn with_literal_as(&self, literal: &Literal, element: ScalarType) -> Result<Filter, Error> {
+        let mismatch = || self.mismatch(format!("{literal}{}", literal.hint(element)));
         let one = || literal.to_scalar(element).map(|scalar| vec![scalar]);
         let operand: Option<Vec<Scalar>> = match self.expects() {
             Expects::ScalarOrNull | Expects::ArrayOrNull if matches!(literal, Literal::Null) => {
                 Some(Vec::new())
             }
             Expects::ArrayOrNull => {
-                let elements = literal.to_elements(element).ok_or_else(|| self.mismatch(literal));
+                let elements = literal.to_elements(element).ok_or_else(mismatch);
                 return elements.map(|elements| self.with_whole_array(elements));
             }
             Expects::Scalar | Expects::ScalarOrNull => one(),
             Expects::List => literal.to_elements(element),
             Expects::ListOrScalar => literal.to_elements(element).or_else(one),
         };
-        let operand = operand.ok_or_else(|| self.mismatch(literal))?;
+        let operand = operand.ok_or_else(mismatch)?;
         Ok(self.operator.filter(self.field, operand))
     }
 

@@ -35,8 +35,8 @@ pub enum Literal {
     Unsigned(u64),
     /// A negative integer.
     Negative(i64),
-    /// An integer that needs more than 64 bits.
-    Huge(f64),
+    /// The digits of an integer that needs more than 64 bits.
+    Huge(Box<str>),
     /// A number with a fraction or an exponent.
     Float(f64),
     /// A string.
@@ -61,9 +61,10 @@ impl Literal {
             Err(_) => {}
         }
         // No type takes a NaN, so text that is no number is refused with the rest.
-        let number =
-            text.parse().ok().filter(|_| text.len() <= MAX_NUMBER_CHARS).unwrap_or(f64::NAN);
-        if text.contains(['.', 'e', 'E']) { Self::Float(number) } else { Self::Huge(number) }
+        match (text.len() <= MAX_NUMBER_CHARS).then(|| text.parse().ok()).flatten() {
+            Some(_) if !text.contains(['.', 'e', 'E']) => Self::Huge(text.into()),
+            number => Self::Float(number.unwrap_or(f64::NAN)),
+        }
     }
 
     /// The number of elements, if this is an array.
@@ -118,11 +119,7 @@ impl Literal {
             (ScalarType::Uint, Self::Unsigned(number)) => Scalar::Uint(*number),
             (ScalarType::Int, Self::Unsigned(number)) => Scalar::Int((*number).try_into().ok()?),
             (ScalarType::Int, Self::Negative(number)) => Scalar::Int(*number),
-            (ScalarType::Float, Self::Unsigned(number)) => Scalar::Float(Float(*number as f64)),
-            (ScalarType::Float, Self::Negative(number)) => Scalar::Float(Float(*number as f64)),
-            (ScalarType::Float, Self::Float(number) | Self::Huge(number)) if number.is_finite() => {
-                Scalar::Float(Float(*number))
-            }
+            (ScalarType::Float, _) => Scalar::Float(Float(self.to_float()?)),
             (ScalarType::String, Self::String(text)) => Scalar::String(text.clone()),
             (ScalarType::Uuid, Self::String(text)) => Scalar::Uuid(parse_uuid(text)?),
             (ScalarType::Datetime, Self::String(text)) => Scalar::Datetime(parse_datetime(text)?),
@@ -131,11 +128,43 @@ impl Literal {
         })
     }
 
+    /// This as a float, unless it is no number, or is an integer that would become another.
+    fn to_float(&self) -> Option<f64> {
+        const EXACT: u64 = 1 << f64::MANTISSA_DIGITS;
+        match *self {
+            Self::Float(number) => number.is_finite().then_some(number),
+            Self::Unsigned(number) if number <= EXACT => Some(number as f64),
+            Self::Negative(number) if number.unsigned_abs() <= EXACT => Some(number as f64),
+            Self::Unsigned(_) | Self::Negative(_) => float_of_integer(&self.to_string()),
+            Self::Huge(ref digits) => float_of_integer(digits),
+            _ => None,
+        }
+    }
+
+    /// What to add to the refusal of this as `element`s, where the two types do not explain it.
+    pub(super) fn hint(&self, element: ScalarType) -> &'static str {
+        let is_rounded = |it: &Self| {
+            matches!(it, Self::Unsigned(_) | Self::Negative(_) | Self::Huge(_))
+                && it.to_float().is_none()
+        };
+        let has_rounded = match self {
+            Self::Numbers(text) => text.split(',').any(|it| is_rounded(&Self::number(it.trim()))),
+            other => is_rounded(other),
+        };
+        match element {
+            ScalarType::Float if has_rounded => {
+                ": a float would round this integer, so write it with `.0`, or use another type"
+            }
+            _ => "",
+        }
+    }
+
     /// About the size that this has once it is typed.
     pub(super) fn logical_bytes(&self) -> u64 {
         match self {
             Self::Null | Self::Bool(_) => 1,
-            Self::Unsigned(_) | Self::Negative(_) | Self::Huge(_) | Self::Float(_) => 8,
+            Self::Unsigned(_) | Self::Negative(_) | Self::Float(_) => 8,
+            Self::Huge(digits) => digits.len() as u64,
             Self::String(text) => 4 + text.len() as u64,
             Self::Numbers(text) => 4 * super::vector::count_numbers(text) as u64,
             Self::List(elements) => elements.iter().map(Self::logical_bytes).sum(),
@@ -153,7 +182,8 @@ impl fmt::Display for Literal {
             Self::Bool(value) => write!(formatter, "{value}"),
             Self::Unsigned(number) => write!(formatter, "{number}"),
             Self::Negative(number) => write!(formatter, "{number}"),
-            Self::Huge(number) | Self::Float(number) => write!(formatter, "{number:?}"),
+            Self::Huge(digits) => formatter.write_str(excerpt(digits)),
+            Self::Float(number) => write!(formatter, "{number:?}"),
             Self::String(text) => write!(formatter, "'{}'", excerpt(text)),
             Self::Numbers(text) => write!(formatter, "[{}]", excerpt(text)),
             Self::List(elements) => {
@@ -165,6 +195,14 @@ impl fmt::Display for Literal {
             Self::Vector(_) => formatter.write_str("a vector"),
         }
     }
+}
+
+/// The float that `digits` spell exactly, or in its shortest form. JavaScript writes whole floats so:
+/// 2^60 as `1152921504606847000`.
+fn float_of_integer(digits: &str) -> Option<f64> {
+    spend(CONVERSION_NANOS * digits.len() as u64);
+    let float = digits.parse().ok().filter(|float: &f64| float.is_finite())?;
+    (float.to_string() == digits || format!("{float:.0}") == digits).then_some(float)
 }
 
 fn parse_bytes(text: &str) -> Option<Arc<[u8]>> {

@@ -301,8 +301,9 @@ fn for_each_cell(
         for (row, literal) in &column.cells {
             let value = literal.to_value(value_type);
             if value.is_none() && !matches!(literal, Literal::Null) {
-                let shown = DeclaredType::from(attribute);
-                refuse!("attribute `{name}` has type {shown}, but row {row} has {literal}");
+                let (shown, hint) =
+                    (DeclaredType::from(attribute), literal.hint(attribute.element));
+                refuse!("attribute `{name}` has type {shown}, but row {row} has {literal}{hint}");
             }
             visit(*row, id, value);
         }
