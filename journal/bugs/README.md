@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 318: 18 open, 19 partly fixed, 280 fixed, 1 refuted.
+There are 319: 18 open, 19 partly fixed, 281 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -57,6 +57,7 @@ There are 318: 18 open, 19 partly fixed, 280 fixed, 1 refuted.
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
+| [fuzzy_in_a_delete](fuzzy_in_a_delete.md) | fixed | lost data | A delete of all but a short fuzzy text deleted everything |
 | [glob_and_accents](glob_and_accents.md) | fixed | lost data | In a glob, `?` and classes matched bytes, so a delete removed rows with accents that it should have kept |
 | [head_of_another_cluster](head_of_another_cluster.md) | fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
 | [import_believes_forged_metadata](import_believes_forged_metadata.md) | fixed | lost data | An import took a gateway's JSON for a namespace's metadata, and then cut times without a word |

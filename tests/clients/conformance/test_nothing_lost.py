@@ -65,3 +65,19 @@ def test_an_integer_that_a_float_would_round_is_refused(plain):
         for test in [["Eq", n], ["In", [n]], ["Gte", n]]:
             plain.try_write(delete_by_filter=["n", *test]).refused(400, saying="would round")
     assert [row["n"] for row in plain.rows()] == [float(n) for n in kept]
+
+
+def test_a_fuzzy_text_that_is_too_short_selects_no_other_rows(plain):
+    rows = [{"id": 1, "client": "Acme"}, {"id": 2, "client": "Globex"}]
+    plain.write(schema={"client": {"fuzzy": True}}, upsert_rows=rows)
+    short = ["client", "Fuzzy", "Acme", {"max_edit_distance": [{"min_query_chars": 6, "distance": 1}]}]
+    for test in [short, ["Not", short]]:
+        for write in [
+            {"delete_by_filter": test},
+            {"patch_by_filter": {"filters": test, "patch": {"client": None}}},
+            {"deletes": [1], "delete_condition": test},
+        ]:
+            plain.try_write(**write).refused(400, saying="min_query_chars")
+    plain.try_query(top_k=9, filters=["Not", ["Or", [short]]]).refused(400, saying="min_query_chars")
+    assert plain.ids(filters=["Or", [["Not", ["id", "Eq", 1]], short]]) == [2]
+    assert plain.rows() == rows

@@ -20,11 +20,18 @@ pub(super) struct Binder<'a> {
     /// While a highlight's ranking is bound, the attribute that `$fragment` stands for.
     pub fragment: Cell<Option<AttributeId>>,
     patterns: Cell<usize>,
+    is_negated: Cell<bool>,
 }
 
 impl<'a> Binder<'a> {
     pub fn new(schema: &'a Schema, purpose: Purpose) -> Self {
-        Self { schema, purpose, fragment: Cell::new(None), patterns: Cell::new(0) }
+        Self {
+            schema,
+            purpose,
+            fragment: Cell::new(None),
+            patterns: Cell::new(0),
+            is_negated: Cell::new(false),
+        }
     }
 
     /// The name of the attribute that `name` stands for, which is usually itself.
@@ -34,6 +41,20 @@ impl<'a> Binder<'a> {
     {
         let fragment = self.fragment.get().filter(|_| name == "$fragment");
         fragment.map_or(name, |id| &self.schema.attributes[usize::from(id.0)].name)
+    }
+
+    /// Binds the inside of a `Not`.
+    pub fn negated<T>(&self, bind: impl FnOnce() -> T) -> T {
+        self.is_negated.update(|it| !it);
+        let bound = bind();
+        self.is_negated.update(|it| !it);
+        bound
+    }
+
+    /// Whether a test that cannot be made may just match nothing. In a write that would change other
+    /// rows than were meant, and under `Not` it would return the very rows that were to be left out.
+    pub fn may_match_nothing(&self) -> bool {
+        self.purpose == Purpose::Query && !self.is_negated.get()
     }
 
     /// Counts a pattern that is about to be compiled, which costs far more than its length suggests.

@@ -47,7 +47,7 @@ impl Expression {
         Ok(match self {
             Self::And(parts) => Filter::And(all(parts)?),
             Self::Or(parts) => Filter::Or(all(parts)?),
-            Self::Not(part) => Filter::Not(Box::new(part.bind(binder)?)),
+            Self::Not(part) => Filter::Not(Box::new(binder.negated(|| part.bind(binder))?)),
             Self::Compare(
                 name,
                 operator @ (Operator::Eq | Operator::NotEq),

@@ -49,7 +49,13 @@ impl PatternRequest {
             PatternKind::Glob => Pattern::glob(&self.text, false).map(ValueTest::Pattern),
             PatternKind::CaselessGlob => Pattern::glob(&self.text, true).map(ValueTest::Pattern),
             PatternKind::Regex => Pattern::regex(&self.text).map(ValueTest::Pattern),
-            PatternKind::Fuzzy { max_edits: None, .. } => return Ok(Filter::Or(Vec::new())),
+            PatternKind::Fuzzy { max_edits: None, .. } if binder.may_match_nothing() => {
+                return Ok(Filter::Or(Vec::new()));
+            }
+            PatternKind::Fuzzy { max_edits: None, .. } => {
+                let problem = "in a write or under `Not`, the text of `Fuzzy` must reach some `min_query_chars`";
+                return Err(in_key(name, problem));
+            }
             PatternKind::Fuzzy { max_edits: Some(edits), case_sensitive } => {
                 Ok(ValueTest::Fuzzy(Fuzzy::new(&self.text, edits, case_sensitive)))
             }
