@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 319: 18 open, 19 partly fixed, 281 fixed, 1 refuted.
+There are 320: 18 open, 19 partly fixed, 282 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -99,6 +99,7 @@ There are 319: 18 open, 19 partly fixed, 281 fixed, 1 refuted.
 | [fused_name_twice](fused_name_twice.md) | fixed | wrong answer | A fused row could have one name twice, for an attribute and for a computed value |
 | [fusion_rounding](fusion_rounding.md) | fixed | wrong answer | A fusion's sums were rounded to 32 bits, so with a large constant its rows came in the order of their ids |
 | [fuzzy_final_sigma](fuzzy_final_sigma.md) | fixed | wrong answer | A `Fuzzy` that ignored case took a final sigma for an edit |
+| [groups_are_cut](groups_are_cut.md) | fixed | wrong answer | A reply left out groups with no sign |
 | [hang_up_unseen](hang_up_unseen.md) | fixed | wrong answer | A hang-up went unseen if any byte followed the write, and a deleted row came back |
 | [highlight_marks_too_much](highlight_marks_too_much.md) | fixed | wrong answer | A highlight marked words in places where its phrase did not match |
 | [huge_distances](huge_distances.md) | fixed | wrong answer | A distance beyond the range of a 32-bit float was shown as another number |

@@ -291,8 +291,11 @@ impl Buffer {
                 self.text(r#""rows":"#).array(rows, |out, row| out.row(row, schema, options));
             }
             Answer::Aggregates(aggregates) => self.text(r#""aggregations":"#).labelled(aggregates),
-            Answer::Groups(groups) => {
+            Answer::Groups { groups, more } => {
                 self.text(r#""aggregation_groups":"#).array(groups, |out, it| out.labelled(it));
+                if *more {
+                    self.text(r#","groups_remaining":true"#);
+                }
             }
         }
     }

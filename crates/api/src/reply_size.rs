@@ -15,7 +15,7 @@ pub fn is_brief_reply(outcome: &QueryOutcome, limit_bytes: usize) -> bool {
     outcome.answers.iter().all(|answer| match answer {
         Answer::Rows(rows) => rows.iter().all(|row| fits(row_bytes(row, &outcome.schema))),
         Answer::Aggregates(aggregates) => fits(labelled_bytes(aggregates)),
-        Answer::Groups(groups) => groups.iter().all(|group| fits(labelled_bytes(group))),
+        Answer::Groups { groups, .. } => groups.iter().all(|group| fits(labelled_bytes(group))),
     })
 }
 

@@ -81,8 +81,13 @@ pub enum Answer {
     Rows(Vec<Row>),
     /// Labelled numbers, in the query's order.
     Aggregates(Vec<(String, Aggregated)>),
-    /// For each group in ascending order, its labelled keys and then its numbers.
-    Groups(Vec<Vec<(String, Aggregated)>>),
+    /// Aggregates by group.
+    Groups {
+        /// For each in ascending order, its labelled keys and then its numbers.
+        groups: Vec<Vec<(String, Aggregated)>>,
+        /// Whether the limit has left any out.
+        more: bool,
+    },
 }
 
 impl Answer {

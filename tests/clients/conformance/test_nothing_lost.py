@@ -81,3 +81,13 @@ def test_a_fuzzy_text_that_is_too_short_selects_no_other_rows(plain):
     plain.try_query(top_k=9, filters=["Not", ["Or", [short]]]).refused(400, saying="min_query_chars")
     assert plain.ids(filters=["Or", [["Not", ["id", "Eq", 1]], short]]) == [2]
     assert plain.rows() == rows
+
+
+def test_a_reply_says_when_groups_are_left_out(namespace):
+    namespace.write(upsert_columns={"id": list(range(10_001)), "matter": list(range(10_001, 0, -1))})
+    query = {"aggregate_by": {"n": ["Count"]}, "group_by": ["matter"]}
+    changes = [{}, {"top_k": 5}, {"filters": ["matter", "Gt", 1]}, {"filters": ["matter", "Gt", 10_000], "top_k": 1}]
+    queries = [query | change for change in changes]
+    for results in [namespace.query(**it) for it in queries], namespace.query(queries=queries)["results"]:
+        shown = [(len(it["aggregation_groups"]), it.get("groups_remaining")) for it in results]
+        assert shown == [(10_000, True), (5, True), (10_000, None), (1, None)]

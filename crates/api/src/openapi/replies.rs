@@ -62,6 +62,7 @@ fn found() -> Value {
         ("rows", array(with(row, "additionalProperties", field)), "Nulls are left out."),
         ("aggregations", map(named("Value")), "In place of `rows`, with `aggregate_by`."),
         ("aggregation_groups", array(map(named("Value"))), "With `group_by`, in order of key."),
+        ("groups_remaining", boolean(), "True if the limit has left some groups out."),
     ];
     let billing = record([
         ("billable_logical_bytes_queried", unsigned(), "The size of the namespace."),

@@ -136,6 +136,8 @@ struct Table<'a> {
     grouping: &'a Grouping,
     schema: &'a Schema,
     groups: BTreeMap<Vec<Option<Key<'a>>>, Vec<Total>>,
+    /// Whether there are others.
+    more: bool,
     /// For the row in hand, the values of each key. There is one, except for an array.
     choices: Vec<Vec<Option<Key<'a>>>>,
     key: Vec<Option<Key<'a>>>,
@@ -144,7 +146,7 @@ struct Table<'a> {
 impl<'a> Table<'a> {
     fn new(grouping: &'a Grouping, schema: &'a Schema) -> Self {
         let choices = vec![Vec::new(); grouping.keys.len()];
-        Self { grouping, schema, groups: BTreeMap::new(), choices, key: Vec::new() }
+        Self { grouping, schema, groups: BTreeMap::new(), more: false, choices, key: Vec::new() }
     }
 
     fn add_segment(&mut self, cells: &'a [Cells], matches: &[u64]) {
@@ -203,6 +205,7 @@ impl<'a> Table<'a> {
             }
             // A group that makes way can never return, since the greatest key only falls.
             if self.groups.len() == self.grouping.limit {
+                self.more = true;
                 match self.groups.last_entry() {
                     Some(last) if *last.key() > self.key => {
                         last.remove().into_iter().for_each(Total::discard)
@@ -235,6 +238,6 @@ impl<'a> Table<'a> {
             }
             groups.push(group);
         }
-        Ok(Answer::Groups(groups))
+        Ok(Answer::Groups { groups, more: self.more })
     }
 }
