@@ -16,8 +16,9 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
         (Output::Aggregates(aggregates), Answer::Aggregates(numbers)) => {
             check_numbers(&matches, aggregates, numbers, query);
         }
-        (Output::Groups(grouping), Answer::Groups(groups)) => {
+        (Output::Groups(grouping), Answer::Groups { groups, more }) => {
             let expected = group(&matches, grouping);
+            assert_eq!(*more, expected.len() > grouping.limit, "{query:?}");
             assert_eq!(groups.len(), expected.len().min(grouping.limit), "{query:?}");
             for (group, (key, members)) in groups.iter().zip(expected) {
                 let (keys, numbers) = group.split_at(key.len());
