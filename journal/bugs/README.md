@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 320: 18 open, 19 partly fixed, 282 fixed, 1 refuted.
+There are 321: 18 open, 19 partly fixed, 283 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -48,6 +48,7 @@ There are 320: 18 open, 19 partly fixed, 282 fixed, 1 refuted.
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
+| [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
 | [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
 | [damaged_put](damaged_put.md) | fixed | lost data | A PUT that was damaged on its way was saved and acknowledged |

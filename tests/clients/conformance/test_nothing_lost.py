@@ -91,3 +91,15 @@ def test_a_reply_says_when_groups_are_left_out(namespace):
     for results in [namespace.query(**it) for it in queries], namespace.query(queries=queries)["results"]:
         shown = [(len(it["aggregation_groups"]), it.get("groups_remaining")) for it in results]
         assert shown == [(10_000, True), (5, True), (10_000, None), (1, None)]
+
+
+def test_a_condition_of_the_wrong_kind_is_refused(plain):
+    plain.write(upsert_rows=[{"id": 1, "v": 1}])
+    lists = {"upsert": {"upsert_rows": [{"id": 1}]}, "patch": {"patch_rows": [{"id": 1, "v": 0}]}, "delete": {"deletes": [1]}}
+    never = ["v", "Eq", 9]
+    for kind, rows in lists.items():
+        for other in lists.keys() - {kind}:
+            plain.try_write(**rows, **{f"{other}_condition": never}).refused(400, saying=f"{other}_condition")
+        assert plain.write(**rows, **{f"{each}_condition": never for each in lists})["rows_affected"] == 0
+    assert plain.rows() == [{"id": 1, "v": 1}]
+    assert plain.write(upsert_rows=[], upsert_condition=never, deletes=[1])["rows_affected"] == 1

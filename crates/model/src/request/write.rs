@@ -154,19 +154,28 @@ impl Operations {
     }
 
     /// A condition governs only its own list of rows. Beside a by-filter operation of its kind, or with
-    /// no such list, it would seem to protect rows that the filter then changes.
+    /// no such list, it would seem to protect rows that the rest of the write then changes.
     fn check_conditions(&self) -> Result<(), Error> {
         let (deletes, patches) = (self.delete_by_filter.is_some(), self.patch_by_filter.is_some());
-        for (name, condition, list, has_own_filter) in [
+        let kinds = [
             ("upsert_condition", &self.upsert_condition, &self.upserts, false),
             ("patch_condition", &self.patch_condition, &self.patches, patches),
             ("delete_condition", &self.delete_condition, &self.deletes, deletes),
-        ] {
+        ];
+        let has_unguarded_rows =
+            kinds.iter().any(|(_, condition, list, _)| condition.is_none() && has_rows(list));
+        for (name, condition, list, has_own_filter) in kinds {
             let is_idle = !has_rows(list);
             if condition.is_some() && (has_own_filter || is_idle && (deletes || patches)) {
                 refuse!(
                     "`{name}` applies only to rows that are listed by id, not to this by-filter \
                      operation: join it to the filter with `And`, or send two writes"
+                );
+            }
+            if condition.is_some() && list.is_none() && has_unguarded_rows {
+                refuse!(
+                    "`{name}` does not apply to any of this write's rows, which would be changed \
+                     unconditionally: use the condition of their own kind"
                 );
             }
         }
