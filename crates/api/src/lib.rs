@@ -40,4 +40,4 @@ pub use reply::{
 pub use reply_size::is_brief_reply;
 pub use schema::summarise as summarise_schema;
 pub use status::{retry_after, status};
-pub use write::{Write, parse_schema_update, parse_write};
+pub use write::{Write, check_deletion, parse_schema_update, parse_write};

@@ -123,6 +123,19 @@ pub fn parse_schema_update(body: &[u8]) -> Result<WriteRequest, Error> {
     })
 }
 
+/// Refuses a deletion of a namespace whose body says anything. Its client means to delete only some rows.
+pub fn check_deletion(body: &[u8]) -> Result<(), Error> {
+    if matches!(body.trim_ascii(), b"" | b"null")
+        || parse_body::<Members<IgnoredAny, 0>>(body).is_ok()
+    {
+        return Ok(());
+    }
+    refuse!(
+        "a DELETE removes the whole namespace, and takes no body: to delete rows, POST `deletes` or \
+         `delete_by_filter`"
+    )
+}
+
 /// The namespace that `field` names. The write may have no other fields than the `allowed` ones.
 fn parse_source(
     body: &[u8],

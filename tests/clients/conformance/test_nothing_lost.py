@@ -103,3 +103,12 @@ def test_a_condition_of_the_wrong_kind_is_refused(plain):
         assert plain.write(**rows, **{f"{each}_condition": never for each in lists})["rows_affected"] == 0
     assert plain.rows() == [{"id": 1, "v": 1}]
     assert plain.write(upsert_rows=[], upsert_condition=never, deletes=[1])["rows_affected"] == 1
+
+
+def test_a_deletion_that_names_rows_does_not_take_the_namespace(plain):
+    plain.write(upsert_rows=[{"id": 1}, {"id": 2}])
+    for body in [{"deletes": [1]}, {"filters": ["id", "Eq", 1]}, [1], b"id=1"]:
+        send("DELETE", plain.v2, body).refused(400, saying="whole namespace")
+    assert plain.ids() == [1, 2]
+    send("DELETE", plain.v2, {}).ok()
+    assert not plain.exists()

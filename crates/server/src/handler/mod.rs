@@ -273,6 +273,9 @@ impl Owner {
         let (namespaces, call) = (&self.namespaces, &work.call);
         let body = match work.request.operation {
             Operation::Delete => {
+                if !work.request.body.is_empty() {
+                    self.parse(work, api::check_deletion).await?;
+                }
                 self.check_writable(work)?;
                 namespaces.delete(call, self.identity(work).await).await?;
                 api::render_delete()
