@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 322: 18 open, 19 partly fixed, 284 fixed, 1 refuted.
+There are 323: 18 open, 19 partly fixed, 285 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -157,6 +157,7 @@ There are 322: 18 open, 19 partly fixed, 284 fixed, 1 refuted.
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |
+| [nested_prefixes](nested_prefixes.md) | fixed | security | One tenant's prefix silently covered another's |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
 | [abandoned_reads_stay](abandoned_reads_stay.md) | fixed | crash or hang | What an indexer's abandoned job had read stayed in memory beside the next job's |

@@ -1,11 +1,11 @@
 //! `freshet key`: makes an API key. The key is shown once; only its hash is stored.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freshet_server::{Access, Grant, Quotas, Scope};
 
@@ -32,6 +32,12 @@ pub struct Arguments {
     // on for the operator's own programs. See journal/access.md.
     #[arg(long, conflicts_with = "prefix")]
     all_namespaces: bool,
+    /// Allows a prefix that starts with that of a key of another name, or the reverse. The key with
+    /// the shorter prefix then reaches the other's namespaces.
+    // It allows one key for a firm and one for each of its teams. It is off because `acme-` would
+    // silently reach `acme-labs-`. Turn it on when that is meant. See journal/bugs/nested_prefixes.md.
+    #[arg(long)]
+    allow_overlap: bool,
     /// The most connections to each node [default: half of the node's; for an admin key, all].
     #[arg(long, value_name = "N")]
     max_connections: Option<NonZeroU32>,
@@ -69,7 +75,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         max_namespaces: arguments.max_namespaces,
         max_namespace_bytes: arguments.max_namespace_bytes.map(above_zero).transpose()?,
     };
-    let Arguments { name, keys_file, access, prefix, all_namespaces, .. } = arguments;
+    let Arguments { name, keys_file, access, prefix, all_namespaces, allow_overlap, .. } =
+        arguments;
     let scope = match (all_namespaces, prefix.is_empty()) {
         (true, _) => Scope::AllNamespaces,
         (false, false) => Scope::Prefixes(prefix),
@@ -77,13 +84,26 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let grant = Grant::new(&name, access, scope)?.limited_to(quotas);
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
-    let mut options = std::fs::OpenOptions::new();
-    // One write, so that a node never finds half an entry.
-    let entry = format!("\n{}", grant.entry_for(&key));
-    (options.append(true).create(true).mode(0o600).open(&keys_file))
-        .and_then(|mut file| file.write_all(entry.as_bytes()))
-        .with_context(|| format!("cannot write to {}", keys_file.display()))?;
+    add_entry(&keys_file, &grant, &key, allow_overlap)
+        .with_context(|| format!("cannot add the key to {}", keys_file.display()))?;
     writeln!(std::io::stdout(), "{key}").with_context(|| {
         format!("cannot print the key, so remove the last entry of {}", keys_file.display())
     })
+}
+
+fn add_entry(keys_file: &Path, grant: &Grant, key: &str, allow_overlap: bool) -> Result<()> {
+    let mut options = std::fs::OpenOptions::new();
+    let mut file = options.read(true).append(true).create(true).mode(0o600).open(keys_file)?;
+    // A pipe or a terminal has no entries to read.
+    if !allow_overlap && file.metadata()?.is_file() {
+        // Otherwise two of these commands could each miss the other's entry.
+        file.lock()?;
+        let mut entries = Vec::new();
+        file.read_to_end(&mut entries)?;
+        if let Err(overlap) = grant.check_apart_from(&String::from_utf8_lossy(&entries)) {
+            bail!("{overlap}: choose another prefix, or pass --allow-overlap if that is meant");
+        }
+    }
+    // One write, so that a node never finds half an entry.
+    Ok(file.write_all(format!("\n{}", grant.entry_for(key)).as_bytes())?)
 }

@@ -472,3 +472,29 @@ async fn the_resend_of_a_write_that_reached_a_limit_is_not_refused() {
     let client = keyed("second");
     assert_eq!(settled(async || client.write("acme-1", &row).await).await.status, 403);
 }
+
+#[test]
+fn a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant() {
+    let folder = Folder::new();
+    let file = folder.0.path().join("keys.toml");
+    for (flags, is_made) in [
+        ("loader --all-namespaces", true),
+        ("acme --prefix acme-", true),
+        ("acme --prefix acme-eu-", true),
+        ("acme-labs --prefix labs- --prefix acme-labs-", false),
+        ("ac --prefix ac", false),
+        ("acmecorp --prefix acmecorp-", true),
+        ("its-auditor --prefix acmecorp-", true),
+        ("acme-labs --prefix acme-labs- --allow-overlap", true),
+        ("rival --prefix rival-", true),
+        ("backup --all-namespaces", true),
+    ] {
+        let before = std::fs::read(&file).unwrap_or_default();
+        let mut command = Command::new(BINARY);
+        command.arg("key").args(flags.split(' ')).args(["--access=write", "--keys-file"]);
+        let output = command.arg(&file).output().unwrap();
+        let is_advised = String::from_utf8_lossy(&output.stderr).contains("--allow-overlap");
+        let is_added = std::fs::read(&file).unwrap() != before;
+        assert_eq!([output.status.success(), is_added, !is_advised], [is_made; 3], "{flags}");
+    }
+}

@@ -4,6 +4,7 @@
 
 mod file;
 mod grant;
+mod overlap;
 pub(crate) mod quotas;
 #[cfg(test)]
 mod tests;
@@ -85,6 +86,17 @@ impl Keys {
         // Nobody can tell which of two entries was meant, so neither counts. A setting always does.
         table.retain(|word, _| !repeated.contains(word));
         table.extend(Table::clone(&self.fixed));
+        // It may be meant, and the file cannot say so. To refuse either key would lock a tenant out.
+        let grants = || table.values().map(|(_, grant)| &**grant);
+        let prefixes = overlap::Prefixes::of(grants());
+        let overlaps = Vec::from_iter(grants().filter_map(|grant| prefixes.around(grant)));
+        if let Some(example) = overlaps.iter().map(ToString::to_string).min() {
+            tracing::warn!(
+                keys = overlaps.len(),
+                example,
+                "some keys lie within another tenant's prefix"
+            );
+        }
         self.table.store(Arc::new(table));
         problems
     }
