@@ -1,5 +1,9 @@
 //! Where things are in the bucket. No namespace's prefix is a prefix of another's.
+//!
+//! A key is parsed only if it is spelled just as we write it. Any other is a stranger's, and to take it
+//! for ours would send reads and deletions to a key that does not exist.
 
+use freshet_bucket::parse_upload_note;
 use freshet_format::ObjectId;
 use freshet_model::Name;
 use serde::{Deserialize, Serialize};
@@ -64,7 +68,8 @@ impl Marker {
             Some((file, due)) => (file, Some(due.parse().ok()?)),
             None => (file, None),
         };
-        Some((Name::new(name).ok()?, Self { id: parse_file_name(file)?, due }))
+        let (name, marker) = (Name::new(name).ok()?, Self { id: parse_file_name(file)?, due });
+        (marker.key(&name) == key).then_some((name, marker))
     }
 }
 
@@ -113,7 +118,7 @@ impl Part {
 
     /// The inverse of [`Self::key`].
     pub fn parse(name: &Name, key: &str) -> Option<Self> {
-        match key.strip_prefix(&prefix(name))?.split_once('/')? {
+        let part = match key.strip_prefix(&prefix(name))?.split_once('/')? {
             ("log", place) => {
                 let (epoch, slot) = place.split_once('/')?;
                 let (epoch, slot) = (Epoch(epoch.parse().ok()?), Slot(slot.parse().ok()?));
@@ -123,7 +128,13 @@ impl Part {
             ("receipts", file) => parse_file_name(file).map(Self::Receipts),
             ("checkpoints", file) => parse_file_name(file).map(Self::Checkpoint),
             _ => None,
-        }
+        };
+        part.filter(|part| part.key(name) == key)
+    }
+
+    /// The part that `key` holds, or whose unfinished upload it notes.
+    pub fn parse_with_uploads(name: &Name, key: &str) -> Option<Self> {
+        Self::parse(name, parse_upload_note(key).map_or(key, |(object, _)| object))
     }
 }
 
@@ -156,5 +167,27 @@ mod tests {
         for marker in [None, Some(1_800_000_000_000), Some(-1)].map(|due| Marker { id, due }) {
             assert_eq!(Marker::parse(&marker.key(&name)), Some((name.clone(), marker)));
         }
+    }
+
+    #[test]
+    fn a_key_that_is_spelled_otherwise_is_not_ours() {
+        let (name, token) = (Name::new("a").unwrap(), "0".repeat(23));
+        let files = [
+            "2027-01".into(),
+            format!("01-{token}a"),
+            format!("+1-{token}a"),
+            format!("1-{token}A"),
+            format!("1-1{token}a"),
+        ];
+        for file in files {
+            for folder in ["segments", "receipts", "checkpoints"] {
+                assert_eq!(Part::parse(&name, &format!("namespaces/a/{folder}/{file}")), None);
+            }
+            assert_eq!(Marker::parse(&format!("chores/a/{file}")), None);
+        }
+        for place in ["2027/01", "0000000001/0", "+000000001/000000000000"] {
+            assert_eq!(Part::parse(&name, &format!("namespaces/a/log/{place}")), None);
+        }
+        assert_eq!(Marker::parse(&format!("chores/a/1-{token}a.due-01")), None);
     }
 }

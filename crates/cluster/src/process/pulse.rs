@@ -64,6 +64,12 @@ pub(super) fn key(token: u64) -> String {
     format!("{PULSES_PREFIX}{token:016x}")
 }
 
+/// Whether `listed` is spelled as the key of a pulse is.
+pub fn is_pulse_key(listed: &str) -> bool {
+    let token = listed.strip_prefix(PULSES_PREFIX).and_then(|it| u64::from_str_radix(it, 16).ok());
+    token.is_some_and(|token| key(token) == listed)
+}
+
 /// How far one process's pulse had come: its token and its count. Unlike the roster's secret, it tells
 /// the store on which that process ran from a copy that was made earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -216,3 +216,20 @@ async fn owners_that_publish_collect_and_die_meanwhile_raise_no_alarm() {
     tokio::join!(churn, verify(), verify(), verify());
     assert!(tool(&cluster, "verify").await.ok().stdout.starts_with("busy: sound (deleted)"));
 }
+
+#[tokio::test]
+async fn strays_that_look_like_parts_or_like_a_namespace_are_no_damage() {
+    let cluster = stilled().await;
+    for key in [
+        "still/segments/2027-01",
+        "still/log/2027/01",
+        "still/log/1/0",
+        "unused/notes.txt",
+        "README",
+    ] {
+        plant(&cluster, &format!("freshet/namespaces/{key}"), Some(vec![1; 50])).await;
+    }
+    let report = tool(&cluster, "verify").await.ok().stdout;
+    assert!(report.contains("foreign: 3 objects"), "{report}");
+    tool(&cluster, "verify unused").await.failed("NOT CHECKED");
+}

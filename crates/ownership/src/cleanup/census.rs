@@ -153,14 +153,13 @@ impl Census {
 
 fn add(listed: &mut BTreeMap<Name, Objects>, Listed { key, bytes }: &Listed) {
     let Some(name) = paths::namespace_of(key) else { return };
-    let uploaded = parse_upload_note(key).map(|(object, _)| object);
-    match Part::parse(&name, uploaded.unwrap_or(key)) {
+    match Part::parse_with_uploads(&name, key) {
         None => {}
         Some(Part::Log(_)) if *bytes == SEAL_BYTES => {}
         Some(part) => {
             let objects = listed.entry(name).or_default();
             objects.parts.push(part);
-            objects.has_upload |= uploaded.is_some();
+            objects.has_upload |= parse_upload_note(key).is_some();
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Listed};
-use freshet_cluster::{PULSES_PREFIX, retire_pulses};
+use freshet_cluster::{PULSES_PREFIX, is_pulse_key, retire_pulses};
 use freshet_model::Error;
 use freshet_namespace::Context;
 use freshet_storage::errors::unreachable;
@@ -44,7 +44,8 @@ async fn delete_unchanged(bucket: &Bucket, last: &Versions) -> Result<Versions, 
         let body = bucket.get(&key).await.map_err(unreachable)?.map(|object| object.body);
         Ok::<_, Error>((key, body.unwrap_or_default()))
     };
-    let listed = stream::iter(list_all(bucket, PULSES_PREFIX).await?);
+    let listed = list_all(bucket, PULSES_PREFIX).await?;
+    let listed = stream::iter(listed.into_iter().filter(|it| is_pulse_key(&it.key)));
     let seen: Versions = listed.map(read).buffered(CONCURRENT_READS).try_collect().await?;
     let unchanged = seen.iter().filter(|(key, body)| last.get(*key) == Some(*body));
     let dead = Vec::from_iter(unchanged.map(|(key, body)| (key.clone(), body.clone())));

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
 use crate::head::{Aspect, Head, SavedHead};
 use crate::lineage::floor::Floor;
-use crate::paths;
+use crate::paths::{self, Part};
 
 /// Only its existence counts. But its key ends in a user's name, from which a restore may guess the type
 /// of a web page, and only an envelope is then taken for an object.
@@ -103,12 +103,20 @@ pub(crate) async fn check_used(bucket: &Bucket, name: &Name) -> Result<(), Error
 }
 
 /// For a name that was found to have neither a head nor a floor: `None` if a listing shows that it has
-/// no other object either. A head is saved before all those, and is never deleted.
+/// no other object of ours either. A head is saved before all those, and is never deleted.
 pub async fn look_for_head(bucket: &Bucket, name: &Name) -> Result<Option<SavedHead>, Error> {
-    if bucket.list(&paths::prefix(name), None, 1).await.map_err(unreachable)?.is_empty() {
+    if !has_any_part(bucket, name).await? {
         return Ok(None);
     }
     read_current_head(bucket, name).await?.map(Some).ok_or_else(|| missing(&paths::head(name)))
+}
+
+/// Whether anything under the namespace's prefix is ours. Among very many strays, it assumes so.
+async fn has_any_part(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+    const MAX_STRAYS: usize = 1000;
+    let listed = bucket.list(&paths::prefix(name), None, MAX_STRAYS).await.map_err(unreachable)?;
+    let is_ours = |key| Part::parse_with_uploads(name, key).is_some();
+    Ok(listed.len() == MAX_STRAYS || listed.iter().any(|it| is_ours(&it.key)))
 }
 
 /// Only a build that names its heads writes floors, so a head without a name is older than any that

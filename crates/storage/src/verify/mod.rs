@@ -85,12 +85,15 @@ struct Round<'a> {
 }
 
 impl Verifier<'_> {
-    /// Every name that has any object, those of deleted namespaces included. Its head may be the
+    /// Every name that has any object of ours, those of deleted namespaces included. Its head may be the
     /// very thing that is lost.
     pub async fn names(&self) -> Result<Vec<Name>, Error> {
         let mut names = BTreeSet::new();
         for folder in [HEADS, FLOORS, NAMESPACES] {
-            let name = |key: &str| Name::new(key.strip_prefix(folder)?.split('/').next()?).ok();
+            let name = |key: &str| match paths::namespace_of(key) {
+                Some(name) => Part::parse_with_uploads(&name, key).and(Some(name)),
+                None => Name::new(key.strip_prefix(folder)?).ok().filter(|_| folder != NAMESPACES),
+            };
             let listed = list_all(self.bucket, folder).await?;
             names.extend(listed.iter().filter_map(|object| name(&object.key)));
         }
