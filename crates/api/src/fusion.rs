@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use freshet_model::request::limits::MAX_SUBQUERIES;
-use freshet_model::request::{OutputRequest, Subquery, unsupported};
+use freshet_model::request::{OutputRequest, Subquery};
 use freshet_model::{Answer, Error, Measure, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::json::{Elements, Object, as_text, is_object, parse_part};
+use crate::json::{Elements, Object, as_text, parse_part};
 
 const DEFAULT_RANK_CONSTANT: u64 = 60;
 /// Up to here, the terms of neighbouring ranks differ by far more than [`ROUNDING`].
@@ -45,9 +45,6 @@ impl Fusion {
         offset: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Self, Error> {
-        if is_object(raw) {
-            return Err(unsupported("`rerank_by` with a model"));
-        }
         let Elements::<&RawValue, 2>(parts) = parse_part("rerank_by", raw)?;
         if parts.first().and_then(|method| as_text(method)).as_deref() != Some("RRF") {
             return Err(Error::WrongShape(

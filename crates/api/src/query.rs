@@ -45,6 +45,7 @@ pub struct ReplyOptions {
 #[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 struct QueryBody<'a> {
     rank_by: Option<&'a RawValue>,
+    order_by: Option<&'a RawValue>,
     top_k: Option<u64>,
     limit: Option<&'a RawValue>,
     offset: Option<u64>,
@@ -132,6 +133,9 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     {
         refuse!("`max_staleness_seconds` is only for the `eventual` level of `consistency`");
     }
+    if query.rerank_by.is_some_and(is_object) {
+        return Err(unsupported("`rerank_by` with a model"));
+    }
     let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
     let options = ReplyOptions { base64_vectors, multi: query.queries.is_some(), fusion: None };
     let Some(Elements(queries)) = query.queries.take() else {
@@ -189,6 +193,7 @@ impl QueryBody<'_> {
     fn first_row_field(&self) -> Option<&'static str> {
         first_given([
             ("rank_by", self.rank_by.is_some()),
+            ("order_by", self.order_by.is_some()),
             ("offset", self.offset.is_some()),
             ("after", self.after.is_some()),
             ("include_attributes", self.include_attributes.is_some()),
@@ -265,9 +270,10 @@ impl QueryBody<'_> {
         limit: Option<usize>,
         per: Option<PerGroup>,
     ) -> Result<OutputRequest, Error> {
-        let rank_by = match self.rank_by {
-            Some(raw) => parse_rank_by(raw)?,
-            None => RankBy::Field { name: "id".into(), descending: false },
+        let rank_by = match (self.rank_by, self.order_by) {
+            (Some(_), Some(_)) => refuse!("`rank_by` and `order_by` mean the same: give only one"),
+            (Some(raw), None) | (None, Some(raw)) => parse_rank_by(raw)?,
+            (None, None) => RankBy::Field { name: "id".into(), descending: false },
         };
         let Some(limit) = limit else {
             refuse!("a query needs `top_k` or `limit`, unless it has `aggregate_by`");

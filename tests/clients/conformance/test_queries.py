@@ -145,3 +145,14 @@ def test_an_invalid_query_names_its_fault(small, body, saying):
 )
 def test_a_feature_that_is_not_built_is_a_400_that_names_it(small, body, feature):
     small.try_query(top_k=1, **body).refused(400, saying=feature)
+
+
+def test_order_by_is_another_name_for_rank_by(small):
+    query = {"order_by": ["id", "desc"], "top_k": 2}
+    expected = small.query(rank_by=["id", "desc"], top_k=2)["rows"]
+    assert expected != small.query(top_k=2)["rows"]
+    assert small.query(**query, rank_by=None)["rows"] == expected
+    assert small.query(queries=[query])["results"] == [{"rows": expected}]
+    small.try_query(**query, rank_by=["id", "desc"]).refused(400, saying="only one")
+    small.try_query(**query, aggregate_by={"n": ["Count"]}).refused(400, saying="order_by")
+    small.try_query(queries=[query], order_by=["id", "asc"]).refused(400, saying="order_by")

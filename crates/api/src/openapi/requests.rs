@@ -267,7 +267,7 @@ fn sharding() -> Value {
     record([("num_shards", integer_up_to(MAX_SHARDS.into()), "A hint, which has no effect.")])
 }
 
-fn query_fields() -> [Property; 13] {
+fn query_fields() -> [Property; 14] {
     let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
@@ -290,7 +290,8 @@ fn query_fields() -> [Property; 13] {
     let distance = ("$dist", with(number(), "minimum", 0), "As the reply gave it.");
     let cursor = record([distance, ("id", named("Id"), "It breaks ties.")]);
     [
-        ("rank_by", rank_by, "The order of the rows. By default, ascending id."),
+        ("rank_by", rank_by.clone(), "The order of the rows. By default, ascending id."),
+        ("order_by", rank_by, "The same as `rank_by`."),
         ("top_k", rows(), "How many rows. This or `limit` is required unless aggregating."),
         ("limit", limit, "The same as `top_k`."),
         ("offset", with(unsigned(), "maximum", MAX_QUERY_ROWS - 1), "Rows to skip first."),
