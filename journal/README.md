@@ -9,7 +9,6 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [From the baseline to the headline](query-path.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
-- [A request that would lose part of itself is refused](nothing-lost.md)
 - [Tests that were changed](changed-tests.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What the corrections cost](cost-of-corrections.md)
@@ -60,6 +59,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 ## Filters, text and the API
 - [The API: parsing, binding, and what the contract leaves open](api.md)
 - [The rest of the query language](query-language.md)
+- [Percentiles and distinct values](percentiles.md)
+- [A request that would lose part of itself is refused](nothing-lost.md)
 - [Kinds of index, and several vectors](index-kinds.md)
 - [Filter indexes](filter-indexes.md)
 - [The text index](text-index.md)

@@ -1,16 +1,25 @@
 //! `aggregate_by` and `group_by`.
 
 use freshet_model::request::limits::{MAX_AGGREGATES, MAX_KEYS, MAX_QUERY_ROWS};
-use freshet_model::request::{AggregateRequest, GroupKey, GroupRequest, OutputRequest, excerpt};
+use freshet_model::request::{
+    AggregateRequest, GroupKey, GroupRequest, OutputRequest, excerpt, unsupported,
+};
 use freshet_model::{Error, refuse};
 use serde_json::value::RawValue;
 
 use crate::json::{Elements, Members, as_text, parse_part};
 
-pub type AggregateBody = Members<Elements<String, 2>, MAX_AGGREGATES>;
+pub type AggregateBody<'a> = Members<Call<'a>, MAX_AGGREGATES>;
+
+/// A function's name, and then its operands.
+type Call<'a> = Elements<&'a RawValue, 3>;
+
+/// The operators that turbopuffer takes in place of an attribute. None is built.
+const OPERATORS: [&str; 9] =
+    ["DateTrunc", "DatePart", "Add", "Sub", "Mul", "Div", "Least", "Greatest", "Cast"];
 
 pub fn parse_aggregates(
-    Members(entries): AggregateBody,
+    Members(entries): AggregateBody<'_>,
     group_by: Option<&RawValue>,
     limit: Option<usize>,
 ) -> Result<OutputRequest, Error> {
@@ -41,20 +50,31 @@ pub fn parse_aggregates(
 }
 
 fn parse_aggregate(
-    (label, Elements(parts)): (String, Elements<String, 2>),
+    (label, Elements(parts)): (String, Call<'_>),
 ) -> Result<(String, AggregateRequest), Error> {
-    let parts: Vec<_> = parts.iter().map(String::as_str).collect();
-    let aggregate = match parts[..] {
-        ["Count"] | ["Count", "id"] => AggregateRequest::Count,
-        ["Count", name] => AggregateRequest::Present(name.into()),
-        ["Sum", name] => AggregateRequest::Sum(name.into()),
-        ["Min", name] => AggregateRequest::Min(name.into()),
-        ["Max", name] => AggregateRequest::Max(name.into()),
+    let field = format!("aggregate_by.{}", excerpt(&label));
+    let attribute = |raw| parse_attribute(&field, raw);
+    let function = parts.first().and_then(|raw| as_text(raw)).unwrap_or_default();
+    let aggregate = match (&*function, &parts[..]) {
+        ("Count", [_]) => AggregateRequest::Count,
+        ("Count", [_, raw]) => match attribute(raw)? {
+            name if name == "id" => AggregateRequest::Count,
+            name => AggregateRequest::Present(name),
+        },
+        ("Sum", [_, raw]) => AggregateRequest::Sum(attribute(raw)?),
+        ("Min", [_, raw]) => AggregateRequest::Min(attribute(raw)?),
+        ("Max", [_, raw]) => AggregateRequest::Max(attribute(raw)?),
+        ("Avg", [_, raw]) => AggregateRequest::Mean(attribute(raw)?),
+        ("Distinct", [_, raw]) => AggregateRequest::Distinct(attribute(raw)?),
+        ("CountDistinct", [_, raw]) => AggregateRequest::CountDistinct(attribute(raw)?),
+        ("ApproxPercentile", [_, raw, quantile]) => match parse_part(&field, quantile)? {
+            quantile @ 0.0..=1.0 => AggregateRequest::Percentile(attribute(raw)?, quantile),
+            _ => refuse!("{field}: a quantile must be from 0 to 1"),
+        },
         _ => {
             return Err(Error::WrongShape(format!(
-                "aggregate_by.{}: expected [\"Count\"], or [\"Count\", \"Sum\", \"Min\" or \"Max\", \
-                 attribute]",
-                excerpt(&label)
+                "{field}: expected [\"Count\"], [\"ApproxPercentile\", attribute, quantile] or \
+                 [function, attribute], with Count, Sum, Avg, Min, Max, Distinct or CountDistinct"
             )));
         }
     };
@@ -65,13 +85,27 @@ fn parse_key(raw: &RawValue) -> Result<GroupKey, Error> {
     if let Some(name) = as_text(raw) {
         return Ok(GroupKey { label: name.clone().into(), name: name.into(), by_element: false });
     }
-    let Members::<(String, String), 1>(mut entry) = parse_part("group_by", raw)?;
-    match entry.pop() {
-        Some((label, (function, name))) if function == "ForEachUnique" => {
-            Ok(GroupKey { label, name, by_element: true })
+    let Members::<&RawValue, 1>(mut entry) = parse_part("group_by", raw)?;
+    let Some((label, key)) = entry.pop() else {
+        return Err(Error::WrongShape("group_by: an object must have a label".into()));
+    };
+    Ok(match parse_part::<(String, String)>("group_by", key) {
+        Ok((function, name)) if function == "ForEachUnique" => {
+            GroupKey { label, name, by_element: true }
         }
-        _ => Err(Error::WrongShape(
-            r#"group_by: expected an attribute, or {label: ["ForEachUnique", attribute]}"#.into(),
-        )),
+        _ => GroupKey { label, name: parse_attribute("group_by", key)?, by_element: false },
+    })
+}
+
+fn parse_attribute(field: &str, raw: &RawValue) -> Result<String, Error> {
+    if let Some(name) = as_text(raw) {
+        return Ok(name.into());
     }
+    let call = parse_part::<Call<'_>>(field, raw).ok();
+    Err(match call.and_then(|Elements(parts)| as_text(parts.first()?)) {
+        Some(operator) if OPERATORS.contains(&&*operator) => {
+            unsupported(&format!("{field}: the expression `{operator}`"))
+        }
+        _ => Error::WrongShape(format!("{field}: expected the name of an attribute")),
+    })
 }

@@ -55,7 +55,7 @@ struct QueryBody<'a> {
     exclude_attributes: Option<Names>,
     distance_metric: Option<DistanceMetric>,
     recall_target: Option<&'a RawValue>,
-    aggregate_by: Option<AggregateBody>,
+    aggregate_by: Option<AggregateBody<'a>>,
     vector_encoding: Option<VectorEncoding>,
     consistency: Option<Object<Consistency>>,
     /// Put aside rather than parsed in place, so that nesting them cannot recurse.

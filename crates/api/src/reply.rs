@@ -310,6 +310,9 @@ impl Buffer {
                 Aggregated::Float(float) => out.json(&f64::MIN.max(float.min(f64::MAX))),
                 Aggregated::Value(Some(scalar)) => out.scalar(scalar),
                 Aggregated::Value(None) => out.json(&()),
+                Aggregated::Values(values) => {
+                    out.array(values, |out, it| out.scalar(it));
+                }
             }
         });
         self.text("}");

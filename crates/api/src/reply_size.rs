@@ -35,6 +35,9 @@ fn row_bytes(row: &Row, schema: &Schema) -> usize {
 fn labelled_bytes(aggregates: &[(String, Aggregated)]) -> usize {
     let value_bytes = |aggregated: &Aggregated| match aggregated {
         Aggregated::Value(value) => value.as_ref().map_or(0, Scalar::logical_bytes) as usize,
+        Aggregated::Values(values) => {
+            values.iter().map(|it| VALUE_BYTES + it.logical_bytes() as usize).sum()
+        }
         Aggregated::Integer(_) | Aggregated::Float(_) => 0,
     };
     aggregates.iter().map(|(label, it)| label.len() + VALUE_BYTES + value_bytes(it)).sum()

@@ -68,10 +68,12 @@ impl Row {
 pub enum Aggregated {
     /// A count, or an exact sum of integers.
     Integer(i128),
-    /// A sum of floats.
+    /// A sum of floats, a mean or a percentile.
     Float(f64),
-    /// A least or greatest value, or a group's key.
+    /// A least or greatest value, or a group's key. `None` also stands for the mean of nothing.
     Value(Option<Scalar>),
+    /// Different values, in order.
+    Values(Vec<Scalar>),
 }
 
 /// The answer to one [`Query`](crate::Query).

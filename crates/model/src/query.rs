@@ -149,8 +149,8 @@ impl Projection {
     }
 }
 
-/// A number computed over the matching documents.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A value computed over the matching documents.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Aggregate {
     /// How many there are.
     Count,
@@ -162,6 +162,14 @@ pub enum Aggregate {
     Min(Field),
     /// The greatest.
     Max(Field),
+    /// The mean of a numeric scalar field, if it has any value.
+    Mean(Field),
+    /// An estimate of its value at a quantile from 0 to 1, which is exact at both ends.
+    Percentile(Field, f64),
+    /// The different values of a scalar field, in order.
+    Distinct(Field),
+    /// How many those are.
+    CountDistinct(Field),
 }
 
 impl Aggregate {
@@ -169,9 +177,14 @@ impl Aggregate {
     pub fn field(self) -> Option<Field> {
         match self {
             Self::Count => None,
-            Self::Sum(field) | Self::Present(field) | Self::Min(field) | Self::Max(field) => {
-                Some(field)
-            }
+            Self::Sum(field)
+            | Self::Present(field)
+            | Self::Min(field)
+            | Self::Max(field)
+            | Self::Mean(field)
+            | Self::Percentile(field, _)
+            | Self::Distinct(field)
+            | Self::CountDistinct(field) => Some(field),
         }
     }
 }

@@ -267,6 +267,16 @@ fn sharding() -> Value {
     record([("num_shards", integer_up_to(MAX_SHARDS.into()), "A hint, which has no effect.")])
 }
 
+fn aggregate() -> Value {
+    let functions = ["Count", "Sum", "Avg", "Min", "Max", "Distinct", "CountDistinct"];
+    let quantile = with(with(number(), "minimum", 0), "maximum", 1);
+    either(&[
+        tuple(&[one_of(&["Count"])]),
+        tuple(&[one_of(&functions), string()]),
+        tuple(&[one_of(&["ApproxPercentile"]), string(), quantile]),
+    ])
+}
+
 fn query_fields() -> [Property; 14] {
     let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
@@ -281,12 +291,9 @@ fn query_fields() -> [Property; 14] {
         ("per", record([group, ("limit", rows(), "The most rows of a group.")]), "Thins the rows.");
     let total = ("total", rows(), "The same as a bare number.");
     let limit = either(&[rows(), object(&["total"], [total, per])]);
-    let group_key = either(&[string(), map(tuple(&[one_of(&["ForEachUnique"]), string()]))]);
-    let aggregate = either(&[
-        tuple(&[one_of(&["Count"])]),
-        tuple(&[one_of(&["Count", "Sum", "Min", "Max"]), string()]),
-    ]);
-    let aggregates = with(map(aggregate), "maxProperties", MAX_AGGREGATES);
+    let elements = tuple(&[one_of(&["ForEachUnique"]), string()]);
+    let group_key = either(&[string(), map(either(&[string(), elements]))]);
+    let aggregates = with(map(aggregate()), "maxProperties", MAX_AGGREGATES);
     let distance = ("$dist", with(number(), "minimum", 0), "As the reply gave it.");
     let cursor = record([distance, ("id", named("Id"), "It breaks ties.")]);
     [

@@ -17,6 +17,14 @@ pub enum AggregateRequest {
     Min(String),
     /// Its greatest.
     Max(String),
+    /// Its mean.
+    Mean(String),
+    /// Its value at a quantile from 0 to 1.
+    Percentile(String, f64),
+    /// Its different values.
+    Distinct(String),
+    /// How many those are.
+    CountDistinct(String),
 }
 
 /// `group_by`, and the most groups to return.
@@ -59,7 +67,6 @@ pub(super) fn bind_aggregates(
 
 impl AggregateRequest {
     fn bind(&self, schema: &Schema) -> Result<Aggregate, Error> {
-        use ScalarType::{Float, Int, Uint};
         match self {
             Self::Count => Ok(Aggregate::Count),
             Self::Min(name) => {
@@ -72,16 +79,27 @@ impl AggregateRequest {
                 Ok((field, _)) => Ok(Aggregate::Present(field)),
                 Err(problem) => refuse!("cannot count `{}`: {problem}", excerpt(name)),
             },
-            Self::Sum(name) => match find_field(schema, name) {
-                Ok((field, ValueType { element: Int | Uint | Float, array: false })) => {
-                    Ok(Aggregate::Sum(field))
-                }
-                Ok((_, other)) => {
-                    refuse!("cannot sum `{name}`: its type, {other}, is not a number")
-                }
-                Err(problem) => refuse!("cannot sum `{}`: {problem}", excerpt(name)),
-            },
+            Self::Distinct(name) => {
+                comparable_field(schema, name, false, "take `Distinct` of").map(Aggregate::Distinct)
+            }
+            Self::CountDistinct(name) => {
+                comparable_field(schema, name, false, "take `CountDistinct` of")
+                    .map(Aggregate::CountDistinct)
+            }
+            Self::Sum(name) => numeric_field(schema, name, "sum").map(Aggregate::Sum),
+            Self::Mean(name) => numeric_field(schema, name, "average").map(Aggregate::Mean),
+            Self::Percentile(name, quantile) => numeric_field(schema, name, "take a percentile of")
+                .map(|field| Aggregate::Percentile(field, *quantile)),
         }
+    }
+}
+
+fn numeric_field(schema: &Schema, name: &str, verb: &str) -> Result<Field, Error> {
+    use ScalarType::{Float, Int, Uint};
+    match find_field(schema, name) {
+        Ok((field, ValueType { element: Int | Uint | Float, array: false })) => Ok(field),
+        Ok((_, other)) => refuse!("cannot {verb} `{name}`: its type, {other}, is not a number"),
+        Err(problem) => refuse!("cannot {verb} `{}`: {problem}", excerpt(name)),
     }
 }
 

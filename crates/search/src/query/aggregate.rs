@@ -1,4 +1,4 @@
-//! Counts, sums, and least and greatest values, over all the matching rows.
+//! Aggregates over all the matching rows.
 
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Aggregate, Answer};
@@ -76,7 +76,13 @@ impl Progress {
             Aggregate::Present(field) => {
                 self.total.add_rows(bitmap::count(self.presence.run(field, scope)?));
             }
-            Aggregate::Sum(field) | Aggregate::Min(field) | Aggregate::Max(field) => {
+            Aggregate::Sum(field)
+            | Aggregate::Min(field)
+            | Aggregate::Max(field)
+            | Aggregate::Mean(field)
+            | Aggregate::Percentile(field, _)
+            | Aggregate::Distinct(field)
+            | Aggregate::CountDistinct(field) => {
                 self.values.run(field, scope, |key, _| self.total.add(key))?;
             }
         }

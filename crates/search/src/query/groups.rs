@@ -226,6 +226,7 @@ impl<'a> Table<'a> {
             let labels = keys.chain(self.grouping.aggregates.iter().map(|(label, _)| label));
             let bytes = labels.map(|label| LABELLED_BYTES + label.len() as u64);
             hold(bytes.chain(key.iter().flatten().map(|key| key.heap_bytes())).sum());
+            hold(totals.iter().map(Total::fixed_bytes).sum());
             let mut group = Vec::new();
             for ((label, field), key) in self.grouping.keys.iter().zip(key) {
                 let typed = key.zip(type_of_field(self.schema, *field));

@@ -8,6 +8,7 @@ mod computed;
 mod cursor;
 mod groups;
 mod highlight;
+mod histogram;
 mod lookup;
 mod nearest;
 mod ordered;
@@ -36,6 +37,7 @@ use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use self::scored::{ByScore, token_test_nanos};
 use self::staged::Staged;
+use self::total::Total;
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
 use crate::scan::Window;
@@ -201,8 +203,12 @@ impl Search {
             }
             Work::Aggregates(aggregates) => aggregates
                 .iter()
-                .filter_map(|aggregate| aggregate.field())
-                .map(|field| reading(field) + segment_rows * WALKED_ROW_NANOS)
+                .filter_map(|aggregate| Some((aggregate.field()?, Total::value_nanos(aggregate))))
+                .map(|(field, nanos)| {
+                    reading(field)
+                        + segment_rows * WALKED_ROW_NANOS
+                        + (segment_rows + tail_rows) * nanos
+                })
                 .sum(),
             Work::Groups(_) | Work::Staged(_) | Work::Computing(_) => UNFORESEEN_NANOS,
             Work::Resuming(..) | Work::Reading(_) | Work::Nothing => 0,

@@ -1,16 +1,26 @@
 //! One aggregate in progress. Sums are exact until they are given out, so their order does not show.
 
+use std::collections::BTreeSet;
+
 use freshet_format::Damaged;
 use freshet_governor::{hold, release, spend};
 use freshet_model::{Aggregate, Aggregated, Document, ScalarType, Schema};
 use smallvec::SmallVec;
 
+use super::histogram::Histogram;
 use super::scope::type_of_field;
 use crate::key::{Key, OwnedKey, float_of, signed_of};
 
 /// Floats from here up are summed apart and scaled down, so that no partial sum overflows. It is
 /// 2^900: dividing by it is exact, and no namespace has enough smaller values to overflow.
 const HUGE: f64 = f64::from_bits((1023 + 900) << 52);
+
+/// Roughly what it takes to find a value in a set or a histogram.
+const LOOKUP_NANOS: u64 = 100;
+/// What a distinct value takes beside its text, in the set and again in the answer.
+const DISTINCT_BYTES: u64 = 2 * size_of::<OwnedKey>() as u64;
+/// The first node of a set or a histogram, which each of thousands of groups may have.
+const FIRST_NODE_BYTES: u64 = 400;
 
 #[derive(Clone)]
 pub(super) struct Total {
@@ -23,7 +33,11 @@ pub(super) struct Total {
     huge: FloatSum,
     /// The least or greatest value so far.
     extreme: Option<OwnedKey>,
-    /// The size of the longest that it has been.
+    /// For a mean, how many numbers the sum has.
+    terms: u64,
+    histogram: Histogram,
+    distinct: BTreeSet<OwnedKey>,
+    /// The size of those values, or of the longest that `extreme` has been.
     held_bytes: u64,
 }
 
@@ -36,6 +50,9 @@ impl Total {
             ordinary: FloatSum::default(),
             huge: FloatSum::default(),
             extreme: None,
+            terms: 0,
+            histogram: Histogram::default(),
+            distinct: BTreeSet::new(),
             held_bytes: 0,
         }
     }
@@ -44,9 +61,19 @@ impl Total {
         self.aggregate
     }
 
+    /// The time that each value takes, where that is more than a few instructions.
+    pub fn value_nanos(aggregate: Aggregate) -> u64 {
+        if has_tree(aggregate) { LOOKUP_NANOS } else { 0 }
+    }
+
+    /// The memory that it takes beside what its values are charged.
+    pub fn fixed_bytes(&self) -> u64 {
+        if has_tree(self.aggregate) { FIRST_NODE_BYTES } else { 0 }
+    }
+
     /// Gives back the memory that it was charged, as far as this computation may use it again.
     pub fn discard(self) {
-        release(2 * self.held_bytes);
+        release(2 * self.held_bytes + self.histogram.charged_bytes());
     }
 
     /// For a count.
@@ -69,12 +96,36 @@ impl Total {
                 self.held_bytes = self.held_bytes.max(bytes);
                 self.extreme = Some(key.to_owned());
             }
-            (Aggregate::Sum(_), Key::Number(number)) => match self.scalar_type {
-                Some(ScalarType::Int) => self.integer += i128::from(signed_of(number)),
-                Some(ScalarType::Float) => self.add_float(float_of(number)),
-                _ => self.integer += i128::from(number),
-            },
-            (Aggregate::Sum(_), Key::Bytes(_)) => {}
+            (Aggregate::Distinct(_) | Aggregate::CountDistinct(_), _) => self.add_distinct(key),
+            (Aggregate::Sum(_) | Aggregate::Mean(_), Key::Number(number)) => {
+                self.terms += 1;
+                match self.scalar_type {
+                    Some(ScalarType::Int) => self.integer += i128::from(signed_of(number)),
+                    Some(ScalarType::Float) => self.add_float(float_of(number)),
+                    _ => self.integer += i128::from(number),
+                }
+            }
+            (Aggregate::Percentile(..), Key::Number(number)) => {
+                spend(LOOKUP_NANOS);
+                self.histogram.add(match self.scalar_type {
+                    Some(ScalarType::Int) => signed_of(number) as f64,
+                    Some(ScalarType::Float) => float_of(number),
+                    _ => number as f64,
+                });
+            }
+            (Aggregate::Sum(_) | Aggregate::Mean(_) | Aggregate::Percentile(..), Key::Bytes(_)) => {
+            }
+        }
+    }
+
+    fn add_distinct(&mut self, key: Key<'_>) {
+        spend(LOOKUP_NANOS + key.heap_bytes());
+        // A column gives its values in order, so most repeats are of the last.
+        let is_repeat = self.distinct.last().is_some_and(|last| last.as_key() == key);
+        if !is_repeat && self.distinct.insert(key.to_owned()) {
+            let bytes = DISTINCT_BYTES + key.heap_bytes();
+            hold(2 * bytes);
+            self.held_bytes += bytes;
         }
     }
 
@@ -95,7 +146,9 @@ impl Total {
         self.integer += other.integer;
         self.ordinary.absorb(&other.ordinary, 1.0);
         self.huge.absorb(&other.huge, 1.0);
-        other.extreme.iter().for_each(|key| self.add(key.as_key()));
+        self.terms += other.terms;
+        self.histogram.absorb(&other.histogram);
+        other.extreme.iter().chain(&other.distinct).for_each(|key| self.add(key.as_key()));
     }
 
     fn float_sum(&self) -> f64 {
@@ -110,9 +163,25 @@ impl Total {
         sum.value() * HUGE
     }
 
+    fn mean(&self) -> Option<f64> {
+        let terms = (self.terms > 0).then_some(self.terms as f64)?;
+        let sum = self.float_sum() + self.integer as f64;
+        // A sum can be out of range where its mean is not.
+        Some(if sum.is_finite() { sum / terms } else { self.huge.value() / terms * HUGE })
+    }
+
     /// A sum of floats is infinite only if it is itself out of range.
     pub fn finish(&self) -> Result<Aggregated, Damaged> {
+        let or_null =
+            |number: Option<f64>| number.map_or(Aggregated::Value(None), Aggregated::Float);
         Ok(match (self.aggregate, self.scalar_type) {
+            (Aggregate::Mean(_), _) => or_null(self.mean()),
+            (Aggregate::Percentile(_, quantile), _) => or_null(self.histogram.percentile(quantile)),
+            (Aggregate::CountDistinct(_), _) => Aggregated::Integer(self.distinct.len() as i128),
+            (Aggregate::Distinct(_), Some(scalar_type)) => {
+                let values = self.distinct.iter().map(|key| key.as_key().to_scalar(scalar_type));
+                Aggregated::Values(values.collect::<Result<_, _>>()?)
+            }
             (Aggregate::Min(_) | Aggregate::Max(_), Some(scalar_type)) => {
                 let extreme = self.extreme.as_ref().map(|key| key.as_key().to_scalar(scalar_type));
                 Aggregated::Value(extreme.transpose()?)
@@ -121,6 +190,13 @@ impl Total {
             _ => Aggregated::Integer(self.integer),
         })
     }
+}
+
+fn has_tree(aggregate: Aggregate) -> bool {
+    matches!(
+        aggregate,
+        Aggregate::Percentile(..) | Aggregate::Distinct(_) | Aggregate::CountDistinct(_)
+    )
 }
 
 /// An exact sum of floats, by Shewchuk's method: floats of ascending size that share no binary place.
