@@ -141,11 +141,17 @@ fn check_numbers(
     for ((label, aggregate), (returned_label, number)) in aggregates.iter().zip(numbers) {
         assert_eq!(label, returned_label);
         let values = |field| matches.iter().filter_map(move |document| document.field(field));
+        let distinct = |field| BTreeSet::from_iter(values(field).flatten().cloned());
         let expected = match *aggregate {
             Aggregate::Count => Aggregated::Integer(matches.len() as i128),
             Aggregate::Present(field) => Aggregated::Integer(values(field).count() as i128),
             Aggregate::Min(field) => Aggregated::Value(values(field).flatten().min().cloned()),
             Aggregate::Max(field) => Aggregated::Value(values(field).flatten().max().cloned()),
+            Aggregate::Distinct(field) => Aggregated::Values(distinct(field).into_iter().collect()),
+            Aggregate::CountDistinct(field) => Aggregated::Integer(distinct(field).len() as i128),
+            Aggregate::Mean(_) | Aggregate::Percentile(..) => {
+                unreachable!("the conformance tests have a model of these")
+            }
             Aggregate::Sum(field) => {
                 check_sum(values(field).flatten(), number, query);
                 continue;
@@ -174,7 +180,7 @@ fn check_sum<'a>(values: impl Iterator<Item = &'a Scalar>, number: &Aggregated, 
         Aggregated::Float(returned) => {
             assert!((returned - float).abs() <= 1e-12 * magnitude && integer == 0, "{query:?}");
         }
-        Aggregated::Value(_) => panic!("not a sum: {query:?}"),
+        Aggregated::Value(_) | Aggregated::Values(_) => panic!("not a sum: {query:?}"),
     }
 }
 

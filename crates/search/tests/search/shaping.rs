@@ -46,6 +46,9 @@ fn aggregates(generator: &mut Generator) -> Vec<(String, Aggregate)> {
     let numeric = [ScalarType::Int, ScalarType::Uint, ScalarType::Float];
     let summed = generator.field(|it| !it.array && numeric.contains(&it.element));
     aggregates.extend((summed != Field::Id).then(|| ("sum".into(), Aggregate::Sum(summed))));
+    aggregates.push(("distinct".into(), Aggregate::Distinct(summed)));
+    let other = aggregates[2].1.field().map(Aggregate::CountDistinct);
+    aggregates.extend(other.map(|it| ("different".into(), it)));
     aggregates
 }
 
