@@ -442,13 +442,16 @@ async fn a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up() {
     write("acme-3", row(1)).await.ok().unwrap();
 
     let list = async |client: &Client| client.get("/v1/namespaces").await.unwrap();
-    let key = tenants.mint("slow --access read --prefix a --max-requests-per-second 1").await;
+    let key = tenants
+        .mint("slow --access read --prefix a --allow-overlap --max-requests-per-second 1")
+        .await;
     let client = tenants.client(0, &key);
     let burst = futures::future::join_all((0..20).map(|_| list(&client))).await;
     let refusal = burst.into_iter().find(|reply| reply.status != 200).unwrap();
     assert_refused(refusal, 429, "`max_requests_per_second` of 1");
 
-    let key = tenants.mint("few --access read --prefix a --max-connections 1").await;
+    let key =
+        tenants.mint("few --access read --prefix a --allow-overlap --max-connections 1").await;
     let [first, second] = [0, 0].map(|node| tenants.client(node, &key));
     list(&first).await.ok().unwrap();
     assert_refused(list(&second).await, 429, "`max_connections` of 1");
