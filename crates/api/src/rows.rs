@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use freshet_model::request::{Literal, Table, VECTOR};
+use freshet_model::request::{Literal, Table, VECTOR, unsupported};
 use freshet_model::{Error, refuse};
 use serde::de::{DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -142,9 +142,13 @@ impl<'de> Visitor<'de> for NextColumn<'_> {
         let Self { table, name } = self;
         let column = (name != "id").then(|| table.column(name)).transpose().map_err(abort)?;
         let mut length = 0;
-        deserializer.deserialize_seq(EachElement::new(|raw| {
+        deserializer.deserialize_seq(EachElement::new(|raw: &RawValue| {
             length += 1;
+            let is_number = || raw.get().starts_with(|it: char| it == '-' || it.is_ascii_digit());
             match column {
+                Some(_) if name == VECTOR && is_number() => {
+                    Err(unsupported("one bare vector in place of a list of vectors"))
+                }
                 Some(column) => table.set(column, length - 1, cell(name, raw)?),
                 None => push_id(table, raw),
             }

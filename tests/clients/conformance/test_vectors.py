@@ -144,3 +144,7 @@ def test_null_vectors_count_towards_the_backlog(namespace):
     schema = {"wide": {"type": "[10000]f32", "ann": True, "nullable": True}}
     namespace.write(upsert_rows=[{"id": 0}], schema=schema, distance_metric="cosine_distance")
     namespace.try_write(upsert_columns={"id": list(range(20_000))}).refused(413)
+
+
+def test_one_bare_vector_as_a_column_is_refused_by_name(plain):
+    plain.try_write(upsert_columns={"id": [1], "vector": [-1, 0]}, **EUCLIDEAN).refused(400, saying="bare vector")
