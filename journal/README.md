@@ -62,9 +62,12 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 ## Filters, text and the API
 - [The API: parsing, binding, and what the contract leaves open](api.md)
 - [The rest of the query language](query-language.md)
+- [Percentiles and distinct values](percentiles.md)
+- [A request that would lose part of itself is refused](nothing-lost.md)
 - [Kinds of index, and several vectors](index-kinds.md)
 - [Filter indexes](filter-indexes.md)
 - [The text index](text-index.md)
+- [Indexing every reading: citations, spellings, prefixes and upgrades](every-reading.md)
 
 ## Caches and disks
 - [The block caches](caches.md)
@@ -94,7 +97,9 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Damaged key files, and who else is on loopback](access.md)
 - [Alerts that can fire](monitoring.md)
 - [Other stores, and how to tell a safe one](stores.md)
+- [What a start checks of the store](checks-at-start.md)
 - [Import, export and verify](tools.md)
+- [Reading the files that people have](reading-files.md)
 - [The bucket emulator and the local cluster](emulator.md)
 
 ## Testing

@@ -291,8 +291,11 @@ impl Buffer {
                 self.text(r#""rows":"#).array(rows, |out, row| out.row(row, schema, options));
             }
             Answer::Aggregates(aggregates) => self.text(r#""aggregations":"#).labelled(aggregates),
-            Answer::Groups(groups) => {
+            Answer::Groups { groups, more } => {
                 self.text(r#""aggregation_groups":"#).array(groups, |out, it| out.labelled(it));
+                if *more {
+                    self.text(r#","groups_remaining":true"#);
+                }
             }
         }
     }
@@ -307,6 +310,9 @@ impl Buffer {
                 Aggregated::Float(float) => out.json(&f64::MIN.max(float.min(f64::MAX))),
                 Aggregated::Value(Some(scalar)) => out.scalar(scalar),
                 Aggregated::Value(None) => out.json(&()),
+                Aggregated::Values(values) => {
+                    out.array(values, |out, it| out.scalar(it));
+                }
             }
         });
         self.text("}");

@@ -15,7 +15,7 @@ pub fn is_brief_reply(outcome: &QueryOutcome, limit_bytes: usize) -> bool {
     outcome.answers.iter().all(|answer| match answer {
         Answer::Rows(rows) => rows.iter().all(|row| fits(row_bytes(row, &outcome.schema))),
         Answer::Aggregates(aggregates) => fits(labelled_bytes(aggregates)),
-        Answer::Groups(groups) => groups.iter().all(|group| fits(labelled_bytes(group))),
+        Answer::Groups { groups, .. } => groups.iter().all(|group| fits(labelled_bytes(group))),
     })
 }
 
@@ -35,6 +35,9 @@ fn row_bytes(row: &Row, schema: &Schema) -> usize {
 fn labelled_bytes(aggregates: &[(String, Aggregated)]) -> usize {
     let value_bytes = |aggregated: &Aggregated| match aggregated {
         Aggregated::Value(value) => value.as_ref().map_or(0, Scalar::logical_bytes) as usize,
+        Aggregated::Values(values) => {
+            values.iter().map(|it| VALUE_BYTES + it.logical_bytes() as usize).sum()
+        }
         Aggregated::Integer(_) | Aggregated::Float(_) => 0,
     };
     aggregates.iter().map(|(label, it)| label.len() + VALUE_BYTES + value_bytes(it)).sum()

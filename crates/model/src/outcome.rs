@@ -68,10 +68,12 @@ impl Row {
 pub enum Aggregated {
     /// A count, or an exact sum of integers.
     Integer(i128),
-    /// A sum of floats.
+    /// A sum of floats, a mean or a percentile.
     Float(f64),
-    /// A least or greatest value, or a group's key.
+    /// A least or greatest value, or a group's key. `None` also stands for the mean of nothing.
     Value(Option<Scalar>),
+    /// Different values, in order.
+    Values(Vec<Scalar>),
 }
 
 /// The answer to one [`Query`](crate::Query).
@@ -81,8 +83,13 @@ pub enum Answer {
     Rows(Vec<Row>),
     /// Labelled numbers, in the query's order.
     Aggregates(Vec<(String, Aggregated)>),
-    /// For each group in ascending order, its labelled keys and then its numbers.
-    Groups(Vec<Vec<(String, Aggregated)>>),
+    /// Aggregates by group.
+    Groups {
+        /// For each in ascending order, its labelled keys and then its numbers.
+        groups: Vec<Vec<(String, Aggregated)>>,
+        /// Whether the limit has left any out.
+        more: bool,
+    },
 }
 
 impl Answer {

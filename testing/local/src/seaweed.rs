@@ -18,7 +18,9 @@ const LONGEST_START: Duration = Duration::from_secs(90);
 const SERVICES: [&str; 4] = ["master", "volume", "filer", "s3"];
 /// Nothing leaves loopback, and nothing listens on a fixed port.
 const FLAGS: &str = "server -s3 -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
-    -s3.port.iceberg=0 -s3.port.lance=0 -master.volumeSizeLimitMB=256 -volume.max=32";
+    -master.volumeSizeLimitMB=256 -volume.max=32";
+/// Services with fixed ports, which only some releases have.
+const OPTIONAL_PORTS: [&str; 2] = ["-s3.port.iceberg", "-s3.port.lance"];
 
 /// A running server. Dropping it kills it.
 pub struct Seaweed {
@@ -35,12 +37,22 @@ impl Seaweed {
         let (access_key, secret_key) = ("freshet".to_owned(), "not-a-secret".to_owned());
         let credentials = [json!({"accessKey": access_key, "secretKey": secret_key})];
         let identity = json!({"name": "tests", "credentials": credentials, "actions": ["Admin"]});
-        std::fs::write(data.join("keys.json"), json!({"identities": [identity]}).to_string())?;
+        let anyone =
+            json!({"name": "anonymous", "actions": [format!("Write:{BUCKET_NAME}/ready/*")]});
+        std::fs::write(
+            data.join("keys.json"),
+            json!({"identities": [identity, anyone]}).to_string(),
+        )?;
+
+        let help = Command::new(&program).args(["server", "-h"]).output()?;
+        let help = String::from_utf8([help.stdout, help.stderr].concat())?;
+        let unwanted = OPTIONAL_PORTS.iter().filter(|flag| help.contains(**flag));
 
         let mut command = Command::new(program);
         command
             .current_dir(data)
             .args(FLAGS.split_whitespace())
+            .args(unwanted.map(|flag| format!("{flag}=0")))
             .args(["-dir=.", "-s3.config=keys.json"]);
         command.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
         let [_, _, filer, s3] = choose_ports(&mut command)?;
@@ -69,11 +81,14 @@ impl Seaweed {
     }
 
     /// Storing a file through the filer, which asks for no signature, also makes the bucket.
+    /// The S3 port may answer 20 s before it can store anything, so it is given an object too.
     async fn is_ready(&self, filer: &str) -> bool {
-        let path = format!("/buckets/{BUCKET_NAME}/ready");
-        let stored = Client::new(filer).send("PUT", &path, vec![0; 1 << 16]).await;
-        stored.is_ok_and(|reply| reply.status < 300)
-            && Client::new(&self.bucket.endpoint).get("/").await.is_ok()
+        let stores = async |url: &str, path: String| {
+            let reply = Client::new(url).send("PUT", &path, vec![0; 1 << 16]).await;
+            reply.is_ok_and(|reply| reply.status < 300)
+        };
+        stores(filer, format!("/buckets/{BUCKET_NAME}/ready/filer")).await
+            && stores(&self.bucket.endpoint, format!("/{BUCKET_NAME}/ready/s3")).await
     }
 }
 

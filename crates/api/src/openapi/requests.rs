@@ -64,7 +64,11 @@ fn metadata_update() -> Value {
 
 fn type_name() -> Value {
     let scalars = ScalarType::ALL.map(ScalarType::name).join("|");
-    with(string(), "pattern", format!(r"^((\[\])?({scalars})|\[[1-9][0-9]*\](f16|f32|i8))$"))
+    with(
+        string(),
+        "pattern",
+        format!(r"^((\[\])?({scalars})|\[\]unknown|\[[1-9][0-9]*\](f16|f32|i8))$"),
+    )
 }
 
 #[rustfmt::skip]
@@ -263,7 +267,17 @@ fn sharding() -> Value {
     record([("num_shards", integer_up_to(MAX_SHARDS.into()), "A hint, which has no effect.")])
 }
 
-fn query_fields() -> [Property; 13] {
+fn aggregate() -> Value {
+    let functions = ["Count", "Sum", "Avg", "Min", "Max", "Distinct", "CountDistinct"];
+    let quantile = with(with(number(), "minimum", 0), "maximum", 1);
+    either(&[
+        tuple(&[one_of(&["Count"])]),
+        tuple(&[one_of(&functions), string()]),
+        tuple(&[one_of(&["ApproxPercentile"]), string(), quantile]),
+    ])
+}
+
+fn query_fields() -> [Property; 14] {
     let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
@@ -277,16 +291,14 @@ fn query_fields() -> [Property; 13] {
         ("per", record([group, ("limit", rows(), "The most rows of a group.")]), "Thins the rows.");
     let total = ("total", rows(), "The same as a bare number.");
     let limit = either(&[rows(), object(&["total"], [total, per])]);
-    let group_key = either(&[string(), map(tuple(&[one_of(&["ForEachUnique"]), string()]))]);
-    let aggregate = either(&[
-        tuple(&[one_of(&["Count"])]),
-        tuple(&[one_of(&["Count", "Sum", "Min", "Max"]), string()]),
-    ]);
-    let aggregates = with(map(aggregate), "maxProperties", MAX_AGGREGATES);
+    let elements = tuple(&[one_of(&["ForEachUnique"]), string()]);
+    let group_key = either(&[string(), map(either(&[string(), elements]))]);
+    let aggregates = with(map(aggregate()), "maxProperties", MAX_AGGREGATES);
     let distance = ("$dist", with(number(), "minimum", 0), "As the reply gave it.");
     let cursor = record([distance, ("id", named("Id"), "It breaks ties.")]);
     [
-        ("rank_by", rank_by, "The order of the rows. By default, ascending id."),
+        ("rank_by", rank_by.clone(), "The order of the rows. By default, ascending id."),
+        ("order_by", rank_by, "The same as `rank_by`."),
         ("top_k", rows(), "How many rows. This or `limit` is required unless aggregating."),
         ("limit", limit, "The same as `top_k`."),
         ("offset", with(unsigned(), "maximum", MAX_QUERY_ROWS - 1), "Rows to skip first."),

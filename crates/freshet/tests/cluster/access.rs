@@ -442,13 +442,16 @@ async fn a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up() {
     write("acme-3", row(1)).await.ok().unwrap();
 
     let list = async |client: &Client| client.get("/v1/namespaces").await.unwrap();
-    let key = tenants.mint("slow --access read --prefix a --max-requests-per-second 1").await;
+    let key = tenants
+        .mint("slow --access read --prefix a --allow-overlap --max-requests-per-second 1")
+        .await;
     let client = tenants.client(0, &key);
     let burst = futures::future::join_all((0..20).map(|_| list(&client))).await;
     let refusal = burst.into_iter().find(|reply| reply.status != 200).unwrap();
     assert_refused(refusal, 429, "`max_requests_per_second` of 1");
 
-    let key = tenants.mint("few --access read --prefix a --max-connections 1").await;
+    let key =
+        tenants.mint("few --access read --prefix a --allow-overlap --max-connections 1").await;
     let [first, second] = [0, 0].map(|node| tenants.client(node, &key));
     list(&first).await.ok().unwrap();
     assert_refused(list(&second).await, 429, "`max_connections` of 1");
@@ -471,4 +474,30 @@ async fn the_resend_of_a_write_that_reached_a_limit_is_not_refused() {
     settled(async || client.write("acme-1", &deletes).await).await.ok().unwrap();
     let client = keyed("second");
     assert_eq!(settled(async || client.write("acme-1", &row).await).await.status, 403);
+}
+
+#[test]
+fn a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant() {
+    let folder = Folder::new();
+    let file = folder.0.path().join("keys.toml");
+    for (flags, is_made) in [
+        ("loader --all-namespaces", true),
+        ("acme --prefix acme-", true),
+        ("acme --prefix acme-eu-", true),
+        ("acme-labs --prefix labs- --prefix acme-labs-", false),
+        ("ac --prefix ac", false),
+        ("acmecorp --prefix acmecorp-", true),
+        ("its-auditor --prefix acmecorp-", true),
+        ("acme-labs --prefix acme-labs- --allow-overlap", true),
+        ("rival --prefix rival-", true),
+        ("backup --all-namespaces", true),
+    ] {
+        let before = std::fs::read(&file).unwrap_or_default();
+        let mut command = Command::new(BINARY);
+        command.arg("key").args(flags.split(' ')).args(["--access=write", "--keys-file"]);
+        let output = command.arg(&file).output().unwrap();
+        let is_advised = String::from_utf8_lossy(&output.stderr).contains("--allow-overlap");
+        let is_added = std::fs::read(&file).unwrap() != before;
+        assert_eq!([output.status.success(), is_added, !is_advised], [is_made; 3], "{flags}");
+    }
 }

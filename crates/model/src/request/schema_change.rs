@@ -1,6 +1,6 @@
 //! The schema that a write leaves behind: the old one, plus what it declares, plus what its values
-//! imply. No attribute ever changes its number or its type, and a write that adds nothing gets the
-//! old `Arc` back.
+//! imply. No attribute ever changes its number, or the type of any value, and a write that adds nothing
+//! gets the old `Arc` back.
 
 use std::sync::Arc;
 
@@ -13,6 +13,8 @@ use crate::{
     VectorAttribute, refuse,
 };
 
+const STRINGS: ValueType = ValueType { element: ScalarType::String, array: true };
+
 impl Operations {
     /// The id and the vectors, which a namespace's first write fixes. If the write does not
     /// `create` the namespace, what it leaves unsaid does not matter.
@@ -21,15 +23,28 @@ impl Operations {
         let id = match (declared, self.tables().flat_map(|table| &table.ids).next()) {
             (Some(DeclaredType::Value(value_type)), _) => value_type.element,
             (_, Some(Id(Scalar::String(_)))) => ScalarType::String,
-            (_, None) if create => {
-                refuse!("creating a namespace with no rows needs the type of `id` in `schema`")
-            }
+            (_, None) if create => return Err(untyped_id()),
             _ => ScalarType::Uint,
         };
         Ok(Schema {
             shards: self.shards,
             ..Schema::new(id, self.first_vectors(create)?, Vec::new())
         })
+    }
+
+    /// Refuses to create a namespace by its `schema` alone, if that leaves open what only a first write
+    /// can settle. Such a client expects its first rows to do that.
+    pub(super) fn check_schema_suffices(&self, schema: &Schema) -> Result<(), Error> {
+        if self.declaration("id").is_none_or(|it| it.declared_type.is_none()) {
+            return Err(untyped_id());
+        }
+        if self.metric.is_some() && schema.vectors.is_empty() {
+            refuse!(
+                "creating a namespace with no rows and a `distance_metric` needs its vector in \
+                 `schema`: declare it, or send the schema with the first rows"
+            );
+        }
+        Ok(())
     }
 
     /// The vectors that are declared, and the attribute `vector` if rows have it. That one comes
@@ -82,6 +97,7 @@ impl Operations {
         for column in self.tables().flat_map(|table| &table.columns) {
             let name = &*column.name;
             if schema.vector_named(name).is_some() || schema.attribute(name).is_some() {
+                settle_type(&mut schema, name, || self.infer(name));
                 continue;
             }
             if name == VECTOR && column.values().next().is_some() {
@@ -91,6 +107,8 @@ impl Operations {
                 add_attribute(&mut schema, name, value_type)?;
             } else if column.values().any(|value| value.array_length() != Some(0)) {
                 refuse!("attribute `{name}` must be a scalar or an array without nulls");
+            } else if column.values().next().is_some() {
+                add_untyped_array(&mut schema, name)?;
             }
         }
         Ok(schema)
@@ -124,9 +142,16 @@ impl Operations {
             return self.add_vector(schema, declaration);
         }
         let is_new = schema.attribute(name).is_none();
+        if is_new && declaration.declared_type == Some(DeclaredType::UntypedArray) {
+            add_untyped_array(schema, name)?;
+        }
+        settle_type(schema, name, || match declaration.declared_type {
+            Some(DeclaredType::Value(declared)) => Some(declared),
+            _ => declaration.searches_text().then_some(STRINGS),
+        });
         let index = match (schema.attribute(name), declaration.declared_type) {
             (Some((id, attribute)), _) => {
-                check_same_type(declaration, DeclaredType::Value(attribute.value_type()))?;
+                check_same_type(declaration, attribute.into())?;
                 usize::from(id.0)
             }
             (None, Some(DeclaredType::Value(declared))) => add_attribute(schema, name, declared)?,
@@ -151,7 +176,7 @@ impl Operations {
         if let Some((_, attribute)) = schema.attribute(name) {
             refuse!(
                 "cannot change the type of `{name}` from {} to a vector",
-                attribute.value_type()
+                DeclaredType::from(attribute)
             );
         }
         if schema.vectors.len() == MAX_VECTORS {
@@ -243,6 +268,9 @@ fn text_options(attribute: &Attribute, setting: &str) -> Result<TextOptions, Err
 
 fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(), Error> {
     match declaration.declared_type {
+        Some(DeclaredType::UntypedArray) if matches!(current, DeclaredType::Value(it) if it.array) => {
+            Ok(())
+        }
         Some(declared) if declared != current => {
             refuse!("cannot change the type of `{}` from {current} to {declared}", declaration.name)
         }
@@ -268,6 +296,22 @@ fn add_attribute(
     Ok(index)
 }
 
+fn add_untyped_array(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
+    let index = add_attribute(schema, name, STRINGS)?;
+    Arc::make_mut(schema).attributes[index].untyped = true;
+    Ok(())
+}
+
+/// Gives an untyped array the type that is now `known`, provided that it is an array's.
+fn settle_type(schema: &mut Arc<Schema>, name: &str, known: impl FnOnce() -> Option<ValueType>) {
+    if let Some((id, Attribute { untyped: true, .. })) = schema.attribute(name)
+        && let Some(ValueType { element, array: true }) = known()
+    {
+        let attribute = &mut Arc::make_mut(schema).attributes[usize::from(id.0)];
+        (attribute.element, attribute.untyped) = (element, false);
+    }
+}
+
 fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
     if name == "id" || schema.vector_named(name).is_some() {
         refuse!("cannot drop `{name}`: the id and the vectors stay for ever");
@@ -286,4 +330,12 @@ fn late_vector(name: &str) -> Error {
         "cannot add the vector `{name}`: after a namespace's first write, it must be declared \
          with `\"nullable\": true`"
     ))
+}
+
+fn untyped_id() -> Error {
+    Error::Invalid(
+        "creating a namespace with no rows needs the type of `id` in `schema`: declare it, or send \
+         the schema with the first rows"
+            .into(),
+    )
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::binder::{Binder, Purpose};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
-use super::{Declaration, Expression, Literal, Table, VECTOR};
+use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
 use crate::{
     Affected, AttributeId, Batch, Document, Error, Metric, Name, Patch, ScalarType, Schema,
     Selection, Value, Vector, VectorAttribute, VectorId, Vectors, WriteOutcome, refuse,
@@ -22,7 +22,7 @@ pub struct Operations {
     /// `sharding.num_shards`
     pub shards: Option<u16>,
     /// Whether a missing namespace is created (`true`) or an error (`false`). Left out, it is
-    /// created by upserts.
+    /// created by upserts, or by a schema that would otherwise be lost.
     pub create_namespace: Option<bool>,
     /// `delete_by_filter`
     pub delete_by_filter: Option<ByFilter>,
@@ -99,8 +99,8 @@ impl WriteRequest {
 
     /// Whether it would create a namespace that does not exist.
     pub fn creates(&self) -> bool {
-        let has_upserts = self.0.upserts.as_ref().is_some_and(|table| table.rows() > 0);
-        self.0.create_namespace.unwrap_or(has_upserts)
+        let declares = || self.0.schema.iter().flatten().any(|declaration| !declaration.drop);
+        self.0.create_namespace.unwrap_or_else(|| has_rows(&self.0.upserts) || declares())
     }
 
     /// Checks the write against `schema` (`None`: the namespace does not exist) and infers what it
@@ -108,7 +108,8 @@ impl WriteRequest {
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
     pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
         let operations = &self.0;
-        let exists_after = schema.is_some() || self.creates();
+        let is_first = schema.is_none();
+        let exists_after = !is_first || self.creates();
         let schema = match schema {
             Some(schema) => schema.clone(),
             None if operations.create_namespace == Some(false) => {
@@ -120,6 +121,9 @@ impl WriteRequest {
         if !exists_after {
             // Its filters name attributes of a namespace that is not there, which is no error.
             return Ok(None);
+        }
+        if is_first && operations.create_namespace.is_none() && batch.upserts.is_empty() {
+            operations.check_schema_suffices(&batch.schema)?;
         }
         operations.bind_filters(&mut batch)?;
         Ok(Some(batch))
@@ -150,19 +154,28 @@ impl Operations {
     }
 
     /// A condition governs only its own list of rows. Beside a by-filter operation of its kind, or with
-    /// no such list, it would seem to protect rows that the filter then changes.
+    /// no such list, it would seem to protect rows that the rest of the write then changes.
     fn check_conditions(&self) -> Result<(), Error> {
         let (deletes, patches) = (self.delete_by_filter.is_some(), self.patch_by_filter.is_some());
-        for (name, condition, list, has_own_filter) in [
+        let kinds = [
             ("upsert_condition", &self.upsert_condition, &self.upserts, false),
             ("patch_condition", &self.patch_condition, &self.patches, patches),
             ("delete_condition", &self.delete_condition, &self.deletes, deletes),
-        ] {
-            let is_idle = list.as_ref().is_none_or(|list| list.rows() == 0);
+        ];
+        let has_unguarded_rows =
+            kinds.iter().any(|(_, condition, list, _)| condition.is_none() && has_rows(list));
+        for (name, condition, list, has_own_filter) in kinds {
+            let is_idle = !has_rows(list);
             if condition.is_some() && (has_own_filter || is_idle && (deletes || patches)) {
                 refuse!(
                     "`{name}` applies only to rows that are listed by id, not to this by-filter \
                      operation: join it to the filter with `And`, or send two writes"
+                );
+            }
+            if condition.is_some() && list.is_none() && has_unguarded_rows {
+                refuse!(
+                    "`{name}` does not apply to any of this write's rows, which would be changed \
+                     unconditionally: use the condition of their own kind"
                 );
             }
         }
@@ -223,6 +236,10 @@ impl ByFilter {
     }
 }
 
+fn has_rows(list: &Option<Table>) -> bool {
+    list.as_ref().is_some_and(|table| table.rows() > 0)
+}
+
 fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> {
     let blank = |id| Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
     let mut documents: Vec<_> = table.typed_ids(schema.id)?.into_iter().map(blank).collect();
@@ -274,7 +291,7 @@ fn for_each_vector(
 }
 
 /// Gives `visit` each cell with its row, in ascending order of attribute. A column that is not in
-/// the schema is a vector, or has only nulls and empty arrays, which cannot be stored untyped.
+/// the schema is a vector, or has only nulls.
 fn for_each_cell(
     table: &Table,
     schema: &Schema,
@@ -293,7 +310,9 @@ fn for_each_cell(
         for (row, literal) in &column.cells {
             let value = literal.to_value(value_type);
             if value.is_none() && !matches!(literal, Literal::Null) {
-                refuse!("attribute `{name}` has type {value_type}, but row {row} has {literal}");
+                let (shown, hint) =
+                    (DeclaredType::from(attribute), literal.hint(attribute.element));
+                refuse!("attribute `{name}` has type {shown}, but row {row} has {literal}{hint}");
             }
             visit(*row, id, value);
         }

@@ -189,10 +189,12 @@ impl Owner {
         change: PurgeChange,
     ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
-        match described(&self.writer.change_purging(call, identity, change).await?) {
-            Some(status) => Ok(status),
-            None => Ok(purge::status_after_change(&self.tenure, call.deadline).await?),
-        }
+        let can_never_finish = purge::can_never_finish(&self.tenure).await?;
+        let status = match described(&self.writer.change_purging(call, identity, change).await?) {
+            Some(status) => status,
+            None => purge::status_after_change(&self.tenure, call.deadline).await?,
+        };
+        Ok(PurgeStatus { is_purging: status.is_purging || can_never_finish, ..status })
     }
 
     /// Compares approximate with exact search, on one snapshot.
@@ -382,8 +384,9 @@ impl Owner {
         let now = self.tenure.context.host.wall_time();
         let can_wait = |due: Option<i64>| due.is_none_or(|due| due > now);
         let look = |state: &State| {
-            let is_merged =
-                |snapshot| index::is_merged(snapshot, index::merge_limit_bytes(&self.tenure));
+            let (limit_bytes, is_upgraded) =
+                (index::merge_limit_bytes(&self.tenure), index::is_upgraded(&self.tenure));
+            let is_merged = |snapshot| index::is_merged(snapshot, limit_bytes, is_upgraded);
             state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
         };
         self.tenure.purge_due(&saved.head).is_ok_and(can_wait)

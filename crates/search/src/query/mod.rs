@@ -8,6 +8,7 @@ mod computed;
 mod cursor;
 mod groups;
 mod highlight;
+mod histogram;
 mod lookup;
 mod nearest;
 mod ordered;
@@ -34,8 +35,9 @@ use self::nearest::ByDistance;
 use self::ordered::ByField;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
-use self::scored::{ByScore, text_nanos};
+use self::scored::{ByScore, token_test_nanos};
 use self::staged::Staged;
+use self::total::Total;
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
 use crate::scan::Window;
@@ -48,7 +50,6 @@ const TESTED_VALUE_NANOS: u64 = 5_000;
 const WALKED_ROW_NANOS: u64 = 4;
 const TAIL_ROW_NANOS: u64 = 15;
 const FILTERED_ROWS_PER_NANO: u64 = 32;
-const TERMS_PER_PREFIX: usize = 16;
 /// For work whose cost shows only as it goes, and which should never run on an async thread.
 const UNFORESEEN_NANOS: u64 = 3_000_000;
 const TEST_NANOS: u64 = 100;
@@ -183,15 +184,7 @@ impl Search {
                     + segment_rows / FILTERED_ROWS_PER_NANO
             };
             let texts = filter.predicate.token_tests().into_iter();
-            let texts = texts.map(|(id, it)| {
-                text_nanos(
-                    snapshot,
-                    id,
-                    &it.analysis,
-                    it.terms.len() + it.prefixes.len() * TERMS_PER_PREFIX,
-                    false,
-                )
-            });
+            let texts = texts.map(|(id, test)| token_test_nanos(snapshot, id, test));
             let values =
                 filter.value_tests as u64 * (segment_rows + tail_rows) * TESTED_VALUE_NANOS;
             tests.iter().map(test_nanos).chain(texts).sum::<u64>()
@@ -213,8 +206,12 @@ impl Search {
             }
             Work::Aggregates(aggregates) => aggregates
                 .iter()
-                .filter_map(|aggregate| aggregate.field())
-                .map(|field| reading(field) + segment_rows * WALKED_ROW_NANOS)
+                .filter_map(|aggregate| Some((aggregate.field()?, Total::value_nanos(aggregate))))
+                .map(|(field, nanos)| {
+                    reading(field)
+                        + segment_rows * WALKED_ROW_NANOS
+                        + (segment_rows + tail_rows) * nanos
+                })
                 .sum(),
             Work::Groups(_) | Work::Staged(_) | Work::Computing(_) => UNFORESEEN_NANOS,
             Work::Resuming(..) | Work::Reading(_) | Work::Nothing => 0,

@@ -16,15 +16,19 @@ use std::collections::BinaryHeap;
 use foldhash::HashMap;
 use freshet_format::Damaged;
 use freshet_model::request::limits::MAX_GIVEN_TOKEN_BYTES;
-use freshet_model::text::{Analysis, Position};
+use freshet_model::text::{Analysis, Place, Position, Role, Spans, Token};
+use smallvec::SmallVec;
 
-use super::extent::{Extent, StreamWriter};
 use super::lengths::{Lengths, Totals};
-use super::list::{List, Posting, put, take};
-use crate::key::{Key, KeyList, Keys};
+use super::list::{put, put_piece, take_piece};
+use super::positions::pack;
+use super::writer::{IndexWriter, InvertedTerms, SPANS_TAG, STEM_MARK, UNSTEMMED_TAG, term_bytes};
 
 /// The most terms in the hash table. Few texts of a million paragraphs have more.
 pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 };
+
+/// One for each lexicon.
+const TERMS_PER_TOKEN: usize = 3;
 
 /// A finished index is held twice while it is copied into a segment.
 pub(super) const COPIES: u64 = 2;
@@ -35,30 +39,22 @@ pub(crate) struct Inverted {
     pub totals: Totals,
     pub rows: u32,
     pub lengths: Lengths,
-    /// Ascending.
-    pub terms: KeyList,
-    /// Where each term's list starts in `lists`, and where the last ends.
-    pub starts: Vec<u32>,
-    pub lists: Extent,
-    /// For each posting of each term, the distance of each position from the one before.
-    pub positions: Extent,
-    /// The index of the texts' [marks](Analysis::marks), unless they have none.
-    pub marks: Option<Box<Inverted>>,
+    /// Whether some tokens do not count towards their rows' lengths.
+    pub has_readings: bool,
+    pub tokens: InvertedTerms,
+    /// The other [lexicons](super::lexicon), unless they are empty.
+    pub spans: Option<Box<InvertedTerms>>,
+    pub unstemmed: Option<Box<InvertedTerms>>,
 }
 
 impl Inverted {
-    /// The size of its terms, lists and positions, with those of its marks.
+    /// The size of its terms, lists and positions.
     pub fn bytes(&self) -> u64 {
-        let marks = self.marks.as_ref().map_or(0, |it| it.bytes());
-        (term_bytes(&self.terms) + self.lists.len() + self.positions.len()) as u64 + marks
-    }
-}
-
-/// With their places, and those of their lists.
-fn term_bytes(terms: &KeyList) -> usize {
-    match terms.view() {
-        Keys::Bytes { ends, bytes } => 2 * size_of_val(ends) + bytes.len(),
-        Keys::Numbers(_) => 0,
+        let bytes =
+            |it: &InvertedTerms| term_bytes(&it.terms) + it.lists.len() + it.positions.len();
+        let others = self.spans.iter().chain(&self.unstemmed);
+        (bytes(&self.tokens) + others.map(|it| size_of_val(&**it) + bytes(it)).sum::<usize>())
+            as u64
     }
 }
 
@@ -68,6 +64,7 @@ struct Sightings {
     /// For each, how many rows it lies after the one before, and then its distance in that row.
     bytes: Vec<u8>,
     last: (u32, Position),
+    count: u32,
 }
 
 /// The sightings in some consecutive tokens. For each term in ascending order, it has the term and
@@ -82,15 +79,18 @@ pub(super) struct Inverter {
     runs: Vec<Run>,
     /// What the runs leave of its room. `None` once they have outgrown it.
     room_bytes: Option<u64>,
-    table: HashMap<Box<str>, Sightings>,
-    marks: Option<Box<Inverter>>,
+    table: HashMap<Box<[u8]>, Sightings>,
+    has_readings: bool,
 }
 
 impl Sightings {
-    fn add(&mut self, row: u32, position: Position) {
+    /// Says how many came before it.
+    fn add(&mut self, row: u32, position: Position) -> u32 {
         let (last_row, last_position) = std::mem::replace(&mut self.last, (row, position));
         put(row - last_row, &mut self.bytes);
         put(if row == last_row { position - last_position } else { position }, &mut self.bytes);
+        self.count += 1;
+        self.count - 1
     }
 }
 
@@ -102,49 +102,59 @@ impl Inverter {
             runs: Vec::new(),
             room_bytes: Some(room_bytes),
             table: HashMap::default(),
-            marks: None,
+            has_readings: false,
         }
     }
 
-    pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str> + Clone) {
-        let mut length = 0;
+    pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str>) {
         if self.room_bytes.is_none() {
             return;
         }
-        let analysis = self.analysis;
-        analysis.spell_tokens(elements.clone(), |token, position| {
-            length += 1;
+        let (analysis, mut length, mut term) = (self.analysis, 0, SmallVec::<[u8; 96]>::new());
+        analysis.spell_tokens(elements, |Token { text, unstemmed, position, spans, role }| {
+            length += u32::from(role == Role::Word);
+            self.has_readings |= role == Role::Reading;
+            // A word counts its stem's occurrences within a run, so one token's terms stay together.
+            if self.table.len() + TERMS_PER_TOKEN > MAX_TABLE_TERMS {
+                self.end_run();
+            }
+            if self.room_bytes.is_none() {
+                return;
+            }
             // No query asks for a longer one, and every prefix that one can ask for is kept.
-            let is_cut = token.len() > MAX_GIVEN_TOKEN_BYTES && self.analysis.is_pre_tokenized();
-            let token = if is_cut {
-                &token[..token.ceil_char_boundary(MAX_GIVEN_TOKEN_BYTES + 1)]
+            let is_cut = text.len() > MAX_GIVEN_TOKEN_BYTES && analysis.is_pre_tokenized();
+            let end = if is_cut {
+                text.ceil_char_boundary(MAX_GIVEN_TOKEN_BYTES + 1)
             } else {
-                token
+                text.len()
             };
-            self.add_term(token, row, position);
+            let token = &text.as_bytes()[..end];
+            let occurrence = self.add_term(token, row, position);
+            let mut add_joined = |parts: &[&[u8]], row, position| {
+                term.clear();
+                parts.iter().for_each(|part| term.extend_from_slice(part));
+                self.add_term(&term, row, position);
+            };
+            if spans != Spans::ONE {
+                add_joined(&[&[SPANS_TAG], token], row, pack(Place { start: position, spans }));
+            }
+            if let Some(word) = unstemmed {
+                add_joined(
+                    &[&[UNSTEMMED_TAG], word.as_bytes(), &[STEM_MARK], token],
+                    0,
+                    occurrence.into(),
+                );
+            }
         });
         self.lengths[row as usize] = length.max(1);
-        let marks = analysis.marks(elements);
-        if !marks.is_empty() {
-            // There are few different marks, so the room for the tokens has enough to spare.
-            let rows = self.lengths.len() as u32;
-            let index =
-                self.marks.get_or_insert_with(|| Self::new(analysis, rows, u64::MAX).into());
-            marks.iter().for_each(|mark| index.add_term(mark, row, 0));
-            index.lengths[row as usize] = marks.len() as u32;
-        }
     }
 
+    /// Says how often the table had `term` before.
     #[inline]
-    fn add_term(&mut self, term: &str, row: u32, position: Position) {
-        if let Some(sightings) = self.table.get_mut(term) {
-            return sightings.add(row, position);
-        }
-        if self.table.len() == MAX_TABLE_TERMS {
-            self.end_run();
-        }
-        if self.room_bytes.is_some() {
-            self.table.entry(term.into()).or_default().add(row, position);
+    fn add_term(&mut self, term: &[u8], row: u32, position: Position) -> u32 {
+        match self.table.get_mut(term) {
+            Some(sightings) => sightings.add(row, position),
+            None => self.table.entry(term.into()).or_default().add(row, position),
         }
     }
 
@@ -157,117 +167,61 @@ impl Inverter {
     /// `None` if the runs and the [`COPIES`] of the index do not fit its room.
     pub fn finish(mut self) -> Result<Option<Inverted>, Damaged> {
         self.end_run();
-        let Self { analysis, lengths, runs, table, room_bytes, marks } = self;
+        let Self { analysis, lengths, runs, table, room_bytes, has_readings } = self;
         let Some(room_bytes) = room_bytes else { return Ok(None) };
         drop(table);
-        let marks = marks.map(|marks| marks.finish()).transpose()?.flatten().map(Box::new);
         let mut unread = Vec::from_iter(runs.iter().map(Vec::as_slice));
         let mut next = BinaryHeap::new();
         for (run, rest) in unread.iter_mut().enumerate() {
             next.extend(take_piece(rest)?.map(|term| Reverse((term, run))));
         }
-        let (mut terms, mut starts, mut lists) =
-            (KeyList::default(), vec![0], StreamWriter::default());
-        let mut writer = ListWriter { lengths: &lengths, ..ListWriter::default() };
+        let mut writer = IndexWriter::new(&lengths);
         // Each term's runs come oldest first, so its rows ascend.
         while let Some(Reverse((term, run))) = next.pop() {
-            writer.add(take_piece(&mut unread[run])?.unwrap_or_default())?;
+            writer.add(term, run, take_piece(&mut unread[run])?.unwrap_or_default())?;
             next.extend(take_piece(&mut unread[run])?.map(|term| Reverse((term, run))));
             if next.peek().is_none_or(|Reverse((other, _))| *other != term) {
-                writer.end_list(&mut lists);
-                terms.push(Key::Bytes(term));
-                starts.push(u32::try_from(lists.len()).map_err(Damaged::new)?);
-                let bytes = term_bytes(&terms) + lists.len() + writer.positions.len();
-                if COPIES * bytes as u64 > room_bytes {
+                writer.end_term(term)?;
+                if COPIES * writer.bytes() > room_bytes {
                     return Ok(None);
                 }
             }
         }
-        let (lists, positions) = (lists.finish(), writer.positions.finish());
-        let (rows, totals) = (lengths.len() as u32, Totals::of(lengths.iter().copied()));
-        let lengths = Lengths::new(&lengths);
-        let index =
-            Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions, marks };
-        Ok(Some(index))
+        let (tokens, [spans, unstemmed]) = writer.finish();
+        Ok(Some(Inverted {
+            analysis,
+            totals: Totals::of(lengths.iter().copied()),
+            rows: lengths.len() as u32,
+            lengths: Lengths::new(&lengths),
+            has_readings,
+            tokens,
+            spans,
+            unstemmed,
+        }))
     }
 }
 
 /// Empties the table.
-fn to_run(table: &mut HashMap<Box<str>, Sightings>) -> Run {
+fn to_run(table: &mut HashMap<Box<[u8]>, Sightings>) -> Run {
     let mut sorted = Vec::from_iter(table.drain());
     sorted.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    let size = |(term, sightings): &(Box<str>, Sightings)| term.len() + sightings.bytes.len() + 4;
+    let size = |(term, sightings): &(Box<[u8]>, Sightings)| term.len() + sightings.bytes.len() + 4;
     let mut run = Vec::with_capacity(sorted.iter().map(size).sum());
     for (term, sightings) in sorted {
-        for piece in [term.as_bytes(), &sightings.bytes] {
-            put(piece.len() as u64, &mut run);
-            run.extend_from_slice(piece);
-        }
+        put_piece(&term, &mut run);
+        put_piece(&sightings.bytes, &mut run);
     }
     run
-}
-
-/// Takes a term or its sightings off the front of what is left of a run, unless nothing is.
-fn take_piece<'a>(rest: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Damaged> {
-    if rest.is_empty() {
-        return Ok(None);
-    }
-    let length: usize = take(rest)?;
-    Ok(rest.split_off(..length))
-}
-
-/// Turns one term's sightings after another into lists and positions.
-#[derive(Default)]
-struct ListWriter<'a> {
-    lengths: &'a [u32],
-    positions: StreamWriter,
-    /// Those of the current term, where its positions start, and its last position.
-    postings: Vec<Posting>,
-    start: usize,
-    last_position: Position,
-}
-
-impl ListWriter<'_> {
-    /// The first of the `sightings` may be in the same row as the last of the run before.
-    fn add(&mut self, mut sightings: &[u8]) -> Result<(), Damaged> {
-        let (mut row, mut position): (u32, Position) = (0, 0);
-        while !sightings.is_empty() {
-            let (skipped, distance): (u32, Position) =
-                (take(&mut sightings)?, take(&mut sightings)?);
-            row += skipped;
-            position = if skipped == 0 { position + distance } else { distance };
-            if self.postings.last().is_none_or(|last| last.row != row) {
-                let length = self.lengths[row as usize];
-                self.postings.push(Posting { row, frequency: 0, length, position_bytes: 0 });
-                self.last_position = 0;
-            }
-            let before = self.positions.len();
-            put(
-                position - std::mem::replace(&mut self.last_position, position),
-                &mut self.positions.rest,
-            );
-            let posting = self.postings.last_mut().expect("one has been pushed");
-            posting.frequency += 1;
-            posting.position_bytes += (self.positions.len() - before) as u32;
-        }
-        Ok(())
-    }
-
-    fn end_list(&mut self, lists: &mut StreamWriter) {
-        List::write(&self.postings, self.start as u64, &mut lists.rest);
-        self.postings.clear();
-        self.start = self.positions.len();
-        lists.flush();
-        self.positions.flush();
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use freshet_model::text::TextOptions;
 
+    use super::super::list::List;
     use super::super::positions::ListPositions;
     use super::*;
+    use crate::key::Key;
 
     #[test]
     fn a_text_with_more_terms_than_the_table_holds_keeps_every_position() {
@@ -282,7 +236,7 @@ mod tests {
             assert!(inverter.table.len() <= MAX_TABLE_TERMS);
         }
         assert!(inverter.runs.len() > 9, "runs end within rows");
-        let index = inverter.finish().unwrap().unwrap();
+        let index = inverter.finish().unwrap().unwrap().tokens;
         for number in 0..450 {
             let term =
                 index.terms.view().find(Key::Bytes(format!("w{number}").as_bytes())).unwrap();

@@ -98,7 +98,7 @@ pub(crate) struct Group {
 }
 
 /// A term's postings in ascending order of row. The default is that of a term which no row holds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct List {
     pub count: u32,
     /// Where the term's positions lie among all the index's.
@@ -133,6 +133,21 @@ pub(super) fn take<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Result<T, Damaged> {
         shift += 7;
     }
     Err(bad_number())
+}
+
+/// Appends `piece` after its length.
+pub(super) fn put_piece(piece: &[u8], out: &mut Vec<u8>) {
+    put(piece.len() as u64, out);
+    out.extend_from_slice(piece);
+}
+
+/// Takes a [piece](put_piece) off the front of `rest`, unless nothing is left.
+pub(super) fn take_piece<'a>(rest: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Damaged> {
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    let length: usize = take(rest)?;
+    rest.split_off(..length).map(Some).ok_or_else(bad_number)
 }
 
 #[cold]
