@@ -12,6 +12,7 @@ The design had assumed that tasks are so short that an excess gathers in front o
 
 1. **Three lines:** membership and roll calls; work that has been begun; and connections that are new or have become readable. The last gets at least one turn in 17.
 2. **The door.** If over 512 connections have been unread for 250 ms, queries are refused whenever over 64 are. Writes are not, nor are the queries of a key that sends under half of the average.
+3. **No hedge goes to an overloaded replica,** unless the first is silent. In two overloads 6,315 queries had been hedged, for 75,600 answers. This came last, and is in none of the figures below.
 
 Threads of their own for membership were the first plan. A link's kind is known only after its socket has been given to a poller, and each roll call would wake more threads. It was not built.
 Nor do other links between peers go first, since each reply would then be written alone.
@@ -30,6 +31,8 @@ The machine was several times overloaded by other work, and capacity itself vari
 | The same, in a quieter minute | 1.02 | 35; 3 | 686 | 0 |
 
 At eight times capacity the door took the median answer from 1,226 to 202 ms, and writes' p99 from 1,240 to 836 ms.
+
+With sponsors in place of the lease, two runs at five times capacity evicted nobody, but answered only 0.18 and 0.30 of that capacity within 150 ms, with writes at a p99 of 2,260 and 893 ms. Admission then still allowed such nodes the bursts of one that waits for the bucket.
 
 ## What is left
 

@@ -27,4 +27,4 @@ The detector's rules and times are unchanged. Links are sampled every 400 ms and
 ## What was left
 
 The transport still has its heartbeat, which closes one dead connection and says nothing of a peer. The router still keeps each replica's load, which comes with replies to queries.
-We expected to save about 400 lines, and saved none: the large ping, the search for a bridge and the comments took more.
+We expected to save about 400 lines, and added about as many, with the large ping and the tests.

@@ -19,6 +19,8 @@ const MIN_SILENT_COST: Duration = Duration::from_secs(1);
 const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// At most this share of queries is hedged, so that hedging cannot make an overload much worse.
 const MAX_HEDGED_SHARE: f64 = 0.05;
+/// A node whose searches wait this long has no time to spare for hedges.
+const OVERLOADED_DELAY: Duration = Duration::from_millis(10);
 /// Hedges saved up for the moment when a node fails with many queries in hand.
 const MAX_SAVED_HEDGES: f64 = 512.0;
 /// A node that has just refused a query, or whose link is bad, counts as this slow.
@@ -107,7 +109,11 @@ impl Peers {
         if first.is_trial {
             return true;
         }
-        let is_hopeless = self.is_silent(second) && !self.is_silent(first.node);
+        // A node that answers other queries is only late, which must not add to another's overload.
+        let is_overloaded = |it: &Health| it.has_refused || it.search_delay >= OVERLOADED_DELAY;
+        let is_no_help =
+            self.is_silent(second) || self.nodes.get(&second).is_some_and(is_overloaded);
+        let is_hopeless = is_no_help && !self.is_silent(first.node);
         let may_hedge = self.hedges >= 1.0 && !is_hopeless;
         if may_hedge {
             self.hedges -= 1.0;
@@ -270,6 +276,15 @@ mod tests {
         assert_eq!(chosen(peers, 2, here(9, 1)), [1]);
         assert_eq!(chosen(peers, 2, here(9, 200)), [0]);
         assert_eq!(chosen(peers, 2, Here { bad_links: &[node(0)], ..here(9, 200) }), [1]);
+    }
+
+    #[test]
+    fn an_overloaded_replica_gets_hedges_for_a_silent_one_but_not_for_a_late_one() {
+        let (peers, first) = (&mut Peers::default(), Choice { node: node(0), is_trial: false });
+        peers.note_reply(node(1), OVERLOADED_DELAY, false, at(0));
+        assert!(!peers.take_hedge(first, node(1)));
+        peers.note_no_reply(node(0), at(1), at(20));
+        assert!(peers.take_hedge(first, node(1)));
     }
 
     #[test]
