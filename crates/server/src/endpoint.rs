@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::keys::Access;
 use crate::reply::Reply;
 
+const OPERATIONS: &str = "/operations/";
+
 /// Something done by a namespace's owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Operation {
@@ -109,6 +111,13 @@ impl Endpoint {
     }
 }
 
+/// The namespace and the token, if this fetches a [deferred](crate::deferral) change.
+pub(crate) fn fetched_token<'a>(method: &Method, path: &'a str) -> Option<(Name, &'a str)> {
+    let rest = path.strip_prefix("/v1/namespaces/").filter(|_| method == Method::GET)?;
+    let (name, token) = rest.split_once(OPERATIONS)?;
+    Some((Name::new(name).ok()?, token))
+}
+
 fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, Reply> {
     let unsupported = |feature| Err(freshet_api::unsupported(feature).into());
     let (allowed, operation) = match (version, action, method.as_str()) {
@@ -127,7 +136,7 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v2", "/explain_query", _) => (Method::POST, Operation::Explain),
         ("/v1", "/_debug/purge_cache", _) => (Method::GET, Operation::PurgeCache),
         ("/v2", "/async", _) => return unsupported("async"),
-        ("/v1", _, _) if action.starts_with("/operations/") => return unsupported("operations"),
+        ("/v1", _, _) if action.starts_with(OPERATIONS) => return Err(wrong_method()),
         _ => return Err(no_such_path()),
     };
     if *method == allowed { Ok(operation) } else { Err(wrong_method()) }

@@ -36,6 +36,9 @@ pub(crate) struct Request {
     /// Whether that key is a random UUID.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_key_random: bool,
+    /// Whether that key is a node's, which [deferred](crate::deferral) the change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) was_deferred: bool,
     pub(crate) retry_count: Option<u8>,
     /// Whether its client's transport may send it twice, with the same count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -82,6 +85,8 @@ pub(crate) enum Message {
     Outlived(Vec<Incarnation>),
     /// Answered with the [`Steps`] of the query that has this id, here or at the `onward` node.
     Steps { request: u64, onward: Option<Incarnation> },
+    /// Answered with the body of the deferred change that has this id, or with nothing if it is gone.
+    HeldBody(Tenant, u64),
 }
 
 /// How far a query has come.

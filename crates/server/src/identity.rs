@@ -10,12 +10,18 @@ use crate::endpoint::Operation;
 use crate::forward::Request;
 use crate::gzip;
 use crate::limits::{SMALL_BODY_BYTES, sized};
+use crate::reply::RESPOND_ASYNC;
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// The official SDKs send 0 with a first attempt, 1 with the first resend, and so on.
 const RETRY_COUNT: HeaderName = HeaderName::from_static("x-stainless-retry-count");
 /// The Python SDK sends `false`, or from its asynchronous client `async:` and the event loop's library.
 const ASYNC: HeaderName = HeaderName::from_static("x-stainless-async");
+const PREFER: HeaderName = HeaderName::from_static("prefer");
+const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
+/// These fetch an answer outside their loop of retries. The SDK for Go does so inside it, and after a
+/// failed fetch may send the change again.
+const FETCHING_SDKS: [&str; 2] = ["python", "js"];
 
 /// The hash of the request's idempotency key, if it has one.
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
@@ -40,11 +46,27 @@ pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
     Some(u8::try_from(count).unwrap_or(u8::MAX))
 }
 
-/// Whether the client's transport may send this attempt twice. HTTP allows that for a DELETE whose
-/// connection breaks, and the asynchronous Python SDK's transport does it, unknown to the SDK's count.
-pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap) -> bool {
+/// Whether this is the first attempt of a call that has no key.
+pub(crate) fn is_first_without_key(headers: &HeaderMap) -> bool {
+    retry_count(headers) == Some(0) && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
+}
+
+/// Whether the client would fetch the answer to a [deferred](crate::deferral) change, and never
+/// send that change again.
+pub(crate) fn fetches_answers(headers: &HeaderMap) -> bool {
+    headers.get(PREFER).is_some_and(|value| value == RESPOND_ASYNC)
+        && headers.get(LANGUAGE).is_some_and(|value| FETCHING_SDKS.iter().any(|sdk| value == sdk))
+}
+
+/// Whether this attempt is taken for one that its transport may send twice, unknown to the SDK's count.
+///
+/// HTTP allows that for any DELETE, but a deletion that is taken so cannot be told from an earlier one
+/// of the same count. So it is assumed only of the asynchronous Python SDK, whose transport does it,
+/// and where a deletion `is_rare`: a resend whose first attempt would have been deferred.
+pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap, is_rare: bool) -> bool {
     operation == Operation::Delete
-        && headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+        && (headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+            || is_rare)
 }
 
 /// A key promises more than a retry count does, so a request with both goes by its key.
@@ -62,6 +84,7 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             is_key_random: request.is_key_random,
             request: hash().await,
             retry_count,
+            may_be_copied: request.may_be_copied && request.was_deferred,
         },
         (None, Some(retry_count)) => Identity::Numbered {
             request: hash().await,

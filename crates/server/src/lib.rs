@@ -12,7 +12,10 @@
 
 mod admission;
 mod arriving;
+mod authorized;
+mod changes;
 mod console;
+mod deferral;
 mod endpoint;
 mod forward;
 mod gzip;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_model::Error;
 use freshet_ownership::ReplicaSet;
-use http::header::{CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE, LOCATION, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 const RETRY_AFTER_MS: HeaderName = HeaderName::from_static("retry-after-ms");
 /// The SDKs obey this rather than the status.
 const SHOULD_RETRY: HeaderName = HeaderName::from_static("x-should-retry");
+const PREFERENCE_APPLIED: HeaderName = HeaderName::from_static("preference-applied");
+/// By this preference of RFC 7240, a client offers to fetch its answer from another address.
+pub(crate) const RESPOND_ASYNC: &str = "respond-async";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reply {
@@ -26,12 +29,35 @@ pub(crate) struct Reply {
     /// Whatever the status says, the SDKs must not send the request again by themselves.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_final: bool,
+    #[serde(default, skip_serializing_if = "Resend::is_unstated")]
+    pub(crate) resend: Resend,
+    /// Where the client is to fetch its answer, if its change was [deferred](crate::deferral).
+    #[serde(skip)]
+    pub(crate) location: Option<Box<str>>,
     /// The body counts against its key's memory on this node, for as long as it lives.
     #[serde(skip)]
     pub(crate) is_covered: bool,
     /// JSON. Between nodes it follows the encoded fields, so that reading it takes no copy.
     #[serde(skip)]
     pub(crate) body: Bytes,
+}
+
+/// What a refusal says about sending the request again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Resend {
+    /// It is no refusal, it is final, or the attempt may have been applied.
+    #[default]
+    Unstated,
+    /// The attempt applied nothing, and a later one may succeed.
+    Safe,
+    /// The same, and the request repeats one whose resend was answered lately.
+    Overtaken,
+}
+
+impl Resend {
+    fn is_unstated(&self) -> bool {
+        *self == Self::Unstated
+    }
 }
 
 /// What a replica tells a router.
@@ -51,6 +77,8 @@ impl Reply {
             gzipped: false,
             news: None,
             is_final: false,
+            resend: Resend::Unstated,
+            location: None,
             is_covered: false,
             body: body.into(),
         }
@@ -86,6 +114,10 @@ impl Reply {
         if self.is_final {
             headers.insert(SHOULD_RETRY, HeaderValue::from_static("false"));
         }
+        if let Some(location) = self.location.and_then(|it| HeaderValue::from_str(&it).ok()) {
+            headers.insert(LOCATION, location);
+            headers.insert(PREFERENCE_APPLIED, HeaderValue::from_static(RESPOND_ASYNC));
+        }
         if status == StatusCode::UNAUTHORIZED {
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
@@ -99,6 +131,11 @@ impl From<Error> for Reply {
             status: freshet_api::status(&error),
             retry_after: freshet_api::retry_after(&error),
             is_final: error == Error::Ambiguous,
+            resend: match error {
+                Error::Overloaded { .. } | Error::Unavailable(_) => Resend::Safe,
+                Error::Overtaken => Resend::Overtaken,
+                _ => Resend::Unstated,
+            },
             ..Self::ok(freshet_api::render_error(&error))
         }
     }

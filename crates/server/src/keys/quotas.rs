@@ -8,13 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_governor::Tenant;
-use freshet_host::Instant;
+use freshet_host::{Backoff, Host, Instant};
 use freshet_model::Error;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// A key may use this much of its rate ahead of time.
 const BURST: Duration = Duration::from_secs(1);
+/// A request that waits for its key's rate gets a 429 after this long. Together with the time that a
+/// change may then take, it stays under the SDKs' 60 s.
+const MAX_WAIT: Duration = Duration::from_secs(20);
+/// It keeps no place in line, or a few writers would shut out their key's queries.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
 
 /// What one key may use. `None` is no limit of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,11 +76,32 @@ impl Usage {
         per_second: NonZeroU32,
         now: Instant,
     ) -> Result<(), Error> {
+        self.pay(tenant, per_second, now)
+            .map_err(|wait| too_many("max_requests_per_second", per_second, wait))
+    }
+
+    /// The same, but it tries again for some time, as the client would after a 429.
+    pub(crate) async fn wait_to_count_request(
+        &self,
+        host: &Host,
+        tenant: Tenant,
+        per_second: NonZeroU32,
+    ) -> Result<(), Error> {
+        let (give_up, mut backoff) = (host.now() + MAX_WAIT, BACKOFF);
+        while host.now() < give_up {
+            let Err(wait) = self.pay(tenant, per_second, host.now()) else { return Ok(()) };
+            host.sleep(wait.max(host.jitter(backoff.next_pause()))).await;
+        }
+        self.count_request(tenant, per_second, host.now())
+    }
+
+    /// Counts one request, or says how long that must wait.
+    fn pay(&self, tenant: Tenant, per_second: NonZeroU32, now: Instant) -> Result<(), Duration> {
         let mut paid_until = self.paid_until.lock();
         let paid_until = paid_until.entry(tenant).or_insert(now);
         let next = now.max(*paid_until) + Duration::from_secs(1) / per_second.get();
         if next > now + BURST {
-            return Err(too_many("max_requests_per_second", per_second, next - (now + BURST)));
+            return Err(next - (now + BURST));
         }
         *paid_until = next;
         Ok(())

@@ -11,11 +11,12 @@ use freshet_model::Error;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use http::request::Parts as Head;
 use http::{HeaderValue, Method, Request, Response};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 
 use super::connection_state::Connection;
 use super::tls::Tls;
 use super::{NetworkThreads, body, peer};
+use crate::authorized::Authorized;
 use crate::console;
 use crate::endpoint::no_such_path;
 use crate::keys::{Access, Keys};
@@ -116,7 +117,8 @@ impl Site {
         if is_closing {
             self.has_late_request.store(true, Relaxed);
         }
-        let is_unwanted = response.status() == 429 && connection.is_over_limit();
+        let is_unwanted =
+            matches!(response.status().as_u16(), 202 | 429) && connection.is_over_limit();
         if spent || is_unwanted || is_closing || self.wants_room.load(Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -191,13 +193,12 @@ impl Site {
         let process = self.joined().await.ok_or_else(not_ready)?;
         let node = process.node.as_ref().ok_or_else(no_such_path)?;
         let authorized = node.authorize(head)?;
-        // Nobody watches a process until it has joined, so it may have been frozen with this in hand.
-        if is_early && authorized.changes_state() {
-            let reason = "this node had not joined yet when the request came; send it again";
-            return Err(Error::Unavailable(reason.into()).into());
+        if let Err(error) = self
+            .admit(node, &authorized, (head, body.size_hint().exact()), connection, is_early)
+            .await
+        {
+            return Err(Box::pin(turn_away(node, &authorized, head, body, error.into())).await);
         }
-        let count = || node.count_connection(&authorized, self.settings.max_connections);
-        connection.trust(authorized.tenant(), count, &self.trusted)?;
         let mut memory = node.reserve_body(&authorized, head)?;
         let body = if authorized.changes_state() {
             body::read_change(body, &mut memory, self.host.now() - connection.ready_since()).await?
@@ -218,6 +219,43 @@ impl Site {
         };
         Ok(connection.while_connected(serve).await.ok_or_else(hung_up)?)
     }
+
+    /// Holds a request to its key's limits. It `is_early` if it came before the node had joined.
+    async fn admit(
+        &self,
+        node: &Node,
+        authorized: &Authorized,
+        (head, body_bytes): (&Head, Option<u64>),
+        connection: &Connection,
+        is_early: bool,
+    ) -> Result<(), Error> {
+        // Nobody watches a process until it has joined, so it may have been frozen with this in hand.
+        if is_early && authorized.changes_state() {
+            let reason = "this node had not joined yet when the request came; send it again";
+            return Err(Error::Unavailable(reason.into()));
+        }
+        // This comes first, since it bounds the requests that wait for their key's rate.
+        let count = || node.count_connection(authorized, self.settings.max_connections);
+        connection.trust(authorized.tenant(), count, &self.trusted)?;
+        node.count_request(authorized, head, body_bytes).await
+    }
+}
+
+/// Gives `refusal`, or defers the change if its body is small.
+async fn turn_away(
+    node: &Node,
+    authorized: &Authorized,
+    head: &Head,
+    body: &mut Incoming,
+    refusal: Reply,
+) -> Reply {
+    if node.can_defer_refusal(authorized, head, body.size_hint().exact())
+        && let Ok(mut memory) = node.reserve_body(authorized, head)
+        && let Ok(body) = body::read(body, &mut memory).await
+    {
+        return node.defer_refusal(authorized, head, body, refusal);
+    }
+    refusal
 }
 
 fn not_ready() -> Reply {

@@ -45,7 +45,7 @@ pub(crate) enum Verdict {
 pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
     let verdict = match identity {
         Identity::Anonymous => return Ok(Verdict::Apply),
-        Identity::Keyed { key, request, .. } => match find_key(table, key, now) {
+        Identity::Keyed { key, request, may_be_copied, .. } => match find_key(table, key, now) {
             Some(Applied::Answered { request: first, answer }) if *first == request => {
                 return Ok(Verdict::Repeat(match answer.clone() {
                     Ok(outcome) => Ok(descriptions::restore(table, key, outcome, now)?),
@@ -60,6 +60,13 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             }
             // An earlier build did not record which request the key was used for.
             Some(Applied::Keyed(outcome)) => Verdict::Ambiguous(Effect::of(outcome)),
+            // Its copy may have been applied just before the cluster began to give keys.
+            _ if may_be_copied => {
+                let first = table
+                    .numbered(request, now)
+                    .find_map(|(count, effect)| effect.filter(|_| count == 0));
+                first.map_or(Verdict::Apply, Verdict::Ambiguous)
+            }
             Some(Applied::Resend(_) | Applied::Numbered { .. }) | None => Verdict::Apply,
         },
         Identity::Numbered { request, retry_count, may_be_copied } => {
@@ -178,6 +185,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(request),
             retry_count: None,
+            may_be_copied: false,
         }
     }
 

@@ -22,6 +22,8 @@ pub enum Identity {
         request: RequestHash,
         /// How many attempts came before it, if it says. That matters only where receipts are missing.
         retry_count: Option<u8>,
+        /// Whether a node gave it this key, and its transport may have sent a copy that got none.
+        may_be_copied: bool,
     },
     /// Attempts with different counts may belong to one call, so only one of them takes effect.
     Numbered {

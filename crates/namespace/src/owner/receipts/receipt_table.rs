@@ -155,6 +155,7 @@ mod tests {
         is_key_random: false,
         request: RequestHash(4),
         retry_count: None,
+        may_be_copied: false,
     };
     const NUMBERED: Identity =
         Identity::Numbered { request: RequestHash(4), retry_count: 0, may_be_copied: false };

@@ -368,6 +368,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
+            may_be_copied: false,
         };
         fixture.offer(&[], keyed, || Ok(())).unwrap();
         let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
@@ -383,6 +384,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
+            may_be_copied: false,
         };
         for is_created_again in [false, true] {
             let mut fixture = Fixture::new();
@@ -430,6 +432,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
+            may_be_copied: false,
         };
         assert!(fixture.offer(&[1, 2, 3], keyed, || Err(unavailable("withdrawn"))).is_err());
         assert!(fixture.close().is_none() && fixture.sequencer.schema().is_none());

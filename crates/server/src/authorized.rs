@@ -1,0 +1,63 @@
+//! A request whose key allows it, and whose body is therefore worth reading.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_model::{Error, Name};
+use http::request::Parts as Head;
+
+use crate::deferral::Token;
+use crate::endpoint::{Endpoint, Operation};
+use crate::forward::Request;
+use crate::keys::{Grant, Tenant};
+use crate::{gzip, identity};
+
+pub(crate) struct Authorized {
+    pub(crate) endpoint: Endpoint,
+    pub(crate) grant: Arc<Grant>,
+    /// Set if the request fetches a deferred change. The endpoint is then that of the change.
+    pub(crate) token: Option<Box<Token>>,
+}
+
+impl Authorized {
+    pub(crate) fn tenant(&self) -> Tenant {
+        self.grant.tenant
+    }
+
+    /// Its operation, if that changes state.
+    pub(crate) fn change(&self) -> Option<Operation> {
+        match self.endpoint {
+            Endpoint::Namespace(_, operation) if operation.changes_state() => Some(operation),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn changes_state(&self) -> bool {
+        self.change().is_some()
+    }
+
+    /// What an owner needs to know of any request. [`Changes`](crate::changes::Changes) adds the rest.
+    pub(crate) fn describe(
+        &self,
+        id: u64,
+        (name, operation): (&Name, Operation),
+        head: &Head,
+        body: Bytes,
+    ) -> Result<Request, Error> {
+        Ok(Request {
+            id,
+            name: name.clone(),
+            operation,
+            tenant: self.tenant(),
+            grant: matches!(operation, Operation::Write | Operation::UpdateMetadata)
+                .then(|| self.grant.clone()),
+            idempotency_key: identity::idempotency_key(&head.headers),
+            is_key_random: identity::is_key_random(&head.headers),
+            retry_count: identity::retry_count(&head.headers),
+            may_be_copied: false,
+            gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),
+            accepts_gzip: gzip::is_accepted(&head.headers),
+            body,
+        })
+    }
+}

@@ -1,0 +1,150 @@
+//! Gives an SDK's call the idempotency key that it lacks.
+//!
+//! Retry counts do not say which attempts belong to one call, so an owner must refuse whatever might be
+//! a duplicate. But the SDKs send `Prefer: respond-async`: after a 202 they fetch its `Location`, retry
+//! that fetch as they would the request, and never send the request itself again. So a node can *defer*
+//! a call's first attempt. It applies nothing, and answers 202 with a [`token`] that holds a new key.
+//! Fetching the token applies the change under that key. An attempt that was abandoned, or that a
+//! transport has sent again, has nobody to fetch its token.
+//!
+//! That costs a round trip, so only two kinds of first attempt are deferred:
+//! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
+//! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
+//!
+//! A later attempt is never deferred, since an earlier one may have been applied.
+
+mod held;
+mod token;
+
+use freshet_cluster::{Cluster, FORMAT_5, Service, Standing};
+use freshet_governor::{Governor, Tenant};
+use freshet_host::Host;
+use freshet_model::{Error, Name};
+use freshet_storage::receipts::RequestHash;
+use http::HeaderMap;
+use http::request::Parts as Head;
+
+use self::held::HeldBodies;
+use self::token::Body;
+pub(crate) use self::token::Token;
+use crate::endpoint::Operation;
+use crate::forward::{Message, Request, Wire};
+use crate::identity;
+use crate::reply::{Reply, Resend};
+
+/// A token carries a body of up to this size. Its address then stays under 2 KB, which proxies allow.
+pub(crate) const MAX_CARRIED_BYTES: usize = 1024;
+
+/// One node's means to defer changes, and to take up those that any node has deferred.
+pub(crate) struct Deferrals {
+    host: Host,
+    cluster: Cluster,
+    pub(crate) held: HeldBodies,
+}
+
+impl Deferrals {
+    pub(crate) fn new(host: Host, cluster: Cluster, memory: Governor) -> Self {
+        Self { held: HeldBodies::new(host.clone(), memory), host, cluster }
+    }
+
+    /// Any node may get a fetch, so nothing is deferred until all can read tokens.
+    pub(crate) fn is_on(&self) -> bool {
+        self.cluster.view().roster.is_on(FORMAT_5)
+    }
+
+    /// Whether a change with these headers may be deferred.
+    pub(crate) fn is_allowed(&self, headers: &HeaderMap) -> bool {
+        identity::is_first_without_key(headers)
+            && identity::fetches_answers(headers)
+            && self.is_on()
+    }
+
+    /// The 202 for a first attempt that was refused, or a deletion that was not even tried. `None` if
+    /// the refusal must stand.
+    pub(crate) fn defer(&self, request: &Request, head: &Head, resend: Resend) -> Option<Reply> {
+        let body = match resend {
+            Resend::Safe | Resend::Overtaken if request.body.len() <= MAX_CARRIED_BYTES => {
+                Body::Carried(request.body.clone())
+            }
+            // A held body is lost with this node. Only a known repeat has more to gain than to lose.
+            Resend::Overtaken => {
+                Body::Held { node: self.cluster.view().me?, id: self.held.hold(request)? }
+            }
+            _ => return None,
+        };
+        let token = Token {
+            key: RequestHash(u128::from(self.host.random()) << 64 | u128::from(self.host.random())),
+            operation: request.operation,
+            issued_ms: self.host.wall_time(),
+            gzipped: request.gzipped,
+            body,
+        };
+        let secret = &self.cluster.view().roster.secret;
+        let token = token.seal(&self.host, secret, (&request.name, request.tenant));
+        // A relative address also works behind a proxy that serves the API under a prefix.
+        let root = "../".repeat(head.uri.path().matches('/').count() - 1);
+        let location = format!("{root}v1/namespaces/{}/operations/{token}", request.name);
+        metrics::counter!("freshet_deferred_changes_total").increment(1);
+        let running = Reply::ok(&br#"{"status":"running"}"#[..]);
+        Some(Reply { status: 202, location: Some(location.into()), ..running })
+    }
+
+    /// Reads a token that was issued for `name` to the same `tenant`.
+    pub(crate) fn open(&self, token: &str, name: &Name, tenant: Tenant) -> Result<Token, Reply> {
+        let token = Token::open(token, &self.cluster.view().roster.secret, (name, tenant));
+        let token = token.ok_or_else(|| Error::Invalid("there is no such operation".into()))?;
+        if token.has_expired(self.host.wall_time()) {
+            return Err(given_up("its address has expired"));
+        }
+        Ok(token)
+    }
+
+    /// Makes `fetch` the change that its `token` stands for.
+    pub(crate) async fn take_up(&self, fetch: &mut Request, token: &Token) -> Result<(), Reply> {
+        fetch.body = match &token.body {
+            Body::Carried(body) => body.clone(),
+            Body::Held { node, id } => {
+                let view = self.cluster.view();
+                let is_evicted = matches!(view.standing(*node), Standing::Evicted { .. });
+                let body = if view.own_incarnations.contains(node) || is_evicted {
+                    self.held.get(fetch.tenant, *id)
+                } else {
+                    let message = Message::HeldBody(fetch.tenant, *id).encode();
+                    let call = self.cluster.call(*node, Service::Forward, message);
+                    let body = self.host.timeout(held::HOLD_TIME / 2, call).await.ok();
+                    let silent = "the node that holds the request's body did not reply, so the \
+                                  write may or may not have been applied";
+                    body.and_then(Result::ok).ok_or_else(|| Error::Unsettled(silent.into()))?
+                };
+                Some(body)
+                    .filter(|it| !it.is_empty())
+                    .ok_or_else(|| given_up("its body is gone"))?
+            }
+        };
+        (fetch.idempotency_key, fetch.is_key_random) = (Some(token.key), true);
+        fetch.was_deferred = true;
+        // The answer is wrapped, which takes its plain text.
+        (fetch.gzipped, fetch.accepts_gzip) = (token.gzipped, false);
+        Ok(())
+    }
+}
+
+/// Whether a change that may be deferred always is.
+pub(crate) fn is_always_deferred(operation: Operation) -> bool {
+    operation == Operation::Delete
+}
+
+/// What the fetch of a token says of the change's `reply`. A failure keeps its status, so that the SDK
+/// retries the fetch, or raises the error, just as it would have for the request.
+pub(crate) fn finished(reply: Reply) -> Reply {
+    if reply.status != 200 {
+        return reply;
+    }
+    let parts = [&br#"{"status":"finished","result":{"success":"#[..], &reply.body, b"}}"];
+    Reply { body: parts.concat().into(), ..reply }
+}
+
+fn given_up(reason: &str) -> Reply {
+    let text = format!("the write may or may not have been applied, and {reason}: call it again");
+    Reply { is_final: true, ..Error::Unsettled(text).into() }
+}

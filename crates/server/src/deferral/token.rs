@@ -1,0 +1,79 @@
+//! What the address of a deferred change says.
+//!
+//! It is encrypted under the cluster's secret, and bound to one namespace and one tenant. So any node
+//! can read it, a proxy's log shows no rows, and nobody can make a GET change anything unless they
+//! have first sent the change itself.
+
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bytes::Bytes;
+use freshet_cluster::{Incarnation, Secret};
+use freshet_format::encoding;
+use freshet_governor::Tenant;
+use freshet_host::Host;
+use freshet_model::Name;
+use freshet_storage::receipts::RequestHash;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::endpoint::Operation;
+
+/// A token ends a minute before the receipt of its key can, so that someone who finds its address in a
+/// log, and fetches it, does not repeat the change. A wrong clock can only weaken this, or refuse a call.
+const LIFETIME_MS: i64 = 240_000;
+
+/// A change that waits to be fetched.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Token {
+    /// Stands for the hash of an idempotency key.
+    pub(super) key: RequestHash,
+    pub(crate) operation: Operation,
+    /// Since 1970.
+    pub(super) issued_ms: i64,
+    pub(super) gzipped: bool,
+    pub(super) body: Body,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Carried(Bytes),
+    /// It is among that node's [held bodies](super::held).
+    Held {
+        node: Incarnation,
+        id: u64,
+    },
+}
+
+/// Who may fetch a token, and where.
+type Audience<'a> = (&'a Name, Tenant);
+
+impl Token {
+    pub(super) fn seal(&self, host: &Host, secret: &Secret, audience: Audience<'_>) -> String {
+        let nonce: [u8; NONCE_LEN] = std::array::from_fn(|_| host.random() as u8);
+        let mut bytes = Vec::new();
+        encoding::write(self, &[], &mut bytes);
+        cipher(secret, audience)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
+            .expect("a token is far shorter than the cipher's limit");
+        URL_SAFE_NO_PAD.encode([&nonce[..], &bytes].concat())
+    }
+
+    pub(super) fn open(text: &str, secret: &Secret, audience: Audience<'_>) -> Option<Self> {
+        let mut sealed = URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (nonce, encrypted) = sealed.split_first_chunk_mut()?;
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        let plain = cipher(secret, audience).open_in_place(nonce, Aad::empty(), encrypted).ok()?;
+        encoding::read(plain, &[]).ok()
+    }
+
+    pub(super) fn has_expired(&self, now_ms: i64) -> bool {
+        now_ms.saturating_sub(self.issued_ms) > LIFETIME_MS
+    }
+}
+
+fn cipher(Secret(secret): &Secret, (name, Tenant(tenant)): Audience<'_>) -> LessSafeKey {
+    let key = Sha256::new_with_prefix(format!("token\0{name}\0{tenant}\0")).chain_update(secret);
+    let key = UnboundKey::new(&CHACHA20_POLY1305, &key.finalize());
+    LessSafeKey::new(key.expect("a SHA-256 is as long as the cipher's key"))
+}
