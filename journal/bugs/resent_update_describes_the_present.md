@@ -18,7 +18,7 @@ The reply to such an update is the whole schema, metadata or state of purging. A
 
 ## Fix
 
-The [description](../../crates/namespace/src/owner/receipts/descriptions.rs) is now made before the update is saved: by the sequencer for a schema, and while writes are paused for settings and purging.
+The [description](../../crates/namespace/src/receipts/descriptions.rs) is now made before the update is saved: by the sequencer for a schema, and while writes are paused for settings and purging.
 If the update has a key, it is saved in a second receipt, in the same entry or object as the first, and expires with it. The first reply and every repeat are made from it. An empty `PATCH` of the metadata with a key counts as an update too.
 
 The second receipt is of the existing kind `Encrypted`, under another hash of the key, so `f357e41` reads it and never looks it up. An update that such a build answered has no description, and its resend is answered as before.

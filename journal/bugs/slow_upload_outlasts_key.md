@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_change_that_could_outlast_the_receipt_of_its_resend_is_refused` in `crates/server/src/net/body.rs`; `a_write_in_doubt_is_not_resent_once_its_key_may_be_forgotten` in `crates/tools/src/remote.rs`; `a_resend_renews_the_receipt_even_if_its_lower_counts_were_just_refused` in `crates/namespace/src/owner/receipts/duplicates.rs`
+- **Test:** `a_change_that_could_outlast_the_receipt_of_its_resend_is_refused` in `crates/server/src/net/body.rs`; `a_write_in_doubt_is_not_resent_once_its_key_may_be_forgotten` in `crates/tools/src/remote.rs`; `a_resend_renews_the_receipt_even_if_its_lower_counts_were_just_refused` in `crates/namespace/src/receipts/duplicates.rs`
 
 ## How it showed
 

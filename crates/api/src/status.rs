@@ -24,6 +24,7 @@ pub fn status(error: &Error) -> u16 {
         Error::Unavailable(_)
         | Error::Unsettled(_)
         | Error::Overtaken
+        | Error::MayBeAbandoned
         | Error::Ambiguous
         | Error::SetAside { .. }
         | Error::Unsupported(_) => 503,
@@ -41,7 +42,7 @@ pub fn retry_after(error: &Error) -> Option<Duration> {
         | Error::Unsupported(_) => Some(UNAVAILABLE_WAIT),
         Error::Indexing(_) => Some(INDEXING_WAIT),
         // There is nothing to wait for, but the SDKs ignore a wait of zero.
-        Error::Overtaken => Some(Duration::from_millis(1)),
+        Error::Overtaken | Error::MayBeAbandoned => Some(Duration::from_millis(1)),
         _ => None,
     }
 }

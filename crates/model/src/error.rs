@@ -43,6 +43,11 @@ pub enum Error {
     /// the client knows whether it is, so only the client may send it again.
     #[error("a later attempt at the same request was answered; if this one is new, send it again")]
     Overtaken,
+    /// The attempt may be one that its client has given up, and has not been shown to be otherwise.
+    #[error(
+        "the connection did not answer a probe, so nothing was applied; send the request again"
+    )]
+    MayBeAbandoned,
     /// The same request was applied a moment ago, or may have been, and this may be its resend or a new
     /// write. Nothing was done, and a further resend would fare no better.
     #[error(

@@ -3,6 +3,8 @@
 use freshet_host::Instant;
 use freshet_model::Name;
 
+use crate::receipts::presence::Presence;
+
 /// One attempt at a request.
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -16,4 +18,6 @@ pub struct Call {
     pub may_claim: bool,
     /// The memory that a write holds already, for its body and what that was parsed into.
     pub held_bytes: u64,
+    /// What is known of a change's client, if its router can probe the connection.
+    pub presence: Option<Presence>,
 }

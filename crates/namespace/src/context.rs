@@ -13,9 +13,11 @@ use freshet_storage::verify::scrub::Scrubber;
 
 use crate::Settings;
 use crate::holds::Holds;
-use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
 use crate::recall::Budget;
+use crate::receipts::inherited::InheritedReceipts;
+use crate::receipts::presence::ClockReading;
+use crate::receipts::recent_changes::RecentChanges;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.
@@ -23,6 +25,9 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);
+
+/// The table of recent changes takes one part in this many of what a key may have for receipts.
+const RECENT_CHANGES_ONE_IN: u64 = 8;
 
 /// A node's ways to the world, its settings, and the limits that span its namespaces.
 pub struct Context {
@@ -51,6 +56,7 @@ pub struct Context {
     pub(crate) id_pins: Pins,
     pub(crate) audit_budget: Budget,
     pub(crate) inherited_receipts: InheritedReceipts,
+    pub(crate) recent_changes: RecentChanges,
 }
 
 impl Context {
@@ -71,6 +77,9 @@ impl Context {
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),
+            recent_changes: RecentChanges::new(
+                memory.largest_bytes(Pool::Receipts) / RECENT_CHANGES_ONE_IN,
+            ),
             started: host.now(),
             scrubber: Scrubber::new(host.clone(), bucket.clone()),
             host,
@@ -85,6 +94,16 @@ impl Context {
             audit_budget: Budget::default(),
             inherited_receipts,
         }
+    }
+
+    /// The time, for a router that is to probe a client's connection.
+    pub fn read_clock(&self) -> ClockReading {
+        ClockReading { process_id: self.process_id, elapsed: self.host.now() - Instant::default() }
+    }
+
+    /// Notes a change with neither a key nor a retry count, just before it gets a final answer.
+    pub fn note_answer(&self, fingerprint: u64) {
+        self.recent_changes.remember(fingerprint, self.host.now());
     }
 
     /// The sum of the namespaces' backlogs.

@@ -8,7 +8,7 @@
 //!
 //! Which node gets to be the owner is decided a layer above. Within this crate, imports run down
 //! this list: `owner`, `copy`, `write` and `index`, `head_change`, `collect`, `tenure`, `follow`, `feed`,
-//! `replica`, `state`, `recall`, and last `warming` and `loader`, which are the only ways to the cache.
+//! `replica`, `state`, `recall`, `receipts`, and last `warming` and `loader`, which are the only ways to the cache.
 
 mod call;
 mod context;
@@ -16,12 +16,12 @@ mod failure;
 mod feed;
 mod follower;
 mod holds;
-mod inherited_receipts;
 mod loader;
 mod owner;
 mod pins;
 mod purge_times;
 mod recall;
+mod receipts;
 mod replica;
 mod settings;
 pub mod state;
@@ -40,7 +40,9 @@ pub use owner::copy::outgoing::{Asker, MAX_RESEND_WAIT};
 pub use owner::description::Description;
 pub use owner::leaving::Leaving;
 pub use owner::tenure::{Ending, Tenure};
-pub use owner::write::{FirstBinding, Identity};
+pub use owner::write::FirstBinding;
+pub use receipts::identity::Identity;
+pub use receipts::presence::{ClockReading, MAX_PROBES, Presence, Probes};
 pub use replica::{Activity, Freshness, Replica, Usage};
 pub use settings::Settings;
 pub use warming::audit_cache;

@@ -97,6 +97,11 @@ impl Namespaces {
         self.registry.context.cache.load()
     }
 
+    /// What they share.
+    pub fn context(&self) -> &Context {
+        &self.registry.context
+    }
+
     /// The node's memory.
     pub fn memory(&self) -> &Governor {
         &self.registry.context.memory

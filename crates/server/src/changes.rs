@@ -1,7 +1,10 @@
 //! What a node does around the routing of a change, so that its owner can tell a new call from a duplicate.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use freshet_model::Error;
+use freshet_namespace::{MAX_PROBES, Probes};
 use http::request::Parts as Head;
 
 use crate::deferral::{Deferrals, Token, finished, is_always_deferred};
@@ -9,6 +12,10 @@ use crate::forward::Request;
 use crate::identity;
 use crate::reply::{Reply, Resend};
 use crate::routing::{Arrival, Router};
+use crate::sender::Sender;
+
+/// Time for TCP to send a lost probe again several times.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Changes<'a> {
@@ -23,7 +30,7 @@ impl Changes<'_> {
         mut request: Request,
         head: &Head,
         token: Option<&Token>,
-        arrival: Arrival,
+        (arrival, sender): (Arrival, &Sender),
     ) -> Reply {
         let (deferrals, operation, headers) = (self.deferrals, request.operation, &head.headers);
         let is_rare = token.is_none() && identity::fetches_answers(headers) && deferrals.is_on();
@@ -38,8 +45,24 @@ impl Changes<'_> {
         {
             return accepted;
         }
-        let reply = self.router.route(&request, arrival).await;
+        let reply = self.route(&mut request, arrival, sender).await;
         if token.is_some() { finished(reply) } else { self.defer_refusal(&request, head, reply) }
+    }
+
+    /// Routes a change, and probes its connection whenever the owner asks for that.
+    async fn route(self, request: &mut Request, arrival: Arrival, sender: &Sender) -> Reply {
+        for passed in 0..=MAX_PROBES {
+            request.probes = Some(Probes { readings: sender.readings(), passed });
+            let reply = self.router.route(request, arrival).await;
+            let Resend::AfterProbe(reading) = reply.resend else { return reply };
+            metrics::counter!("freshet_connection_probes_total").increment(1);
+            let probe =
+                self.router.owner.host.timeout(PROBE_TIMEOUT, sender.is_there_after(reading));
+            if !probe.await.unwrap_or(false) {
+                break;
+            }
+        }
+        Error::MayBeAbandoned.into()
     }
 
     /// Defers the change instead, if `reply` invites a resend and the client allows that.

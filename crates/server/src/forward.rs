@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_cluster::{Incarnation, Member};
 use freshet_format::{Damaged, DecodeError, encoding};
 use freshet_model::{Error, Name};
-use freshet_namespace::Failure;
+use freshet_namespace::{Failure, Probes};
 use freshet_storage::receipts::RequestHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,9 @@ pub(crate) struct Request {
     /// Whether its client's transport may send it twice, with the same count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) may_be_copied: bool,
+    /// Set for a change whose router can probe its client's connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) probes: Option<Probes>,
     pub(crate) gzipped: bool,
     pub(crate) accepts_gzip: bool,
     #[serde(skip)]

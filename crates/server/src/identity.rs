@@ -1,6 +1,9 @@
 //! The headers by which the attempts at one change are recognised, and the hashes made of them.
 
-use freshet_host::{Host, Lane};
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use freshet_host::{Host, Lane, planted};
 use freshet_namespace::Identity;
 use freshet_storage::receipts::RequestHash;
 use http::{HeaderMap, HeaderName};
@@ -22,6 +25,8 @@ const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
 /// These fetch an answer outside their loop of retries. The SDK for Go does so inside it, and after a
 /// failed fetch may send the change again.
 const FETCHING_SDKS: [&str; 2] = ["python", "js"];
+/// A byte's checksum takes about this many times less than parsing it.
+const CHECKSUMS_ARE_FASTER: usize = 32;
 
 /// The hash of the request's idempotency key, if it has one.
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
@@ -48,7 +53,11 @@ pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
 
 /// Whether this is the first attempt of a call that has no key.
 pub(crate) fn is_first_without_key(headers: &HeaderMap) -> bool {
-    retry_count(headers) == Some(0) && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
+    let mut is_first = retry_count(headers) == Some(0);
+    if planted("defer-a-resend") {
+        is_first = true;
+    }
+    is_first && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
 }
 
 /// Whether the client would fetch the answer to a [deferred](crate::deferral) change, and never
@@ -93,6 +102,26 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
         },
         (None, None) => Identity::Anonymous,
     }
+}
+
+/// A cheap hash of a change that has neither a key nor a retry count. A wrong match costs only a probe.
+pub(crate) async fn fingerprint(host: &Host, request: &Request) -> Option<u64> {
+    if request.idempotency_key.is_some() || request.retry_count.is_some() {
+        return None;
+    }
+    // A gzipped body begins with the time at which it was made, and ends with the checksum of its contents.
+    let checksum = match request.body.last_chunk::<8>().filter(|_| request.gzipped) {
+        Some(trailer) => u64::from_le_bytes(*trailer) as u32,
+        None => {
+            let (body, size) = (request.body.clone(), request.body.len() / CHECKSUMS_ARE_FASTER);
+            sized(host, Lane::Write, size, move || crc32fast::hash(&body)).await
+        }
+    };
+    Some(FixedState::default().hash_one((
+        request.name.as_str(),
+        request.operation.label(),
+        checksum,
+    )))
 }
 
 /// Covers the method, the path, the API key and the body.

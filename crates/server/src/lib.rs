@@ -30,6 +30,7 @@ pub mod net;
 mod node;
 mod reply;
 mod routing;
+mod sender;
 mod status;
 
 pub use arriving::limit_arriving_messages;
@@ -37,3 +38,4 @@ pub use indexer::IndexerNode;
 pub use keys::{Access, Grant, KeyError, Keys, Quotas, Scope};
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};
+pub use sender::Probe;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_model::Error;
+use freshet_namespace::ClockReading;
 use freshet_ownership::ReplicaSet;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE, LOCATION, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderName, HeaderValue, Response, StatusCode};
@@ -52,6 +53,8 @@ pub(crate) enum Resend {
     Safe,
     /// The same, and the request repeats one whose resend was answered lately.
     Overtaken,
+    /// The attempt applied nothing. The router may send it again once it has probed the connection.
+    AfterProbe(ClockReading),
 }
 
 impl Resend {

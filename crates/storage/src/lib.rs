@@ -18,5 +18,4 @@ pub mod receipts;
 pub mod retention;
 #[cfg(test)]
 mod stored_tests;
-pub mod unloaded_log;
 pub mod verify;

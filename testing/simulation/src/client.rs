@@ -1,5 +1,6 @@
 //! Sends operations to nodes, and records what came of them.
 
+mod connection;
 mod follower;
 mod sdk;
 
@@ -7,17 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_cluster::CallError;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use serde_json::Value;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+pub use self::connection::Attempt;
+use self::connection::{Socket, exchange};
 use crate::checker;
 use crate::fleet::Fleet;
 use crate::history::{Event, History, Moment};
 use crate::reference::{Answer, Operation, Query, Space};
-use crate::wire::{self, Call, Header};
+use crate::wire::{self, Call};
 use crate::world::{Place, ms};
 
 /// A client that has resent a request for this long has shown that the cluster is stuck.
@@ -25,17 +26,6 @@ pub(crate) const RESEND_LIMIT: Duration = ms(120_000);
 /// Long enough for any request in a cluster without faults.
 pub const CALM_PATIENCE: Duration = ms(30_000);
 const INDEXING_LIMIT: Duration = ms(60_000);
-
-/// What one attempt came to.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Attempt<T> {
-    /// A final reply.
-    Answered(T),
-    /// Nothing was done, and the client should try again. The status is 0 if nothing listened.
-    Refused(u16),
-    /// It may have been done, or may yet be.
-    Unknown,
-}
 
 /// All of a run's clients.
 pub struct Client {
@@ -173,7 +163,8 @@ impl Client {
         patience: Duration,
     ) -> Attempt<(u16, Value)> {
         let header = key.map(|key| ("idempotency-key", key));
-        exchange(self.fleet.clone(), node, call, header, patience).await
+        exchange(self.fleet.clone(), node, (call.into_request(header), Socket::Open), patience)
+            .await
     }
 
     /// A request that changes no document, and so is not recorded. It must succeed at once.
@@ -279,37 +270,6 @@ fn mark_of(event: &Event) -> Option<&'static str> {
             Some("rankings by a second vector")
         }
         _ => None,
-    }
-}
-
-async fn exchange(
-    fleet: Arc<Fleet>,
-    node: usize,
-    call: Call,
-    header: Option<Header>,
-    patience: Duration,
-) -> Attempt<(u16, Value)> {
-    let request = call.into_request(header);
-    let world = fleet.world.clone();
-    let accept = move || {
-        let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
-        Some((host, async move { node.handle(request).await }.boxed()))
-    };
-    let exchange = world.exchange(Place::Client, Place::Process(node), accept);
-    let response = match timeout(patience, exchange).await {
-        Ok(Ok(response)) => response,
-        Ok(Err(CallError::NotDelivered(_))) => return Attempt::Refused(0),
-        Ok(Err(CallError::NoReply(_))) | Err(_) => return Attempt::Unknown,
-    };
-    world.note(response.body());
-    let reply: Value = serde_json::from_slice(response.body()).expect("every reply is JSON");
-    // Stricter than the API, which lets any 5xx be applied: the router relies on the difference.
-    let is_in_doubt = reply["error"].as_str().is_some_and(|it| it.contains("may or may not"));
-    let status = response.status().as_u16();
-    match status {
-        503 if is_in_doubt => Attempt::Unknown,
-        429 | 503 => Attempt::Refused(status),
-        _ => Attempt::Answered((status, reply)),
     }
 }
 

@@ -13,7 +13,7 @@ pub(crate) mod index;
 pub(crate) mod leaving;
 pub(crate) mod planted;
 pub(crate) mod purge;
-pub(crate) mod receipts;
+pub(crate) mod saved_receipts;
 pub(crate) mod tenure;
 pub(crate) mod write;
 
@@ -45,7 +45,9 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::PublisherHandle;
 use crate::owner::leaving::Leaving;
 use crate::owner::tenure::Tenure;
-use crate::owner::write::{FirstBinding, Identity, Writer, described};
+use crate::owner::write::{FirstBinding, Writer};
+use crate::receipts::descriptions::described;
+use crate::receipts::identity::Identity;
 use crate::replica::{Replica, Update, measure_recall};
 use crate::state::{Documents, State};
 

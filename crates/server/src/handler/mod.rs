@@ -14,8 +14,9 @@ use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_c
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
 use freshet_model::{CopyRequest, Error, Name, PurgeChange};
-use freshet_namespace::{Call, Failure, Identity};
+use freshet_namespace::{Call, Failure, Identity, Presence};
 use freshet_ownership::{Namespaces, ReplicaSet};
+use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -26,7 +27,7 @@ use crate::handler::running::Running;
 use crate::keys::quotas::exceeded;
 use crate::keys::{Access, Quotas};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
-use crate::reply::{News, Reply};
+use crate::reply::{News, Reply, Resend};
 use crate::{gzip, identity, listing};
 
 /// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
@@ -87,13 +88,16 @@ impl Owner {
             deadline: began + attempt.time_left,
             may_claim: attempt.may_claim,
             held_bytes: 0,
+            presence: None,
         };
         let share = Share::new(request.tenant, request.name.as_str());
-        let work = Work { request, call, attempt, began, as_follower, share };
+        let mut work = Work { request, call, attempt, began, as_follower, share };
         // Boxed, the rarer operations do not swell the future that every query moves about.
         let reply = match request.operation {
             Operation::Query => self.query(&work).await,
-            Operation::Write => share.scope(self.write(&work).boxed()).await,
+            operation if operation.changes_state() => {
+                share.scope(self.change(&mut work).boxed()).await
+            }
             _ => share.scope(self.manage(&work).boxed()).await,
         };
         let mut outcome = match reply {
@@ -207,6 +211,30 @@ impl Owner {
         // The rows are gone by now, and only their text is left.
         account.memory.resize(body.len() as u64).map_err(Error::from)?;
         Ok(Reply { is_covered: true, ..Reply::ok(covered(body.into(), account.clone())) })
+    }
+
+    /// Makes a change, unless its router must first show the [`Presence`] of its client.
+    async fn change(&self, work: &mut Work<'_>) -> Result<Reply, Failure> {
+        let (context, request) = (self.namespaces.context(), work.request);
+        let fingerprint = identity::fingerprint(&self.host, request).await;
+        let presence = |probes| Presence::new(probes, context.process_id, fingerprint);
+        work.call.presence = request.probes.as_ref().map(presence);
+        let reply = match request.operation {
+            Operation::Write => self.write(work).await,
+            _ => self.manage(work).boxed().await,
+        };
+        let is_final = match &reply {
+            Err(Failure::Error(error @ Error::MayBeAbandoned)) => {
+                let resend = Resend::AfterProbe(context.read_clock());
+                return Ok(Reply { resend, ..error.clone().into() });
+            }
+            Err(Failure::Error(error)) => Refusal::of(error).is_some(),
+            reply => reply.is_ok(),
+        };
+        if let Some(fingerprint) = fingerprint.filter(|_| is_final) {
+            context.note_answer(fingerprint);
+        }
+        reply
     }
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {

@@ -22,9 +22,11 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{interval, timeout};
 
 use super::connection_state::{Connection, Sweep};
+use super::probe::ProbedIo;
 use super::site::Site;
 use super::{Stream, tune};
 use crate::reply::Reply;
+use crate::sender::Sender;
 
 /// Bounds a request's headers, and the buffer of every connection.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
@@ -49,8 +51,10 @@ pub(super) async fn serve(
         }
         None => Stream::plain(socket),
     };
-    let connection = Connection::new(opened, binding, lookout, site.host.now());
-    serve_http(&site, &connection, io, &mut sweeps).await;
+    let io = ProbedIo::new(io);
+    let sender = Sender::new(io.probe(lookout.clone()));
+    let connection = Connection::new(opened, binding, lookout, sender, site.host.now());
+    serve_http(&site, &connection, Box::new(io), &mut sweeps).await;
     let link = unless_swept(connection.into_peer_link(), site.host.now(), &mut sweeps).await??;
     drop(place);
     link.await;

@@ -15,6 +15,7 @@ use super::threads::Lookout;
 use super::{Binding, peer};
 use crate::keys::Tenant;
 use crate::keys::quotas::CountedConnection;
+use crate::sender::Sender;
 
 /// The time from one reply to the end of the next request's headers. It is longer than load
 /// balancers keep a connection, so that they never reuse one that is being closed.
@@ -41,6 +42,7 @@ impl Sweep {
 pub(super) struct Connection {
     /// The earliest that the client can have connected.
     pub(super) opened: Instant,
+    pub(super) sender: Sender,
     binding: Binding,
     lookout: Lookout,
     state: Mutex<State>,
@@ -90,7 +92,13 @@ impl Lull {
 }
 
 impl Connection {
-    pub(super) fn new(opened: Instant, binding: Binding, lookout: Lookout, now: Instant) -> Self {
+    pub(super) fn new(
+        opened: Instant,
+        binding: Binding,
+        lookout: Lookout,
+        sender: Sender,
+        now: Instant,
+    ) -> Self {
         let state = State {
             lull: Some(Lull::new(now, 0)),
             ready_since: now,
@@ -99,7 +107,7 @@ impl Connection {
             is_over_limit: false,
             peer: None,
         };
-        Self { opened, binding, lookout, state: Mutex::new(state) }
+        Self { opened, sender, binding, lookout, state: Mutex::new(state) }
     }
 
     /// Runs `change` only for as long as its client has not hung up, since it may then have moved on.

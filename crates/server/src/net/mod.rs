@@ -6,6 +6,7 @@ mod connection;
 mod connection_state;
 mod listener;
 mod peer;
+mod probe;
 mod site;
 #[cfg(test)]
 mod tests;

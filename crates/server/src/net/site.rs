@@ -208,7 +208,7 @@ impl Site {
         // A body can take hours, in which its key may have been revoked or narrowed.
         let authorized = node.check_key(head)?;
         let changes_state = authorized.changes_state();
-        let serve = node.serve(authorized, head, body, connection.opened);
+        let serve = node.serve(authorized, head, body, (connection.opened, &connection.sender));
         if !changes_state {
             return Ok(serve.await);
         }

@@ -5,6 +5,7 @@
 //! issued, going by the namespace's [age](crate::age), which no change of owner sets back to zero.
 
 pub mod encrypted_answers;
+pub mod unloaded_log;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;

@@ -63,8 +63,14 @@ impl Client {
 async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16, Value)> {
     let (request, options) = api::parse_query(body.to_string().as_bytes()).expect("it is valid");
     let arrived = host.now();
-    let call =
-        Call { name, arrived, deadline: arrived + QUERY_LIMIT, may_claim: false, held_bytes: 0 };
+    let call = Call {
+        name,
+        arrived,
+        deadline: arrived + QUERY_LIMIT,
+        may_claim: false,
+        held_bytes: 0,
+        presence: None,
+    };
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
         Ok(outcome) => {
             let timing = api::Timing { execution: Duration::ZERO, total: Duration::ZERO };

@@ -1,12 +1,16 @@
-//! Clients that behave like the official SDKs: they send no idempotency key, but number their
+//! Clients that send no idempotency key. Most behave like the official SDKs, which number their
 //! attempts. The network holds some of those attempts back until long after they were abandoned.
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use http::{HeaderValue, Method, Request};
+use serde_json::Value;
 use tokio::time::sleep;
 
-use super::{Attempt, CALM_PATIENCE, Client, exchange, interpret};
-use crate::history::{Event, Numbered};
+use super::connection::{Socket, exchange};
+use super::{Attempt, CALM_PATIENCE, Client, interpret};
+use crate::history::{Event, Moment, Numbered};
 use crate::reference::{Answer, Operation};
 use crate::wire::{Call, Header};
 use crate::world::ms;
@@ -16,50 +20,127 @@ const MAX_RETRIES: u64 = 4;
 /// Long enough for a takeover or a fold to come between an attempt and its resend.
 const LONGEST_HOLD: Duration = ms(8_000);
 
-fn retry_count_header(retry_count: u64) -> Option<Header> {
-    Some(("x-stainless-retry-count", retry_count))
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sdk {
+    /// It only numbers its attempts, as earlier versions do.
+    Counting,
+    /// As for Python and TypeScript, it also fetches the location of a 202, with retries of their own.
+    /// Its transport may send a DELETE twice.
+    Fetching,
+}
+
+impl Sdk {
+    fn request(self, call: &Call, retry_count: u64) -> Request<Bytes> {
+        let mut request = call.clone().into_request(Some(("x-stainless-retry-count", retry_count)));
+        let mut add =
+            |name, value| request.headers_mut().insert(name, HeaderValue::from_static(value));
+        if self == Self::Fetching {
+            add("x-stainless-lang", "python");
+            if call.method != Method::GET {
+                add("prefer", "respond-async");
+            }
+        }
+        request
+    }
+}
+
+fn fetch_of(location: &Value) -> Call {
+    let location = location.as_str().expect("a change's 202 has a location");
+    Call::get(format!("/{}", location.trim_start_matches("../")))
+}
+
+/// How a loop of retries ended.
+struct Retried {
+    /// The final reply, with when its attempt was sent, and that attempt's count.
+    last: Option<((u16, Value), Moment, u64)>,
+    had_doubt: bool,
 }
 
 impl Client {
     /// Sends a change until it is answered or the retries run out. The whole call is recorded as one
     /// operation, so it may take effect only once.
     pub async fn perform_as_sdk(&self, namespace: &str, operation: Operation) -> Option<Answer> {
-        let (dice, request, began) = (&self.fleet.world.dice, self.unique(), self.moment());
+        let (request, began) = (self.unique(), self.moment());
         let record = |began, retry_count, answer: Option<Answer>| {
             let ended = answer.map(|answer| (self.moment(), answer));
             let numbered = Some(Numbered { request, retry_count });
             self.push(namespace, Event { operation: operation.clone(), began, ended, numbered });
         };
-        let mut had_doubt = false;
+        let sdk = self.fleet.world.dice.pick(&[Sdk::Counting, Sdk::Fetching]);
+        let mut retried = self.retry(sdk, &Call::of(namespace, &operation)).await;
+        if let Some(((202, location), ..)) = &retried.last {
+            // A fetch is owed the answer of the first that was applied, whatever became of the others.
+            retried = self.retry(sdk, &fetch_of(location)).await;
+            retried.had_doubt &= retried.last.is_none();
+        }
+        let Some((reply, sent, retry_count)) = retried.last else {
+            retried.had_doubt.then(|| record(began, 0, None));
+            return None;
+        };
+        let Attempt::Answered(answer) = interpret(namespace, &operation, Attempt::Answered(reply))
+        else {
+            unreachable!("a final reply is an answer")
+        };
+        if answer == Answer::Absent && retried.had_doubt {
+            // This changed nothing, and says only that the namespace is gone by now.
+            record(began, 0, None);
+            record(sent, retry_count, Some(Answer::Absent));
+        } else {
+            record(began, retry_count, Some(answer.clone()));
+        }
+        Some(answer)
+    }
+
+    async fn retry(&self, sdk: Sdk, call: &Call) -> Retried {
+        let (dice, mut had_doubt) = (&self.fleet.world.dice, false);
+        let is_copied = sdk == Sdk::Fetching && call.method == Method::DELETE;
         for retry_count in 0..=MAX_RETRIES {
-            let (node, sent) = (self.any_node(), self.moment());
-            let attempt = if dice.chance(if retry_count == 0 { 0.5 } else { 0.1 }) {
-                self.hold_back(node, Call::of(namespace, &operation), retry_count);
-                Attempt::Unknown
-            } else {
-                let patience = dice.millis(200..=8_000);
-                self.send_numbered(node, namespace, &operation, retry_count, patience).await
-            };
+            let sent = self.moment();
+            let mut attempt = self.send_or_hold_back(sdk, call, retry_count).await;
+            had_doubt |= attempt == Attempt::Unknown;
+            if is_copied && attempt == Attempt::Unknown {
+                attempt = self.send_or_hold_back(sdk, call, retry_count).await;
+            }
             match attempt {
-                // This changed nothing, and says only that the namespace is gone by now.
-                Attempt::Answered(Answer::Absent) if had_doubt => {
-                    record(began, 0, None);
-                    record(sent, retry_count, Some(Answer::Absent));
-                    return Some(Answer::Absent);
-                }
-                Attempt::Answered(answer) => {
-                    record(began, retry_count, Some(answer.clone()));
-                    return Some(answer);
+                Attempt::Answered(reply) => {
+                    return Retried { last: Some((reply, sent, retry_count)), had_doubt };
                 }
                 Attempt::Unknown => had_doubt = true,
                 Attempt::Refused(_) => {}
             }
             sleep(dice.span(ms(500))).await;
         }
-        if had_doubt {
-            record(began, 0, None);
+        Retried { last: None, had_doubt }
+    }
+
+    async fn send_or_hold_back(
+        &self,
+        sdk: Sdk,
+        call: &Call,
+        retry_count: u64,
+    ) -> Attempt<(u16, Value)> {
+        let (dice, request) = (&self.fleet.world.dice, sdk.request(call, retry_count));
+        if dice.chance(if retry_count == 0 { 0.5 } else { 0.1 }) {
+            self.hold_back(request);
+            return Attempt::Unknown;
         }
-        None
+        let (node, patience) = (self.any_node(), dice.millis(200..=8_000));
+        let attempt = exchange(self.fleet.clone(), node, (request, Socket::Open), patience).await;
+        tracing::debug!(node, retry_count, ?call, ?attempt, "client");
+        attempt
+    }
+
+    /// A call with no header at all, whose first attempt the network holds until its resend has been
+    /// answered. Only the resend is recorded, so the first must have no effect.
+    pub(crate) async fn perform_with_late_twin(&self, namespace: &str, operation: Operation) {
+        let first = Call::of(namespace, &operation).into_request(None);
+        // Until a name has had an owner, nothing tells a node that another has answered for it.
+        let has_had_owner =
+            self.fleet.world.storage.objects.contents().contains_key(&format!("heads/{namespace}"));
+        let resend = self.try_once(self.any_node(), namespace, operation, CALM_PATIENCE).await;
+        if has_had_owner && matches!(resend, Attempt::Answered(_)) {
+            self.hold_back(first);
+        }
     }
 
     /// One numbered attempt at one node, unrecorded.
@@ -71,22 +152,35 @@ impl Client {
         retry_count: u64,
         patience: Duration,
     ) -> Attempt<Answer> {
-        let (call, header) = (Call::of(namespace, operation), retry_count_header(retry_count));
-        let reply = exchange(self.fleet.clone(), node, call, header, patience).await;
+        let request = Sdk::Counting.request(&Call::of(namespace, operation), retry_count);
+        let reply = exchange(self.fleet.clone(), node, (request, Socket::Open), patience).await;
         let attempt = interpret(namespace, operation, reply);
         tracing::debug!(node, namespace, retry_count, ?operation, ?attempt, "client");
         attempt
     }
 
+    /// One attempt at one node, unrecorded, whose client has closed its connection already.
+    pub async fn send_abandoned(
+        &self,
+        node: usize,
+        namespace: &str,
+        operation: &Operation,
+        header: Option<Header>,
+    ) -> Attempt<Answer> {
+        let request = (Call::of(namespace, operation).into_request(header), Socket::Closed);
+        let reply = exchange(self.fleet.clone(), node, request, 2 * CALM_PATIENCE).await;
+        interpret(namespace, operation, reply)
+    }
+
     /// Delivers an attempt later, and without the hang-up that would withdraw it.
-    fn hold_back(&self, node: usize, call: Call, retry_count: u64) {
-        let (fleet, delay) = (self.fleet.clone(), self.fleet.world.dice.span(LONGEST_HOLD));
+    fn hold_back(&self, request: Request<Bytes>) {
+        let (fleet, node) = (self.fleet.clone(), self.any_node());
+        let delay = fleet.world.dice.span(LONGEST_HOLD);
         metrics::counter!("attempts held back").increment(1);
         tokio::spawn(async move {
             sleep(delay).await;
-            let header = retry_count_header(retry_count);
-            let reply = exchange(fleet, node, call, header, CALM_PATIENCE).await;
-            tracing::debug!(node, retry_count, ?reply, "late attempt");
+            let reply = exchange(fleet, node, (request, Socket::Closed), CALM_PATIENCE).await;
+            tracing::debug!(node, ?reply, "late attempt");
         });
     }
 }

@@ -104,6 +104,7 @@ impl Strike {
                 deadline: arrived + MAX_WAIT,
                 may_claim: true,
                 held_bytes: 0,
+                presence: None,
             };
             let _ = node.namespaces().metadata(&call).await;
         });

@@ -317,6 +317,10 @@ impl Workload {
             client.perform_as_sdk(namespace, operation).await;
             return true;
         }
+        if may_be_left_in_doubt && dice.chance(0.1) {
+            client.perform_with_late_twin(namespace, operation).await;
+            return true;
+        }
         let (key, sent) = (client.unique(), client.fleet.world.now());
         let answer = if dice.chance(self.plan().belief_chance) {
             client.perform_unless_refused(key, namespace, operation.clone()).await

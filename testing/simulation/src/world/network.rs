@@ -218,7 +218,7 @@ impl World {
         reply.await.unwrap_or_else(|_| Err(reset()))
     }
 
-    async fn travel(&self, from: Place, to: Place) {
+    pub(crate) async fn travel(&self, from: Place, to: Place) {
         let longest = if self.is_troubled() { LONGEST_HOLD_UP } else { ms(3) };
         sleep(self.dice.span(longest)).await;
         self.network.cross(from, to).await;

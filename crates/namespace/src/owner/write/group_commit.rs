@@ -12,8 +12,9 @@ use freshet_format::ObjectId;
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Schema, WriteOutcome};
+use freshet_storage::age::Age;
 use freshet_storage::errors::unavailable;
-use freshet_storage::position::Position;
+use freshet_storage::position::{Epoch, Position};
 use freshet_storage::receipts::{RequestHash, listed_id_bytes};
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
@@ -25,12 +26,13 @@ use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
-use crate::owner::receipts::descriptions;
-use crate::owner::receipts::duplicates::{Answer, Verdict, ambiguous, judge};
-use crate::owner::receipts::identity::Identity;
-use crate::owner::receipts::receipt_table::{self, SPANS_PER_WINDOW};
-use crate::owner::receipts::saved_receipts::{load_receipts, save_receipts};
+use crate::owner::saved_receipts::{load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
+use crate::receipts::descriptions;
+use crate::receipts::duplicates::{Answer, Verdict, ambiguous, judge};
+use crate::receipts::identity::Identity;
+use crate::receipts::presence::Presence;
+use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
 
 /// A batch that reads rows may be costly. Those that have waited this long behind one another are
 /// refused, so that the queue drains however slow they are.
@@ -110,7 +112,10 @@ pub(super) async fn run(
                 None => {}
                 // These say nothing about the documents, so they need not wait for any commit.
                 Some(Err(
-                    error @ (Error::Overloaded { .. } | Error::Unavailable(_) | Error::Overtaken),
+                    error @ (Error::Overloaded { .. }
+                    | Error::Unavailable(_)
+                    | Error::Overtaken
+                    | Error::MayBeAbandoned),
                 )) => {
                     let _ = reply.send(Err(error));
                 }
@@ -219,6 +224,32 @@ impl GroupCommit {
         Ok(verdict)
     }
 
+    /// Refuses an attempt that may have been given up for another, which left no receipt that we have.
+    pub fn check_presence(&self, presence: Option<Presence>) -> Result<(), Error> {
+        let Tenure { context, clock, epoch, .. } = &*self.tenure;
+        let Some(presence) = presence else { return Ok(()) };
+        if planted("apply-abandoned-attempt") {
+            return Ok(());
+        }
+        let answered = match presence.fingerprint {
+            Some(fingerprint) => {
+                // Earlier owners' notes are not handed on. The age's clock starts with our tenure.
+                let mut by_earlier_owner =
+                    (*epoch > Epoch(1)).then(|| clock.time_of(Age::default()));
+                if planted("successor-probes-nothing") {
+                    by_earlier_owner = None;
+                }
+                context.recent_changes.last_answered(fingerprint).max(by_earlier_owner)
+            }
+            None => {
+                self.sequencer.receipts.end_of_gap(self.tenure.age()).map(|it| clock.time_of(it))
+            }
+        };
+        let is_recent =
+            |it: &Instant| context.host.now() < *it + context.settings.idempotency_window;
+        answered.filter(is_recent).map_or(Ok(()), |answered| presence.check_after(answered))
+    }
+
     /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
     pub fn may_have_applied(&self, request: RequestHash) -> bool {
         let (receipts, now) = (&self.sequencer.receipts, self.tenure.age());
@@ -309,6 +340,7 @@ impl GroupCommit {
 
     /// Nothing waits here, so the client is still there when its batch gets its place.
     fn admit(&mut self, candidate: Candidate, submission: &Submission, reply: &Reply) -> Answer {
+        self.check_presence(submission.presence)?;
         let (tenure, context) = (&self.tenure, &self.tenure.context);
         let confirm = || {
             if !planted("sequence-after-pause") {

@@ -9,7 +9,7 @@
 //!
 //! A write is acknowledged only once its entry, and every entry before it, is in the bucket and in
 //! the replica. A refusal means that the write was never sequenced. An attempt that changes nothing
-//! takes the same path if it must leave a receipt, to stop its [`duplicates`].
+//! takes the same path if it must leave a receipt, to stop its [duplicates](crate::receipts::duplicates).
 
 mod bind;
 mod commit;
@@ -21,8 +21,6 @@ mod sequencer;
 mod unlogged;
 mod writer;
 
-pub(crate) use crate::owner::receipts::descriptions::described;
-pub use crate::owner::receipts::identity::Identity;
 pub use bind::FirstBinding;
 pub(crate) use group_commit::PausedWrites;
 pub(crate) use unlogged::Replacement;

@@ -13,8 +13,9 @@ use freshet_model::{Batch, Schema};
 use tokio::sync::oneshot;
 
 use super::lookups::{Fetched, Place};
-use crate::owner::receipts::duplicates::Answer;
-use crate::owner::receipts::identity::Identity;
+use crate::receipts::duplicates::Answer;
+use crate::receipts::identity::Identity;
+use crate::receipts::presence::Presence;
 
 /// Batches that may wait for their turn: eight seconds' worth at the reference load. That outlasts a
 /// handover together with the successor's reading of a million receipts.
@@ -26,6 +27,7 @@ pub(super) type Reply = oneshot::Sender<Answer>;
 pub(super) struct Submission {
     pub content: Content,
     pub identity: Identity,
+    pub presence: Option<Presence>,
     pub arrived: Instant,
     pub share: Share,
     pub ticket: Ticket,

@@ -18,10 +18,10 @@ use freshet_storage::receipts::encrypted_answers::encrypt;
 
 use super::resolve::{Resolved, Sequenced, Writes};
 use crate::owner::backlog::Backlog;
-use crate::owner::receipts::descriptions;
-use crate::owner::receipts::duplicates::{Answer, issue};
-use crate::owner::receipts::identity::Identity;
-use crate::owner::receipts::receipt_table::ReceiptTable;
+use crate::receipts::descriptions;
+use crate::receipts::duplicates::{Answer, issue};
+use crate::receipts::identity::Identity;
+use crate::receipts::table::ReceiptTable;
 use crate::state::{Documents, State, backlog_bytes, schema_backlog_bytes};
 
 /// An entry takes no more batches past this size, so that one PUT stays near one round trip.
@@ -280,7 +280,7 @@ mod tests {
     use freshet_storage::receipts::RequestHash;
 
     use super::*;
-    use crate::owner::receipts::duplicates::{Verdict, judge};
+    use crate::receipts::duplicates::{Verdict, judge};
     use freshet_storage::head::Head;
 
     use crate::settings::Settings;

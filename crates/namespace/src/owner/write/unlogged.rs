@@ -32,11 +32,11 @@ use crate::owner::collect::Output;
 use crate::owner::description::Description;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
-use crate::owner::receipts::descriptions;
-use crate::owner::receipts::duplicates::{Verdict, ambiguous, issue};
-use crate::owner::receipts::identity::Identity;
-use crate::owner::receipts::saved_receipts::{find_lost_receipts, find_unloaded_receipts};
+use crate::owner::saved_receipts::{find_lost_receipts, find_unloaded_receipts};
 use crate::owner::tenure::Tenure;
+use crate::receipts::descriptions;
+use crate::receipts::duplicates::{Verdict, ambiguous, issue};
+use crate::receipts::identity::Identity;
 use crate::replica::Update;
 use crate::state::{Documents, Live, State};
 
@@ -176,6 +176,7 @@ impl Writer {
         let verdict = paused.group_commit.judge_without(lost, identity).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
+                paused.group_commit.check_presence(call.presence)?;
                 let description = describe.await?;
                 return self
                     .apply(call, identity, lost.to_vec(), paused, description, change)

@@ -26,10 +26,10 @@ use super::sequencer::Sequencer;
 use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
-use crate::owner::receipts::duplicates::{Answer, Verdict, ambiguous};
-use crate::owner::receipts::identity::Identity;
-use crate::owner::receipts::receipt_table::ReceiptTable;
 use crate::owner::tenure::Tenure;
+use crate::receipts::duplicates::{Answer, Verdict, ambiguous};
+use crate::receipts::identity::Identity;
+use crate::receipts::table::ReceiptTable;
 use crate::state::{State, backlog_bytes};
 
 /// A write whose rows keep moving to new segments must still get its turn.
@@ -289,8 +289,14 @@ impl Writer {
         content: Content,
     ) -> Result<Option<WriteOutcome>, Error> {
         let (ticket, share) = (Ticket::default(), Share::current());
-        let submission =
-            Submission { content, identity, arrived: call.arrived, share, ticket: ticket.clone() };
+        let submission = Submission {
+            content,
+            identity,
+            presence: call.presence,
+            arrived: call.arrived,
+            share,
+            ticket: ticket.clone(),
+        };
         let (reply, replied) = oneshot::channel();
         self.enqueue(submission, reply)?;
         match self.tenure.context.host.until(call.deadline, replied).await {

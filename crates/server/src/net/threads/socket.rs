@@ -54,6 +54,7 @@ pub(super) struct Socket {
 }
 
 /// Looks at a socket that somebody else reads and writes.
+#[derive(Clone)]
 pub(in crate::net) struct Lookout {
     readiness: Arc<Readiness>,
     stream: Weak<TcpStream>,
@@ -82,7 +83,12 @@ impl Lookout {
             || self.stream.upgrade().is_none_or(|stream| is_hung_up(&stream))
     }
 
-    /// Completes once the poller has seen that.
+    /// Whether the other end has acknowledged every byte that was written.
+    pub fn is_all_acknowledged(&self) -> bool {
+        self.stream.upgrade().is_some_and(|stream| unacknowledged_bytes(&stream) == 0)
+    }
+
+    /// Completes once the poller has seen a hang-up.
     pub async fn hung_up(&self) {
         let poll = |context: &mut Context<'_>| {
             self.readiness.watcher.register(context.waker());
@@ -103,6 +109,22 @@ fn is_hung_up(stream: &TcpStream) -> bool {
 #[cfg(not(target_os = "linux"))]
 fn is_hung_up(_: &TcpStream) -> bool {
     false
+}
+
+/// Zero if the kernel does not say.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no library wraps this request")]
+fn unacknowledged_bytes(stream: &TcpStream) -> libc::c_int {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `c_int`.
+    unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes
+}
+
+/// Other systems are not asked, so there a probe finds only a reset that comes at once.
+#[cfg(not(target_os = "linux"))]
+fn unacknowledged_bytes(_: &TcpStream) -> libc::c_int {
+    0
 }
 
 impl Sockets {

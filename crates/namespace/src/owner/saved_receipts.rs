@@ -7,15 +7,15 @@ use freshet_governor::Pool;
 use freshet_host::{Lane, Share, planted};
 use freshet_model::Error;
 use freshet_storage::head::ReceiptsInfo;
+use freshet_storage::receipts::unloaded_log::{UnloadedReceipts, read_unloaded_receipts};
 use freshet_storage::receipts::{Receipt, read_receipts};
-use freshet_storage::unloaded_log::{UnloadedReceipts, read_unloaded_receipts};
 use futures::future::try_join_all;
 
-use super::receipt_table::{self, ReceiptTable};
 use crate::context::Context;
 use crate::owner::collect::Collector;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::tenure::Tenure;
+use crate::receipts::table::{self as receipt_table, ReceiptTable};
 use crate::replica::Update;
 
 /// The receipts in the tail, and in all the head's objects but the `lost`. The caller holds the

@@ -23,7 +23,7 @@ use freshet_storage::receipts::{Applied, Effect, Receipt, Refusal, RequestHash};
 
 use super::descriptions;
 use super::identity::Identity;
-use super::receipt_table::ReceiptTable;
+use super::table::ReceiptTable;
 
 /// What a client is finally told.
 pub(crate) type Answer = Result<WriteOutcome, Error>;

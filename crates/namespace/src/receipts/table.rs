@@ -78,6 +78,13 @@ impl ReceiptTable {
         [Gap::NoRoom, Gap::Lost].into_iter().find(|gap| self.keyed(gap.hash(), now).is_some())
     }
 
+    /// When the last of those was issued.
+    pub fn end_of_gap(&self, now: Age) -> Option<Age> {
+        let hashes = [Gap::NoRoom, Gap::Lost].map(Gap::hash);
+        let gaps = self.spans.values().flat_map(|span| hashes.map(|hash| span.keys.get(&hash)));
+        gaps.flatten().map(|(issued, _)| *issued).max().filter(|it| !self.is_expired(*it, now))
+    }
+
     /// The counts with which `request` was answered, and the effects of those that were applied.
     pub fn numbered(
         &self,

@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::identity::Identity;
-use super::receipt_table::ReceiptTable;
+use super::table::ReceiptTable;
 
 /// For [`WriteOutcome::description`].
 pub(crate) fn encode(description: &impl Serialize) -> Bytes {

@@ -1,0 +1,64 @@
+//! Stops a late attempt that no receipt can recognise, by asking whether its client is still there.
+//!
+//! A client that times out closes its connection, sends its change again, and goes on to delete the same
+//! rows. The network may then deliver the first attempt, and hold back the hang-up behind it. If that
+//! attempt has neither a key nor a retry count, its bytes are those of a repeat on purpose. But only a
+//! repeat on purpose has an open connection.
+//!
+//! So if another attempt at a change may have been answered, the owner sends the router a reading of its
+//! clock. The router probes the connection, and if that is open sends the change again with the reading.
+//! Only one clock is compared with itself, so this holds for a router that was frozen too.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+use freshet_model::Error;
+use serde::{Deserialize, Serialize};
+
+/// Many clients may be sending the same bytes at once, and then each probe is out of date when it ends.
+/// So a change whose client has passed this many goes through.
+pub const MAX_PROBES: u8 = 2;
+
+/// A time by one process's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Whose clock it is.
+    pub process_id: u64,
+    /// Since that clock began.
+    pub elapsed: Duration,
+}
+
+/// What a router knows of the connection that a change came on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Probes {
+    /// The connection was open after each of these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub readings: Vec<ClockReading>,
+    /// How many of them it has passed for this change.
+    #[serde(default)]
+    pub passed: u8,
+}
+
+/// The same, by this node's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Presence {
+    /// A hash of the change, if it has neither a key nor a retry count.
+    pub fingerprint: Option<u64>,
+    open_after: Option<Instant>,
+    probes_passed: u8,
+}
+
+impl Presence {
+    /// What `probes` show to the process that has this id.
+    pub fn new(probes: &Probes, process_id: u64, fingerprint: Option<u64>) -> Self {
+        let ours = probes.readings.iter().find(|reading| reading.process_id == process_id);
+        let open_after = ours.map(|reading| Instant::after_boot(reading.elapsed));
+        Self { fingerprint, open_after, probes_passed: probes.passed }
+    }
+
+    /// Refuses the attempt unless its client was there after another may have been `answered`.
+    pub(crate) fn check_after(self, answered: Instant) -> Result<(), Error> {
+        let was_there = self.open_after > Some(answered) || self.probes_passed >= MAX_PROBES;
+        was_there.then_some(()).ok_or(Error::MayBeAbandoned)
+    }
+}
