@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import threading
 import uuid
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -12,6 +13,8 @@ from turbopuffer import AsyncTurbopuffer, DefaultHttpxClient, InternalServerErro
 from turbopuffer.lib.transport_urllib3 import Urllib3Transport
 
 URL = NODES[0]["url"]
+# With this, the SDK does not offer to fetch a deferred answer. Version 1.21 never does.
+AS_AN_OLD_SDK = {"extra_headers": {"Prefer": "handling=strict"}}
 
 
 class KnownBug(Exception):
@@ -29,6 +32,8 @@ class Relay(BaseHTTPRequestHandler):
                 self.send_header(name, value)
             self.end_headers()
             self.wfile.write(body)
+
+    do_GET = do_DELETE
 
 
 @contextlib.contextmanager
@@ -53,9 +58,9 @@ def delete_with_aiohttp(url, name, **options):
     asyncio.run(delete())
 
 
-def delete_with_urllib3(url, name):
+def delete_with_urllib3(url, name, **options):
     client = DefaultHttpxClient(transport=Urllib3Transport())
-    Turbopuffer(base_url=url, http_client=client).namespace(name).delete_all()
+    Turbopuffer(base_url=url, http_client=client).namespace(name).delete_all(**options)
 
 
 def survives_a_lost_reply(delete, name):
@@ -81,14 +86,23 @@ def test_a_deletion_whose_reply_is_lost_spares_the_next_namespace_of_that_name(n
     assert survives_a_lost_reply(delete_with_aiohttp, name)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug transport_copies_deletion")
+def test_so_does_one_by_an_old_sdk(name):
+    assert survives_a_lost_reply(partial(delete_with_aiohttp, **AS_AN_OLD_SDK), name)
+
+
 def test_so_does_one_through_the_optional_urllib3_transport(name):
-    if not survives_a_lost_reply(delete_with_urllib3, name):
+    assert survives_a_lost_reply(delete_with_urllib3, name)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug transport_copies_deletion")
+def test_so_does_one_through_that_transport_by_an_old_sdk(name):
+    if not survives_a_lost_reply(partial(delete_with_urllib3, **AS_AN_OLD_SDK), name):
         raise KnownBug
 
 
+@pytest.mark.parametrize("options", [{}, AS_AN_OLD_SDK])
 @pytest.mark.parametrize("exists", [True, False])
-def test_no_late_copy_of_a_deletion_takes_the_next_namespace_of_that_name(name, exists):
+def test_no_late_copy_of_a_deletion_takes_the_next_namespace_of_that_name(name, exists, options):
     held = []
 
     def answer(request):
@@ -99,7 +113,7 @@ def test_no_late_copy_of_a_deletion_takes_the_next_namespace_of_that_name(name, 
     if exists:
         write_with_python(URL, name)
     with relay(answer) as url, contextlib.nullcontext() if exists else pytest.raises(NotFoundError):
-        delete_with_aiohttp(url, name)
+        delete_with_aiohttp(url, name, **options)
     write_with_python(URL, name)
     for request in held:
         send(NODES[1]["url"], *request)
@@ -122,13 +136,20 @@ def test_with_keys_a_name_can_be_used_and_deleted_again_and_again(name):
         assert not through(URL, name).exists()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug second_deletion_told_unknown")
 def test_without_keys_a_name_can_be_used_and_deleted_twice(name):
+    for _ in range(2):
+        write_with_python(URL, name)
+        delete_with_aiohttp(URL, name)
+        assert not through(URL, name).exists()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug second_deletion_told_unknown")
+def test_so_it_can_by_an_old_sdk(name):
     write_with_python(URL, name)
-    delete_with_aiohttp(URL, name)
+    delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
     write_with_python(URL, name)
     try:
-        delete_with_aiohttp(URL, name)
+        delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
     except InternalServerError as error:
         assert error.response.headers["x-should-retry"] == "false"
         assert ids(URL, name) == [1, 2]

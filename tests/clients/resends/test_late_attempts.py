@@ -44,7 +44,8 @@ class Proxy(ThreadingHTTPServer):
 
     def assert_late_attempt_is_refused(self, url):
         status, headers, _ = send(url, *self.requests[0])
-        assert (status, headers["retry-after-ms"]) == (503, "1")
+        # It would take effect only if its client fetched that address, and the client has gone.
+        assert status == 202 and "/operations/" in headers["location"]
 
 
 class Relay(BaseHTTPRequestHandler):
@@ -66,7 +67,7 @@ class Relay(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(body)
 
-    do_DELETE = do_POST
+    do_DELETE = do_GET = do_POST
 
 
 @pytest.fixture
@@ -200,9 +201,10 @@ def test_a_new_write_of_the_same_rows_gets_through_by_the_sdks_own_retry(proxy, 
     through(proxy.url, name).write(deletes=[1])
     write_with_python(proxy.url, name)
     assert ids(proxy.url, name) == [1, 2]
-    first, resend, _, refused, applied = [body for *_, body in proxy.requests[:5]]
+    assert [method for method, *_ in proxy.requests[:5]] == ["POST"] * 4 + ["GET"]
+    first, resend, _, deferred = [body for *_, body in proxy.requests[:4]]
     assert first != resend
-    assert len({gzip.decompress(body) for body in (first, resend, refused, applied)}) == 1
+    assert len({gzip.decompress(body) for body in (first, resend, deferred)}) == 1
 
 
 def test_an_abandoned_schema_update_does_not_undo_a_later_one(proxy, name):
