@@ -10,6 +10,7 @@ Start a cluster with `cargo run --release -- dev`, then in another terminal:
 import re
 import sys
 import time
+import uuid
 import zlib
 
 from turbopuffer import Turbopuffer
@@ -32,6 +33,11 @@ def embed(text):
     return vector
 
 
+def once() -> dict[str, str]:
+    """Headers for one change, so that it takes effect once however often the SDK resends it."""
+    return {"Idempotency-Key": str(uuid.uuid4())}
+
+
 def main(upload_url, search_url):
     uploading = Turbopuffer(base_url=upload_url).namespace("contracts")
     searching = Turbopuffer(base_url=search_url).namespace("contracts")
@@ -49,14 +55,14 @@ def main(upload_url, search_url):
         {"id": f"{contract}/{number}", "vector": embed(text), "contract": contract, "text": text}
         for number, text in enumerate(CLAUSES)
     ]
-    uploading.write(upsert_rows=rows, distance_metric="cosine_distance")
+    uploading.write(upsert_rows=rows, distance_metric="cosine_distance", extra_headers=once())
     print(f"Uploaded {contract} through {upload_url}")
 
     # No waiting and no polling: an acknowledged write is in every later search.
     [clause] = search()
     print(f"Asked {search_url}: {QUESTION}\n  {clause['text']}")
 
-    uploading.write(delete_by_filter=("contract", "Eq", contract))
+    uploading.write(delete_by_filter=("contract", "Eq", contract), extra_headers=once())
     print(f"Deleted it; the same search now finds {len(search())} clauses")
 
 

@@ -10,6 +10,7 @@ Start a cluster and set TURBOPUFFER_API_KEY as the README says, and then:
 
 import logging
 import sys
+import uuid
 from pathlib import Path
 
 import wordllama
@@ -23,6 +24,11 @@ ONE_FOR_EACH_CONTRACT = {"total": 5, "per": {"attributes": ["contract"], "limit"
 AMENDMENT = "The parties waive any claim under 15 USC 78j(b). All other terms stay in force."
 
 
+def once() -> dict[str, str]:
+    """Headers for one change, so that it takes effect once however often the SDK resends it."""
+    return {"Idempotency-Key": str(uuid.uuid4())}
+
+
 def upload(namespace, contract, text):
     """Replaces a contract's paragraphs with those of `text`, in one atomic write."""
     paragraphs = [each.strip() for each in text.split("\n\n") if each.strip()]
@@ -31,7 +37,9 @@ def upload(namespace, contract, text):
         for number, (paragraph, vector) in enumerate(zip(paragraphs, MODEL.embed(paragraphs)))
     ]
     old = ("contract", "Eq", contract)
-    namespace.write(delete_by_filter=old, upsert_rows=rows, schema=SCHEMA, distance_metric="cosine_distance")
+    namespace.write(
+        delete_by_filter=old, upsert_rows=rows, schema=SCHEMA, distance_metric="cosine_distance", extra_headers=once()
+    )
 
 
 def search(namespace, question, phrase):
@@ -74,7 +82,7 @@ def main(folder, upload_url, search_url):
     # No waiting and no polling: an acknowledged write is in every later search, through any node.
     upload(uploading, "amendment", AMENDMENT)
     show(searching, "Is there a claim for securities fraud?", "15 U.S.C. § 78j(b)")
-    uploading.delete_all()
+    uploading.delete_all(extra_headers=once())
 
 
 if __name__ == "__main__":
