@@ -19,7 +19,7 @@ use crate::fleet::Fleet;
 use crate::history::{Event, History, Moment};
 use crate::reference::{Answer, Operation, Query, Space};
 use crate::wire::{self, Call};
-use crate::world::{Place, ms};
+use crate::world::ms;
 
 /// A client that has resent a request for this long has shown that the cluster is stuck.
 pub(crate) const RESEND_LIMIT: Duration = ms(120_000);

@@ -28,6 +28,7 @@ mod monitoring;
 mod neighbours;
 mod older_bucket;
 mod other_stores;
+mod probes;
 mod proxy;
 mod rare_names;
 mod raw;

@@ -140,7 +140,32 @@ fn a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it
     });
 }
 
-/// Nobody can then tell the freeze from more of the partition.
+/// No clock shows this freeze, but a probe shows that the client has gone.
+#[test]
+fn a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran() {
+    tell(six_nodes_without_lease, async |client| {
+        let (fleet, (owner, router)) = (&client.fleet, create(client).await);
+        let _stuck =
+            Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
+        let cut = fleet.world.sever(Place::Process(owner), Place::Processes);
+        sleep(ms(5_000)).await;
+        let others = fleet.addresses().filter(|it| *it != owner);
+        let freezes = Vec::from_iter(others.map(|it| fleet.computer(it).unwrap().freeze()));
+        let write = upsert(client, [1], 7);
+        let meanwhile = async {
+            sleep(ms(500)).await;
+            drop(cut);
+            succeed(client, owner, write.clone()).await;
+            succeed(client, owner, remove(1)).await;
+            drop(freezes);
+        };
+        let (held, ()) = tokio::join!(client.send_abandoned(router, NAME, &write, None), meanwhile);
+        assert_eq!(held, Attempt::Refused(503));
+    });
+}
+
+/// Nobody can then tell the freeze from more of the partition. This write was never resent, and its
+/// connection is still open.
 #[test]
 #[should_panic(expected = "known bug frozen_router")]
 fn so_is_one_whose_router_was_cut_off_from_every_clock_that_ran() {

@@ -12,6 +12,7 @@ mod crowding;
 mod cut_links;
 mod damage;
 mod deadly_requests;
+mod deferrals;
 mod followers;
 mod given_up;
 mod health;

@@ -76,24 +76,32 @@ fn a_key_is_remembered_for_its_window_and_little_longer_however_owners_change() 
     }
 }
 
-/// Makes a write that stays in the log, loses the last object that is under `folder`, and deletes the
-/// namespace. Says whether another attempt at the write, which has a key or a retry count, then creates it.
-async fn is_brought_back(client: &Client, folder: &str, is_numbered: bool) -> bool {
+/// Makes a `write` that stays in the log, loses the last object that is under `folder`, and deletes the namespace.
+async fn delete_after_a_loss(
+    client: &Client,
+    folder: &str,
+    write: impl Future<Output = Attempt<Answer>>,
+) {
     let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
-    let write = upsert(client, [20], 0);
-    let send = async |count| match is_numbered {
-        true => client.send_numbered(0, "broken", &write, count, CALM_PATIENCE).await,
-        false => client.attempt(0, "broken", &write, Some(1_001), CALM_PATIENCE).await,
-    };
     client.insist(1_002, "broken", &upsert(client, 0..20, 0)).await;
     client.await_index("broken").await;
     let stall = world.hold_log_reads(INDEXER);
-    assert!(matches!(send(1).await, Attempt::Answered(_)));
+    assert!(matches!(write.await, Attempt::Answered(_)));
     let keys = storage.objects.contents().into_keys();
     storage.overwrite(&keys.filter(|key| key.contains(folder)).max().unwrap(), None);
     client.fleet.replace_all().await;
     assert_eq!(client.insist(1_003, "broken", &Operation::Delete).await.0, Answer::Yes);
     drop(stall);
+}
+
+/// Says whether another attempt at such a write, which has a key or a retry count, then creates the namespace.
+async fn is_brought_back(client: &Client, folder: &str, is_numbered: bool) -> bool {
+    let write = upsert(client, [20], 0);
+    let send = async |count| match is_numbered {
+        true => client.send_numbered(0, "broken", &write, count, CALM_PATIENCE).await,
+        false => client.attempt(0, "broken", &write, Some(1_001), CALM_PATIENCE).await,
+    };
+    delete_after_a_loss(client, folder, send(1)).await;
     // The second time, the receipt is read from the bucket.
     for _ in 0..2 {
         client.fleet.settle().await;
@@ -139,6 +147,33 @@ fn nor_does_a_first_attempt_that_arrives_after_the_deletion() {
         async |client| {
             let is_back = is_brought_back(client, "/log/", true).await;
             assert!(!is_back, "known bug deletion_forgets_receipts");
+        },
+    );
+}
+
+#[test]
+fn but_it_is_dropped_if_its_client_has_closed_the_connection() {
+    let headers = [Some(("x-stainless-retry-count", 0)), Some(("idempotency-key", 1_001)), None];
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [20], 0);
+            delete_after_a_loss(
+                client,
+                "/log/",
+                client.send_numbered(0, "broken", &write, 1, CALM_PATIENCE),
+            )
+            .await;
+            // The second time, the gap is read from the bucket.
+            for _ in 0..2 {
+                client.fleet.settle().await;
+                for header in headers {
+                    let late = client.send_abandoned(0, "broken", &write, header).await;
+                    assert_eq!(late, Attempt::Refused(503), "{header:?}");
+                }
+                assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);
+                client.fleet.replace_all().await;
+            }
         },
     );
 }

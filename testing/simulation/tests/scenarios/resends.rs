@@ -307,7 +307,64 @@ fn a_change_that_was_refused_stops_its_earlier_attempts() {
     );
 }
 
-/// The node is sent the very same as by a client that writes the row again on purpose, which must succeed.
+#[test]
+fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_on_purpose_is_applied() {
+    for meanwhile in Meanwhile::ALL {
+        tell(
+            |plan| meanwhile.adjust(plan),
+            async |client| {
+                let send = async |change: &Operation| {
+                    let sent =
+                        client.attempt(client.any_node(), OTHER, change, None, CALM_PATIENCE);
+                    assert!(matches!(sent.await, Attempt::Answered(_)), "{meanwhile:?}");
+                };
+                let write = upsert(client, [1], 0);
+                send(&write).await;
+                send(&remove(1)).await;
+                meanwhile.happen(client).await;
+                let late = client.send_abandoned(client.any_node(), OTHER, &write, None).await;
+                assert_eq!((late, ids(client).await), (REFUSED, Some(vec![])), "{meanwhile:?}");
+                send(&write).await;
+                assert_eq!(ids(client).await, Some(vec![1]));
+            },
+        );
+    }
+}
+
+#[test]
+fn so_is_a_late_deletion_whose_resend_found_no_namespace() {
+    tell(
+        |_| {},
+        async |client| {
+            let resend = client.attempt(0, OTHER, &Operation::Delete, None, CALM_PATIENCE).await;
+            assert_eq!(resend, Attempt::Answered(Answer::Absent));
+            send_keyed(client, 1, &upsert(client, [1], 0)).await;
+            assert_eq!(client.send_abandoned(1, OTHER, &Operation::Delete, None).await, REFUSED);
+            assert_eq!(ids(client).await, Some(vec![1]));
+        },
+    );
+}
+
+#[test]
+fn many_clients_can_keep_sending_the_same_bytes_with_neither_header() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [1], 0);
+            let keep_sending = async |_| {
+                for _ in 0..10 {
+                    let sent =
+                        client.attempt(client.any_node(), OTHER, &write, None, CALM_PATIENCE);
+                    assert!(matches!(sent.await, Attempt::Answered(_)));
+                }
+            };
+            join_all((0..30).map(keep_sending)).await;
+        },
+    );
+}
+
+/// A proxy keeps this attempt's connection open. So the node is sent the very same as by a client that
+/// writes the row again on purpose, which must succeed.
 #[test]
 #[should_panic(expected = "known bug plain_resend")]
 fn a_late_attempt_with_neither_header_does_not_bring_a_row_back() {

@@ -1,0 +1,215 @@
+//! An SDK's deletion, or its first attempt that would be refused, takes effect when its token is fetched.
+
+use bytes::Bytes;
+use http::request::Builder;
+use http::{Request, Response};
+use serde_json::{Value, json};
+
+use super::*;
+
+/// These stories check their own answers, so they use a namespace whose history is not recorded.
+const OTHER: &str = "deferred";
+const PATH: &str = "/v2/namespaces/deferred";
+
+async fn send(client: &Client, node: usize, request: Builder, body: &Value) -> Response<Bytes> {
+    let (host, node) =
+        (client.fleet.computer(node).unwrap().host(), client.fleet.node(node).unwrap());
+    let request = request.body(Bytes::from(body.to_string())).unwrap();
+    host.spawn(async move { node.handle(request).await }).await
+}
+
+fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Builder {
+    request
+        .header("prefer", "respond-async")
+        .header("x-stainless-lang", language)
+        .header("x-stainless-retry-count", retry_count)
+}
+
+async fn post(client: &Client, body: &Value, retry_count: u16) -> Response<Bytes> {
+    send(client, 0, from_sdk(Request::post(PATH), "js", retry_count), body).await
+}
+
+async fn delete(client: &Client, language: &str, retry_count: u16) -> Response<Bytes> {
+    send(client, 0, from_sdk(Request::delete(PATH), language, retry_count), &Value::Null).await
+}
+
+fn location(response: Response<Bytes>) -> String {
+    assert_eq!(response.status(), 202, "{response:?}");
+    response.headers()["location"].to_str().unwrap().strip_prefix("../..").unwrap().into()
+}
+
+async fn fetch(client: &Client, node: usize, location: &str) -> u16 {
+    send(client, node, Request::get(location), &Value::Null).await.status().as_u16()
+}
+
+async fn change(client: &Client, operation: Operation) {
+    client.insist(client.unique(), OTHER, &operation).await;
+}
+
+async fn ids(client: &Client) -> Option<Vec<u64>> {
+    let query = Request::post(format!("{PATH}/query"));
+    let reply = send(client, 1, query, &json!({"top_k": 10})).await;
+    let reply: Value = serde_json::from_slice(reply.body()).unwrap();
+    Some(reply["rows"].as_array()?.iter().map(|row| row["id"].as_u64().unwrap()).collect())
+}
+
+/// Has both attempts at one write of row 1 answered, deletes the row, and begins the same write anew.
+async fn repeat_after_a_lost_reply(client: &Client, text_bytes: usize) -> String {
+    let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(text_bytes)}]});
+    for retry_count in [0, 1] {
+        assert_eq!(post(client, &write, retry_count).await.status(), 200);
+    }
+    change(client, remove(1)).await;
+    location(post(client, &write, 0).await)
+}
+
+#[test]
+fn a_repeat_takes_effect_once_at_whichever_nodes_its_token_is_fetched() {
+    for text_bytes in [1, 950, 4_000] {
+        tell(
+            |_| {},
+            async |client| {
+                let location = repeat_after_a_lost_reply(client, text_bytes).await;
+                assert!(location.len() < 1_900, "{}", location.len());
+                assert_eq!(ids(client).await, Some(vec![]));
+                assert_eq!(fetch(client, 1, &location).await, 200);
+                assert_eq!(ids(client).await, Some(vec![1]));
+                change(client, remove(1)).await;
+                for node in 0..3 {
+                    assert_eq!(fetch(client, node, &location).await, 200);
+                }
+                assert_eq!(ids(client).await, Some(vec![]));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_token_outlives_its_node_unless_that_held_its_body() {
+    for (text_bytes, status, rows) in [(1, 200, vec![1]), (4_000, 503, vec![])] {
+        tell(
+            |_| {},
+            async |client| {
+                let location = repeat_after_a_lost_reply(client, text_bytes).await;
+                client.fleet.replace_all().await;
+                client.fleet.settle().await;
+                assert_eq!(fetch(client, 1, &location).await, status);
+                assert_eq!(ids(client).await.as_ref(), Some(&rows));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_held_body_is_given_up_after_a_minute() {
+    tell(
+        |_| {},
+        async |client| {
+            let location = repeat_after_a_lost_reply(client, 4_000).await;
+            sleep(ms(65_000)).await;
+            let reply = send(client, 0, Request::get(location), &Value::Null).await;
+            assert!(reply.status() == 503 && reply.headers()["x-should-retry"] == "false");
+        },
+    );
+}
+
+#[test]
+fn a_deletions_token_takes_no_later_namespace_however_late_it_is_fetched() {
+    tell(
+        |_| {},
+        async |client| {
+            change(client, upsert(client, [1], 0)).await;
+            let location = location(delete(client, "python", 0).await);
+            assert_eq!(
+                (ids(client).await, fetch(client, 1, &location).await),
+                (Some(vec![1]), 200)
+            );
+            change(client, upsert(client, [2], 0)).await;
+            for status in [200, 503] {
+                assert_eq!(fetch(client, 0, &location).await, status);
+                assert_eq!(ids(client).await, Some(vec![2]));
+                sleep(ms(400_000)).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn a_token_that_is_altered_or_moved_to_another_namespace_does_nothing() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            change(client, upsert(client, [1], 0)).await;
+            let location = location(delete(client, "python", 0).await);
+            let cuts = (location.rfind('/').unwrap() + 1..location.len())
+                .map(|end| location[..end].into());
+            for altered in
+                cuts.chain([location.replacen(OTHER, NAME, 1), format!("{location}AAAA")])
+            {
+                assert_eq!(fetch(client, 0, &altered).await, 400, "{altered}");
+            }
+            assert_eq!(ids(client).await, Some(vec![1]));
+        },
+    );
+}
+
+#[test]
+fn a_resend_is_never_deferred_nor_is_an_sdk_that_might_resend_after_a_fetch() {
+    tell(
+        |_| {},
+        async |client| {
+            for (language, retry_count) in [("go", 0), ("python", 1)] {
+                assert_eq!(delete(client, language, retry_count).await.status(), 404);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_transports_copy_of_a_resent_deletion_takes_no_later_namespace() {
+    tell(
+        |_| {},
+        async |client| {
+            for status in [200, 503] {
+                change(client, upsert(client, [1], 0)).await;
+                assert_eq!(delete(client, "python", 1).await.status(), status);
+            }
+            assert_eq!(ids(client).await, Some(vec![1]));
+        },
+    );
+}
+
+/// Its first copy stands for one that came before the cluster's upgrade was complete.
+#[test]
+fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace() {
+    tell(
+        |_| {},
+        async |client| {
+            let send = async |request: Builder| {
+                let request = request.header("x-stainless-async", "async:asyncio");
+                change(client, upsert(client, [1], 0)).await;
+                send(client, 0, request.header("x-stainless-retry-count", 0), &Value::Null).await
+            };
+            assert_eq!(send(Request::delete(PATH)).await.status(), 200);
+            let location = location(delete(client, "python", 0).await);
+            assert_eq!(send(Request::get(location)).await.status(), 503);
+            assert_eq!(ids(client).await, Some(vec![1]));
+        },
+    );
+}
+
+/// The node is sent the very same as by one call whose first reply was lost, which must change nothing.
+#[test]
+#[should_panic(expected = "known bug repeat_told_unknown")]
+fn a_repeat_is_applied_though_its_first_attempt_never_arrived() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = json!({"upsert_rows": [{"id": 1}]});
+            assert_eq!(post(client, &write, 0).await.status(), 200);
+            change(client, remove(1)).await;
+            assert!(post(client, &write, 1).await.status() == 200, "known bug repeat_told_unknown");
+        },
+    );
+}
