@@ -26,7 +26,7 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);
 
-/// The table of recent changes takes one part in this many of what a key may have for receipts.
+/// The table of recent changes may take one part in this many of what a key may have for receipts.
 const RECENT_CHANGES_ONE_IN: u64 = 8;
 
 /// A node's ways to the world, its settings, and the limits that span its namespaces.
@@ -78,6 +78,7 @@ impl Context {
         Self {
             process_id: host.random(),
             recent_changes: RecentChanges::new(
+                settings.idempotency_window,
                 memory.largest_bytes(Pool::Receipts) / RECENT_CHANGES_ONE_IN,
             ),
             started: host.now(),
@@ -102,7 +103,7 @@ impl Context {
     }
 
     /// Notes a change with neither a key nor a retry count, just before it gets a final answer.
-    pub fn note_answer(&self, fingerprint: u64) {
+    pub fn note_answer(&self, fingerprint: u32) {
         self.recent_changes.remember(fingerprint, self.host.now());
     }
 

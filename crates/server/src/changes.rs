@@ -30,7 +30,7 @@ impl Changes<'_> {
         mut request: Request,
         head: &Head,
         token: Option<&Token>,
-        (arrival, sender): (Arrival, &Sender),
+        (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
         let (deferrals, operation, headers) = (self.deferrals, request.operation, &head.headers);
         let is_rare = token.is_none() && identity::fetches_answers(headers) && deferrals.is_on();
@@ -50,11 +50,18 @@ impl Changes<'_> {
     }
 
     /// Routes a change, and probes its connection whenever the owner asks for that.
-    async fn route(self, request: &mut Request, arrival: Arrival, sender: &Sender) -> Reply {
+    async fn route(
+        self,
+        request: &mut Request,
+        arrival: Arrival,
+        sender: Option<&Sender>,
+    ) -> Reply {
         for passed in 0..=MAX_PROBES {
-            request.probes = Some(Probes { readings: sender.readings(), passed });
+            request.probes = sender.map(|it| Probes { readings: it.readings(), passed });
             let reply = self.router.route(request, arrival).await;
-            let Resend::AfterProbe(reading) = reply.resend else { return reply };
+            let (Resend::AfterProbe(reading), Some(sender)) = (reply.resend, sender) else {
+                return reply;
+            };
             metrics::counter!("freshet_connection_probes_total").increment(1);
             let probe =
                 self.router.owner.host.timeout(PROBE_TIMEOUT, sender.is_there_after(reading));

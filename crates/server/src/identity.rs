@@ -105,7 +105,7 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
 }
 
 /// A cheap hash of a change that has neither a key nor a retry count. A wrong match costs only a probe.
-pub(crate) async fn fingerprint(host: &Host, request: &Request) -> Option<u64> {
+pub(crate) async fn fingerprint(host: &Host, request: &Request) -> Option<u32> {
     if request.idempotency_key.is_some() || request.retry_count.is_some() {
         return None;
     }
@@ -117,11 +117,8 @@ pub(crate) async fn fingerprint(host: &Host, request: &Request) -> Option<u64> {
             sized(host, Lane::Write, size, move || crc32fast::hash(&body)).await
         }
     };
-    Some(FixedState::default().hash_one((
-        request.name.as_str(),
-        request.operation.label(),
-        checksum,
-    )))
+    let change = (request.name.as_str(), request.operation.label(), checksum);
+    Some(FixedState::default().hash_one(change) as u32)
 }
 
 /// Covers the method, the path, the API key and the body.

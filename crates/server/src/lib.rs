@@ -38,4 +38,4 @@ pub use indexer::IndexerNode;
 pub use keys::{Access, Grant, KeyError, Keys, Quotas, Scope};
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};
-pub use sender::Probe;
+pub use sender::{Probe, Sender};

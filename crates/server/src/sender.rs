@@ -15,25 +15,16 @@ pub trait Probe: Send + Sync {
     async fn is_client_there(&self) -> bool;
 }
 
-/// A caller in this process, which hangs up by dropping its future.
-pub(crate) struct InProcess;
-
-#[async_trait]
-impl Probe for InProcess {
-    async fn is_client_there(&self) -> bool {
-        true
-    }
-}
-
 /// A connection, and what its probes have shown.
-pub(crate) struct Sender {
+pub struct Sender {
     probe: Box<dyn Probe>,
     /// It was open after each of these. The newest comes first.
     readings: Mutex<Vec<ClockReading>>,
 }
 
 impl Sender {
-    pub(crate) fn new(probe: impl Probe + 'static) -> Self {
+    /// One that has not been probed yet.
+    pub fn new(probe: impl Probe + 'static) -> Self {
         Self { probe: Box::new(probe), readings: Mutex::default() }
     }
 

@@ -43,14 +43,14 @@ pub struct Probes {
 #[derive(Clone, Copy, Debug)]
 pub struct Presence {
     /// A hash of the change, if it has neither a key nor a retry count.
-    pub fingerprint: Option<u64>,
+    pub fingerprint: Option<u32>,
     open_after: Option<Instant>,
     probes_passed: u8,
 }
 
 impl Presence {
     /// What `probes` show to the process that has this id.
-    pub fn new(probes: &Probes, process_id: u64, fingerprint: Option<u64>) -> Self {
+    pub fn new(probes: &Probes, process_id: u64, fingerprint: Option<u32>) -> Self {
         let ours = probes.readings.iter().find(|reading| reading.process_id == process_id);
         let open_after = ours.map(|reading| Instant::after_boot(reading.elapsed));
         Self { fingerprint, open_after, probes_passed: probes.passed }

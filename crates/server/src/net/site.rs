@@ -208,7 +208,8 @@ impl Site {
         // A body can take hours, in which its key may have been revoked or narrowed.
         let authorized = node.check_key(head)?;
         let changes_state = authorized.changes_state();
-        let serve = node.serve(authorized, head, body, (connection.opened, &connection.sender));
+        let serve =
+            node.serve(authorized, head, body, (connection.opened, Some(&connection.sender)));
         if !changes_state {
             return Ok(serve.await);
         }

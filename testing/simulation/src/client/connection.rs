@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_cluster::CallError;
-use freshet_server::Probe;
+use freshet_server::{Probe, Sender};
 use futures::FutureExt;
 use http::Request;
 use serde_json::Value;
@@ -60,10 +60,10 @@ pub(super) async fn exchange(
 ) -> Attempt<(u16, Value)> {
     let (world, open) = (fleet.world.clone(), Arc::new(()));
     let client_socket = if socket == Socket::Open { Arc::downgrade(&open) } else { Weak::new() };
-    let connection = Connection { world: world.clone(), node, client_socket };
+    let sender = Sender::new(Connection { world: world.clone(), node, client_socket });
     let accept = move || {
         let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
-        Some((host, async move { node.handle_from(connection, request).await }.boxed()))
+        Some((host, async move { node.handle_from(Some(&sender), request).await }.boxed()))
     };
     let exchange = world.exchange(Place::Client, Place::Process(node), accept);
     let response = match timeout(patience, exchange).await {

@@ -72,6 +72,10 @@ impl Client {
             // A fetch is owed the answer of the first that was applied, whatever became of the others.
             retried = self.retry(sdk, &fetch_of(location)).await;
             retried.had_doubt &= retried.last.is_none();
+            if let Some(((200, reply), ..)) = &mut retried.last {
+                assert_eq!(reply["status"], "finished");
+                *reply = reply["result"]["success"].take();
+            }
         }
         let Some((reply, sent, retry_count)) = retried.last else {
             retried.had_doubt.then(|| record(began, 0, None));
