@@ -17,7 +17,7 @@ use crate::head::{Contents, Head, ReceiptsInfo};
 use crate::log::{Entry, Record, SEAL_BYTES};
 use crate::paths::Part;
 use crate::position::{Epoch, Position, Slot};
-use crate::receipts::{Applied, Receipt, ReceiptFile, RequestHash};
+use crate::receipts::{Effect, KeptAnswer, Kind, Receipt, ReceiptFile, RequestHash};
 
 const OWNER: Incarnation = Incarnation { admitted: RosterVersion(3), token: 99 };
 const POSITION: Position = Position { epoch: Epoch(2), slot: Slot(5) };
@@ -58,9 +58,19 @@ fn entry() -> Entry {
         written_at: 9,
         schema: Some(schema()),
         changes: Changes { upserts, deletes: vec![Id(Scalar::Uint(2))] },
-        receipts: [Applied::Keyed(WriteOutcome::default()), Applied::Resend(2)]
-            .map(|applied| Receipt { hash: RequestHash(6), issued: AGE, applied })
-            .into(),
+        receipts: [
+            Kind::Keyed {
+                key: RequestHash(6),
+                answer: KeptAnswer::OfUnknownRequest(WriteOutcome::default()),
+            },
+            Kind::Numbered {
+                request: RequestHash(6),
+                retry_count: 2,
+                effect: Some(Effect::UNKNOWN),
+            },
+        ]
+        .map(|kind| Receipt { issued: AGE, kind })
+        .into(),
     }
 }
 

@@ -19,7 +19,7 @@ use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
-use freshet_storage::receipts::{Applied, Effect, Receipt, Refusal, RequestHash};
+use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash};
 
 use super::descriptions;
 use super::identity::Identity;
@@ -45,30 +45,18 @@ pub(crate) enum Verdict {
 pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
     let verdict = match identity {
         Identity::Anonymous => return Ok(Verdict::Apply),
-        Identity::Keyed { key, request, may_be_copied, .. } => match find_key(table, key, now) {
-            Some(Applied::Answered { request: first, answer }) if *first == request => {
-                return Ok(Verdict::Repeat(match answer.clone() {
-                    Ok(outcome) => Ok(descriptions::restore(table, key, outcome, now)?),
-                    Err(refusal) => Err(refusal.into()),
-                }));
-            }
-            Some(Applied::Encrypted { request: first, answer, .. }) if *first == request => {
-                return Ok(Verdict::Repeat(decrypt(key, answer)?.map_err(Error::from)));
-            }
-            Some(Applied::Answered { .. } | Applied::Encrypted { .. }) => {
-                return Err(Error::KeyReused);
-            }
-            // An earlier build did not record which request the key was used for.
-            Some(Applied::Keyed(outcome)) => Verdict::Ambiguous(Effect::of(outcome)),
-            // Its copy may have been applied just before the cluster began to give keys.
-            _ if may_be_copied => {
-                let first = table
+        Identity::Keyed { key, request, may_be_copied, .. } => {
+            match judge_key(table, key, request, now)? {
+                // It needs no room, and no gap can hide it.
+                repeat @ Verdict::Repeat(_) => return Ok(repeat),
+                // Its copy may have been applied just before the cluster began to give keys.
+                Verdict::Apply if may_be_copied => table
                     .numbered(request, now)
-                    .find_map(|(count, effect)| effect.filter(|_| count == 0));
-                first.map_or(Verdict::Apply, Verdict::Ambiguous)
+                    .find_map(|(count, effect)| effect.filter(|_| count == 0))
+                    .map_or(Verdict::Apply, Verdict::Ambiguous),
+                verdict => verdict,
             }
-            Some(Applied::Resend(_) | Applied::Numbered { .. }) | None => Verdict::Apply,
-        },
+        }
         Identity::Numbered { request, retry_count, may_be_copied } => {
             judge_count(table.numbered(request, now), retry_count, may_be_copied)?
         }
@@ -79,8 +67,28 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
     table.check_room(identity).map(|()| verdict)
 }
 
-fn find_key(table: &ReceiptTable, key: RequestHash, now: Age) -> Option<&Applied> {
-    table.keyed(key, now).or_else(|| table.keyed(alias(key), now))
+fn judge_key(
+    table: &ReceiptTable,
+    key: RequestHash,
+    request: RequestHash,
+    now: Age,
+) -> Result<Verdict, Error> {
+    Ok(match table.keyed(key, now).or_else(|| table.keyed(alias(key), now)) {
+        None => Verdict::Apply,
+        Some(
+            KeptAnswer::Plain { request: first, .. } | KeptAnswer::Encrypted { request: first, .. },
+        ) if *first != request => {
+            return Err(Error::KeyReused);
+        }
+        Some(KeptAnswer::Plain { answer, .. }) => Verdict::Repeat(match answer.clone() {
+            Ok(outcome) => Ok(descriptions::restore(table, key, outcome, now)?),
+            Err(refusal) => Err(refusal.into()),
+        }),
+        Some(KeptAnswer::Encrypted { answer, .. }) => {
+            Verdict::Repeat(decrypt(key, answer)?.map_err(Error::from))
+        }
+        Some(KeptAnswer::OfUnknownRequest(outcome)) => Verdict::Ambiguous(Effect::of(outcome)),
+    })
 }
 
 /// `answered` has the counts of the same request, with the effects of those that were applied.
@@ -146,19 +154,19 @@ pub(crate) fn issue(
         Ok(outcome) => Ok(outcome),
         Err(error) => Err(Refusal::of(error)?),
     };
-    let (hash, applied) = match identity {
+    let kind = match identity {
         Identity::Anonymous => return None,
         Identity::Keyed { key, request, .. } => {
             // The description has a receipt of its own.
             let answer = answer.map(|it| WriteOutcome { description: None, ..it.clone() });
-            (key, Applied::Answered { request, answer })
+            Kind::Keyed { key, answer: KeptAnswer::Plain { request, answer } }
         }
         Identity::Numbered { request, retry_count, .. } => {
             let effect = answer.ok().filter(|_| is_change).map(Effect::of);
-            (request, Applied::Numbered { retry_count, effect })
+            Kind::Numbered { request, retry_count, effect }
         }
     };
-    Some(Receipt { hash, issued: now, applied })
+    Some(Receipt { issued: now, kind })
 }
 
 #[cfg(test)]
@@ -275,8 +283,15 @@ mod tests {
     #[test]
     fn receipts_of_earlier_builds_still_stop_duplicates() {
         let table = &mut ReceiptTable::new(WINDOW);
-        for (hash, applied) in [(2, Applied::Keyed(deleting(1))), (1, Applied::Resend(1))] {
-            table.remember(Receipt { hash: RequestHash(hash), issued: age(0), applied });
+        for kind in [
+            Kind::Keyed { key: RequestHash(2), answer: KeptAnswer::OfUnknownRequest(deleting(1)) },
+            Kind::Numbered {
+                request: RequestHash(1),
+                retry_count: 1,
+                effect: Some(Effect::UNKNOWN),
+            },
+        ] {
+            table.remember(Receipt { issued: age(0), kind });
         }
         assert_eq!(
             judge(table, keyed(1), age(1)),

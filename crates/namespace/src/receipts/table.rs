@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_model::Error;
 use freshet_storage::age::Age;
-use freshet_storage::receipts::{Applied, Effect, Gap, Receipt, RequestHash};
+use freshet_storage::receipts::{Effect, Gap, KeptAnswer, Kind, Receipt, RequestHash};
 
 use super::identity::Identity;
 
@@ -31,11 +31,13 @@ pub(crate) struct ReceiptTable {
     window: Duration,
     /// By the age at which each ends.
     spans: BTreeMap<Age, Span>,
+    /// When the last receipt was issued that is missing for each reason.
+    gaps: BTreeMap<Gap, Age>,
 }
 
 #[derive(Default)]
 struct Span {
-    keys: BTreeMap<RequestHash, (Age, Applied)>,
+    keys: BTreeMap<RequestHash, (Age, KeptAnswer)>,
     key_bytes: usize,
     counts: BTreeMap<CountKey, Count>,
 }
@@ -64,25 +66,23 @@ pub(crate) fn no_room_for(bytes: u64, limit_bytes: u64) -> Error {
 
 impl ReceiptTable {
     pub fn new(window: Duration) -> Self {
-        Self { window, spans: BTreeMap::new() }
+        Self { window, spans: BTreeMap::new(), gaps: BTreeMap::new() }
     }
 
     /// What became of the latest request under this key.
-    pub fn keyed(&self, key: RequestHash, now: Age) -> Option<&Applied> {
-        let (issued, applied) = self.spans.values().rev().find_map(|span| span.keys.get(&key))?;
-        (!self.is_expired(*issued, now)).then_some(applied)
+    pub fn keyed(&self, key: RequestHash, now: Age) -> Option<&KeptAnswer> {
+        let (issued, answer) = self.spans.values().rev().find_map(|span| span.keys.get(&key))?;
+        (!self.is_expired(*issued, now)).then_some(answer)
     }
 
     /// Why receipts are missing that would not have expired yet. Of two reasons, it gives the stricter.
     pub fn gap(&self, now: Age) -> Option<Gap> {
-        [Gap::NoRoom, Gap::Lost].into_iter().find(|gap| self.keyed(gap.hash(), now).is_some())
+        self.gaps.iter().find(|(_, issued)| !self.is_expired(**issued, now)).map(|(gap, _)| *gap)
     }
 
-    /// When the last of those was issued.
-    pub fn end_of_gap(&self, now: Age) -> Option<Age> {
-        let hashes = [Gap::NoRoom, Gap::Lost].map(Gap::hash);
-        let gaps = self.spans.values().flat_map(|span| hashes.map(|hash| span.keys.get(&hash)));
-        gaps.flatten().map(|(issued, _)| *issued).max().filter(|it| !self.is_expired(*it, now))
+    /// When the last missing receipt was issued.
+    pub fn end_of_gap(&self) -> Option<Age> {
+        self.gaps.values().max().copied()
     }
 
     /// The counts with which `request` was answered, and the effects of those that were applied.
@@ -115,22 +115,27 @@ impl ReceiptTable {
 
     /// Receipts may come in any order.
     pub fn remember(&mut self, receipt: Receipt) {
-        let (bytes, Receipt { hash, issued, applied }) = (receipt.memory_bytes(), receipt);
+        let (bytes, Receipt { issued, kind }) = (receipt.memory_bytes(), receipt);
         let span = self.spans.entry(self.end_of_span(issued)).or_default();
-        let (retry_count, effect) = match applied {
-            Applied::Numbered { retry_count, effect } => (retry_count, effect),
-            Applied::Resend(retry_count) => (retry_count, Some(Effect::UNKNOWN)),
-            Applied::Keyed(_) | Applied::Answered { .. } | Applied::Encrypted { .. } => {
-                if span.keys.get(&hash).is_none_or(|(known, _)| *known < issued) {
-                    span.keys.insert(hash, (issued, applied));
+        match kind {
+            Kind::Keyed { key, answer } => {
+                if span.keys.get(&key).is_none_or(|(known, _)| *known < issued) {
+                    span.keys.insert(key, (issued, answer));
                     span.key_bytes += bytes;
                 }
-                return;
             }
-        };
-        let known = span.counts.entry(count_key(hash, retry_count)).or_insert((issued, effect));
-        // Two calls of the same bytes. If either was applied, a resend may belong to that one.
-        *known = (known.0.max(issued), known.1.into_iter().chain(effect).reduce(Effect::or));
+            Kind::Numbered { request, retry_count, effect } => {
+                let known =
+                    span.counts.entry(count_key(request, retry_count)).or_insert((issued, effect));
+                // Two calls of the same bytes. If either was applied, a resend may belong to that one.
+                *known =
+                    (known.0.max(issued), known.1.into_iter().chain(effect).reduce(Effect::or));
+            }
+            Kind::Gap(gap) => {
+                let known = self.gaps.entry(gap).or_default();
+                *known = issued.max(*known);
+            }
+        }
     }
 
     fn end_of_span(&self, issued: Age) -> Age {
@@ -173,8 +178,11 @@ mod tests {
         let ids = vec![Id(Scalar::Uint(0)); MAX_BYTES / size_of::<Id>()];
         let deleted = Some(Affected { rows: 0, ids });
         let answer = Ok(WriteOutcome { deleted, ..WriteOutcome::default() });
-        let applied = Applied::Answered { request: RequestHash(1), answer };
-        table.remember(Receipt { hash: RequestHash(2), issued: Age::default(), applied });
+        let answer = KeptAnswer::Plain { request: RequestHash(1), answer };
+        table.remember(Receipt {
+            issued: Age::default(),
+            kind: Kind::Keyed { key: RequestHash(2), answer },
+        });
         assert!(matches!(table.check_room(KEYED), Err(Error::Overloaded { .. })));
         assert_eq!(table.check_room(NUMBERED), Ok(()));
         table.expire(Age(WINDOW + WINDOW / SPANS_PER_WINDOW));

@@ -165,7 +165,7 @@ pub struct ReceiptsInfo {
     pub object: ObjectId,
     /// When the last of them was issued. The object is needed for one window from then.
     pub last_issued: Age,
-    /// Whether any goes by a retry count. Only earlier builds read this.
+    /// Unused. It stays because builds without `format-5` refuse a head that lacks it.
     pub has_resends: bool,
     /// None lists the ids of rows, or holds a refusal that may quote one. If any may, a purge that is
     /// asked for waits until the object has gone.

@@ -18,7 +18,7 @@ use freshet_model::{Error, WriteOutcome};
 
 use crate::age::Age;
 use crate::errors::damaged;
-use crate::receipts::{Applied, Receipt, Refusal, RequestHash};
+use crate::receipts::{KeptAnswer, Kind, Receipt, Refusal, RequestHash};
 
 /// The hash under which the encrypted receipt of `key` is filed.
 pub fn alias(key: RequestHash) -> RequestHash {
@@ -32,33 +32,36 @@ pub fn description_alias(key: RequestHash) -> RequestHash {
 
 /// Leaves a receipt as it is if it holds no ids.
 pub fn encrypt(receipt: Receipt, is_key_random: bool) -> Receipt {
-    let Applied::Answered { request, answer } = &receipt.applied else { return receipt };
+    let Kind::Keyed { key, answer: KeptAnswer::Plain { request, ref answer } } = receipt.kind
+    else {
+        return receipt;
+    };
     if !receipt.may_hold_ids() {
         return receipt;
     }
     let mut bytes = Vec::new();
     encoding::write(answer, &[], &mut bytes);
-    let answer = seal(receipt.hash, bytes);
-    let applied = Applied::Encrypted { request: *request, answer, is_key_random };
-    Receipt { hash: alias(receipt.hash), issued: receipt.issued, applied }
+    let answer = seal(key, bytes);
+    let answer = KeptAnswer::Encrypted { request, answer, is_key_random };
+    Receipt { issued: receipt.issued, kind: Kind::Keyed { key: alias(key), answer } }
 }
 
-/// Reads the answer of an [`Applied::Encrypted`].
+/// Reads the answer of a [`KeptAnswer::Encrypted`].
 pub fn decrypt(key: RequestHash, answer: &[u8]) -> Result<Result<WriteOutcome, Refusal>, Error> {
     encoding::read(&open(key, answer)?, &[]).map_err(|error| damaged("a receipt", error))
 }
 
-/// The second receipt of `key`. It is of a kind that earlier builds read, and they never look it up.
+/// The second receipt of `key`. The stored form of the first has no place for a description.
 pub fn encrypt_description(key: RequestHash, description: &[u8], issued: Age) -> Receipt {
     let (hash, answer) = (description_alias(key), seal(key, description.to_vec()));
     // It holds no ids, so no purge need wait for it.
-    let applied = Applied::Encrypted { request: hash, answer, is_key_random: true };
-    Receipt { hash, issued, applied }
+    let answer = KeptAnswer::Encrypted { request: hash, answer, is_key_random: true };
+    Receipt { issued, kind: Kind::Keyed { key: hash, answer } }
 }
 
 /// Reads what [`encrypt_description`] kept. `None` if a deletion had no room for it.
-pub fn decrypt_description(key: RequestHash, applied: &Applied) -> Result<Option<Bytes>, Error> {
-    let Applied::Encrypted { answer, .. } = applied else { return Ok(None) };
+pub fn decrypt_description(key: RequestHash, kept: &KeptAnswer) -> Result<Option<Bytes>, Error> {
+    let KeptAnswer::Encrypted { answer, .. } = kept else { return Ok(None) };
     Ok(Some(open(key, answer)?.into()))
 }
 
@@ -105,10 +108,15 @@ mod tests {
     fn nothing_in_an_encrypted_receipt_reads_its_answer_but_the_key_does() {
         let (key, request) = (RequestHash(1), RequestHash(2));
         let first = Err(Refusal::Invalid("the id jane.doe@example.com appears twice".into()));
-        let applied = Applied::Answered { request, answer: first.clone() };
-        let stored = encrypt(Receipt { hash: key, issued: Default::default(), applied }, false);
-        let Applied::Encrypted { answer, .. } = &stored.applied else { panic!("{stored:?}") };
-        assert!(decrypt(stored.hash, answer).is_err() && decrypt(request, answer).is_err());
+        let kind =
+            Kind::Keyed { key, answer: KeptAnswer::Plain { request, answer: first.clone() } };
+        let stored = encrypt(Receipt { issued: Default::default(), kind }, false);
+        let Kind::Keyed { key: filed_under, answer: KeptAnswer::Encrypted { answer, .. } } =
+            &stored.kind
+        else {
+            panic!("{stored:?}")
+        };
+        assert!(decrypt(*filed_under, answer).is_err() && decrypt(request, answer).is_err());
         assert_eq!(decrypt(key, answer), Ok(first));
     }
 }

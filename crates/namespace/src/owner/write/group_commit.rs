@@ -241,9 +241,7 @@ impl GroupCommit {
                 }
                 context.recent_changes.last_answered(fingerprint).max(by_earlier_owner)
             }
-            None => {
-                self.sequencer.receipts.end_of_gap(self.tenure.age()).map(|it| clock.time_of(it))
-            }
+            None => self.sequencer.receipts.end_of_gap().map(|it| clock.time_of(it)),
         };
         let is_recent =
             |it: &Instant| context.host.now() < *it + context.settings.idempotency_window;
