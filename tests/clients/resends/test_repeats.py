@@ -2,9 +2,12 @@
 
 import asyncio
 import json
+import os
 import subprocess
+import time
 import uuid
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from threading import Thread
 from typing import Any
 
@@ -67,6 +70,24 @@ def losing_one_reply() -> Iterator[str]:
         proxy.shutdown()
 
 
+@pytest.fixture
+def rate_limited(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    """The URL of a node that allows the SDKs' key two requests a second."""
+    program, keys = os.environ["CLUSTER_PROGRAM"], f"--keys-file={tmp_path}/keys.toml"
+    limits = ["--access=write", "--all-namespaces", "--max-requests-per-second=2"]
+    key = subprocess.check_output([program, "key", "app", keys, *limits], text=True)
+    monkeypatch.setenv("TURBOPUFFER_API_KEY", key.strip())
+    flags = ["--port=0", "--nodes=1", "--indexers=0", f"--data={tmp_path}/data"]
+    with subprocess.Popen([program, "dev", *flags, "--", keys]) as cluster:
+        try:
+            while not (described := tmp_path / "data/cluster.json").exists():
+                assert cluster.poll() is None
+                time.sleep(0.1)
+            yield json.loads(described.read_text())["nodes"][0]["url"]
+        finally:
+            cluster.terminate()
+
+
 def test_a_loader_can_clear_and_fill_a_namespace_again_and_again(sdk: Sdk, name: str) -> None:
     sdk(URL, name, [PUTS[0], None] * 4)
     assert not through(URL, name).exists()
@@ -80,3 +101,9 @@ def test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply(
     assert ids(URL, name) == [2]
     sdk(NODES[1]["url"], name, [put])
     assert ids(URL, name) == [1, 2]
+
+
+@pytest.mark.parametrize("put", PUTS, ids=["small", "large"])
+def test_so_they_can_under_a_rate_limit(sdk: Sdk, name: str, rate_limited: str, put: Body) -> None:
+    sdk(rate_limited, name, [put, REMOVE, put, None, put, None, put, REMOVE])
+    assert ids(rate_limited, name) == [2]
