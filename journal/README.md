@@ -23,6 +23,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Replica and owner](roles.md)
 - [Followers: strong reads on a node that is not the owner](replicas.md)
 - [Late duplicates](late-duplicates.md)
+- [Deferrals and probes](deferrals-and-probes.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
 - [A full link to the bucket](full-links.md)

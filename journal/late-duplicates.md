@@ -16,7 +16,7 @@ is sequenced after its retry *and* after a later delete, a deleted row comes bac
 
 That leaves an attempt delayed in the network. We first left it to `Idempotency-Key`, guessing that it would be too rare to see. Then
 an overwritten value came back twice in fault runs on real machines: a write abandoned in a short network fault landed 2 s later. That client
-sent no header at all, which nothing can fix, but the official SDKs were open to the same race.
+sent no header at all, which only [a probe](deferrals-and-probes.md) can help, but the official SDKs were open to the same race.
 
 ## Using the SDKs' retry count
 

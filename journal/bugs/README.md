@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 324: 18 open, 19 partly fixed, 286 fixed, 1 refuted.
+There are 324: 15 open, 22 partly fixed, 286 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -12,7 +12,7 @@ There are 324: 18 open, 19 partly fixed, 286 fixed, 1 refuted.
 | [frozen_router](frozen_router.md) | partly fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
-| [transport_copies_deletion](transport_copies_deletion.md) | open | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
+| [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
@@ -30,7 +30,7 @@ There are 324: 18 open, 19 partly fixed, 286 fixed, 1 refuted.
 | [page_with_a_body_is_damage](page_with_a_body_is_damage.md) | open | lost service | A proxy's page that has the form of an object makes a sound namespace answer 500 for a while |
 | [pings_hide_black_hole](pings_hide_black_hole.md) | open | lost service | A node that can exchange only small packets with its peers keeps its namespaces |
 | [pulse_hides_failing_log](pulse_hides_failing_log.md) | open | lost service | A node whose small requests to the bucket succeed never gives way, though its log cannot be written |
-| [second_deletion_told_unknown](second_deletion_told_unknown.md) | open | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
+| [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
@@ -40,7 +40,7 @@ There are 324: 18 open, 19 partly fixed, 286 fixed, 1 refuted.
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
 | [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
-| [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
+| [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
 | [small_owner_collects_nothing](small_owner_collects_nothing.md) | partly fixed | broken promise | Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `so_they_are_if_the_node_has_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a *first* attempt at that write which is delivered after the deletion creates the namespace again. That takes an attempt with a retry count of 0 that the network held while its resend was applied, or one with a key too that a node passes on a second time. Nothing tells it from the first write of the new load. The same goes for a resend with a key and no count, if the bucket lost the receipt. Other resends are refused, as of unknown outcome. `nor_does_a_first_attempt_that_arrives_after_the_deletion` and `nor_one_whose_own_entry_was_lost` are expected to fail.
+- **Test:** `but_it_is_dropped_if_its_client_has_closed_the_connection`; `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `so_they_are_if_the_node_has_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
+- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a late first attempt at that write creates it again if a proxy has kept its connection open. So does a resend with a key and no count, if the bucket lost the receipt. Nothing tells either from the first write of the new load. `nor_does_a_first_attempt_that_arrives_after_the_deletion` and `nor_one_whose_own_entry_was_lost` are expected to fail.
 
 ## How it showed
 
@@ -24,6 +24,8 @@ That left the receipts which cannot be had: an entry or an object of receipts is
 The deletion now saves a [gap](../../docs/formats.md#receipts) in their place, which expires when they would have. Until then, a change that matches no receipt is told that its outcome is unknown,
 unless it has a retry count of 0, or no count at all. If the receipts did not fit the node, a key with no count is refused too. `freshet import` [numbers its resends](import_resend_passes_the_gap.md).
 
+Whatever a gap lets through must first pass [a probe of its connection](../deferrals-and-probes.md), once for each connection. A new load passes it, and a first attempt that its client gave up does not.
+
 ## Cost
 
 The deletion of such a namespace takes a listing, and a read of its backlog. If those fail or outlast the request, it gets a 503, for at most five minutes.
@@ -36,7 +38,9 @@ An earlier build keeps a gap but does not heed it, so the fix holds once the upg
 Refusing a key with no count after every gap was built, and mended `nor_one_whose_own_entry_was_lost`. But it failed three tests of [the repair by deletion](lost_receipts.md), whose new load
 sends just that. A node receives the same from both, and the record that could tell them apart is what the bucket lost. So that refusal was kept only where the bucket is sound.
 
-A late first attempt could only be stopped by refusing, for five minutes, either the deletion or every write of an SDK. The first is the repair, and the second is the load that follows it.
+A late first attempt on an open connection could only be stopped by refusing, for five minutes, either the deletion or every write of an SDK. The first is the repair, and the second is the load that follows it.
+
+A block of receipts in each entry, which a small node could read by range, was weighed. It is a new format for the log, and helps only if one entry is too large for a node: not if the receipts are, nor if the bucket lost them.
 
 A draft noted in the floor which entries had keys, so as to refuse keys only if one of those was missing. It let resends through when the floor was old, or an object of receipts was lost, and was dropped.
 

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it`, `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
-- **Left:** A router that is frozen with its clock, and wakes before it has been evicted, can still pass on a write that it held if, in the second before, it heard from no node whose clock ran on: it was cut off from the owner, and all that it could reach froze with it. Receipts stop that for the official SDKs and for keys. `so_is_one_whose_router_was_cut_off_from_every_clock_that_ran` is expected to fail.
+- **Test:** `a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran`; `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it`, `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
+- **Left:** A router that is frozen with its clock, and wakes before it has been evicted, can still pass on a write that it held if, in the second before, it heard from no node whose clock ran on. If that write was resent, a receipt or a probe stops it. If it never was, or has no header and a proxy keeps its connection open, it takes effect late. `so_is_one_whose_router_was_cut_off_from_every_clock_that_ran` is expected to fail.
 
 ## How it showed
 
@@ -34,6 +34,9 @@ up to the next 64 in the roster, at least every 0.8 s. In a larger cluster, the 
 before it wakes. In another it is never frozen, but its clock loses as much time over the whole partition, which is allowed, and a new write comes just as that heals. The router sees the same messages at the same times of its own clock, and the owner sees the same silence.
 Only the first write must be dropped. Its client's hang-up would show that, but the network can hold a hang-up for as long as it likes. To refuse both, a router would have to refuse every change on each connection that is older
 than its first contact with the owner, and so would fail writes whenever a node joins or restarts. The same client would still lose to a network that delays its request until the router has woken.
+
+The owner now has the router [probe that connection](../deferrals-and-probes.md) if it has answered the same bytes. That rests on the owner's clock alone, so it stops the case that first showed the bug however the router was frozen.
+A write that was never resent looks new to the owner, and only probing every write, at up to 40 ms each, would stop it. The test that still fails has such a write, whose client is even still waiting.
 
 ## Cost
 

@@ -1,9 +1,9 @@
 # After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** broken promise
-- **Test:** `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` in `testing/simulation/tests/scenarios/given_up.rs`
-- **Left:** Without an `Idempotency-Key`, writing the very same bytes again within five minutes of a lost reply, or with a first attempt that fails, can raise an error and change nothing, where it used to be only delayed. `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` is expected to fail.
+- **Test:** `test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply`, `test_so_they_can_under_a_rate_limit` in `tests/clients/resends/test_repeats.py`; `a_repeat_takes_effect_once_at_whichever_nodes_its_token_is_fetched` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Left:** Without an `Idempotency-Key`, a call that repeats the bytes of one in the last five minutes still raises an error, and changes nothing, if its first attempt gets no reply at all. So it does if its body is over 1 KiB and is refused for memory, for connections or during a fault, or is over an eighth of its key's memory for requests. An SDK that fetches no deferred answer also meets it after an earlier call's lost reply. `a_repeat_is_applied_though_its_first_attempt_never_arrived` and `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` are expected to fail.
 
 ## How it showed
 
@@ -15,7 +15,12 @@ It came with the fix of [resend_after_lost_reply](resend_after_lost_reply.md). O
 
 ## Fix
 
-None is possible without bringing that bug back. A node receives the same requests whether the attempt is a late resend, which must not be applied, or belongs to a new call, which should be.
+A first attempt that would be refused is [deferred](../deferrals-and-probes.md) instead, which gives its call a key. One that cannot be waits up to 20 s for its key's rate limit.
+What is left has no first attempt to defer. Only deferring every write would tell its resend from that of the earlier call, and that would add a round trip to each.
+
+## Why counts alone cannot do it
+
+A node receives the same requests whether the attempt is a late resend, which must not be applied, or belongs to a new call, which should be.
 An error is better than a deleted row that comes back. A client that sends a key meets neither.
 
 The official Python SDK shows it too: an upsert lost its reply and its resend got a 200, the row was deleted, and the same upsert then raised a 503.
@@ -24,7 +29,7 @@ B's resend is answered, the row is deleted, B's first attempt arrives, and then 
 So no rule on counts and bytes does all three: answer a harmless resend with a 200, apply each call at most once, and let this repeat through.
 
 One way in has been closed. A full backlog used to give the repeat a 429, and its resend was then in doubt, with no fault anywhere. A repeat now waits for room for up to 20 s, as a partial write by filter does
-(`an_sdks_repeat_of_a_write_waits_for_room_where_a_new_write_gets_a_429`). So its 429 comes late. It is still refused at once for a key's limits or for lack of memory for its body, or if the receipts cannot be looked at within 100 ms.
+(`an_sdks_repeat_of_a_write_waits_for_room_where_a_new_write_gets_a_429`). So its 429 comes late. It is still refused at once for lack of memory for its body, or if the receipts cannot be looked at within 100 ms.
 
 ## What failed
 
@@ -33,4 +38,4 @@ These were weighed, and not built.
 - Answering "outcome unknown" to every resend of an applied write would leave no receipt to be overtaken by. But every lost reply would then be an error in the application.
 - Leaving no receipt for the 200 lets one delayed attempt bring a deleted row back.
 - Letting count 1 through just after a refused count 0 is a guess. [One like it](resend_after_anothers_429.md) applied a call twice.
-- A redirect with a token would show that count 0 has a live client, since an abandoned attempt follows no redirect. That may be a real fix, but it changes the protocol for every SDK and proxy.
+- A redirect with a token would show that count 0 has a live client, since an abandoned attempt follows no redirect. TypeScript follows none, but the fix is this idea with a 202.

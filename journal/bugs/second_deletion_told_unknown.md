@@ -1,9 +1,9 @@
 # The asynchronous Python SDK cannot delete one name twice in five minutes without a key
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`
-- **Left:** If a namespace was deleted by an SDK in the last five minutes and exists again, `AsyncTurbopuffer`'s `delete_all()` under the same API key raises an error and deletes nothing. With `max_retries=0`, so it does after a deletion that found no namespace or was refused. It works with an `Idempotency-Key`, and the synchronous client is not affected. `test_without_keys_a_name_can_be_used_and_deleted_twice` is expected to fail.
+- **Test:** `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`
+- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, or until `format-5` is on, `AsyncTurbopuffer`'s second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_so_it_can_by_an_old_sdk` is expected to fail.
 
 ## How it showed
 
@@ -17,3 +17,13 @@ The node receives the same bytes whether the second deletion is a new call or th
 
 A redirect that gives each attempt a key, which the SDK cannot follow. A cookie could carry such a key instead, at the price of one refused attempt for each deletion.
 That was not built: it is a new exchange with clients, and would fail those that allow no retries.
+
+## Fix
+
+A deletion's first attempt is [deferred](../deferrals-and-probes.md): it gets a 202, and takes effect under a new key when the SDK fetches that. It needs no retry, so it works with `max_retries=0`.
+
+An old SDK would follow a 303 instead. But if that GET fails it sends the DELETE again with no token, while the GET may still land. That could delete twice, so it keeps its error.
+
+## Cost
+
+One more round trip to a node for each deletion. Deleting a missing namespace leaves a receipt and an empty head for every current SDK, as it did for the asynchronous one.

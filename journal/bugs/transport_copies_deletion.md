@@ -1,9 +1,9 @@
 # A deletion that is copied below the synchronous SDK can take effect twice
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `test_so_does_one_through_the_optional_urllib3_transport` in `tests/clients/resends/test_copied_deletions.py`
-- **Left:** The Python SDK's optional `Urllib3Transport` sends a DELETE again by itself when a connection breaks, as some proxies do. Without an `Idempotency-Key`, that can delete a namespace which was created again meanwhile. The SDK's default transports are safe, and `--require-idempotency-key` closes it. `test_so_does_one_through_the_optional_urllib3_transport` is expected to fail.
+- **Test:** `test_so_does_one_through_the_optional_urllib3_transport` in `tests/clients/resends/test_copied_deletions.py`; `a_transports_copy_of_a_resent_deletion_takes_no_later_namespace` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Left:** A deletion that is not deferred, and that `Urllib3Transport` or a proxy sends twice, can delete a namespace which was created again meanwhile. That concerns the synchronous Python SDK 1.21, the SDKs for other languages than Python and TypeScript, and clusters without `format-5`. An `Idempotency-Key` closes it. `test_so_does_one_through_that_transport_by_an_old_sdk` is expected to fail.
 
 ## How it showed
 
@@ -17,3 +17,10 @@ The copy has the same retry count, and the SDK's headers do not say which transp
 
 A redirect that gives each attempt a key was built for the asynchronous client. It failed because that transport reads a request's body in a way that no redirected request allows, and this one reads it in the same way.
 The refusal that protects the asynchronous client would protect this one too, but only by refusing every synchronous client's second deletion of a name as well. That was not done.
+
+## Fix
+
+A deletion's first attempt is [deferred](../deferrals-and-probes.md). Each copy of the DELETE gets a token of its own and deletes nothing. The SDK fetches only one, and copies of that fetch share its key.
+If the first attempt never arrives, the resend is not deferred, and its copy is told that the outcome is unknown.
+
+The fix for old SDKs that [was weighed](second_deletion_told_unknown.md#fix) is not safe.
