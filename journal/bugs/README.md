@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 324: 15 open, 22 partly fixed, 286 fixed, 1 refuted.
+There are 325: 15 open, 22 partly fixed, 287 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -53,6 +53,7 @@ There are 324: 15 open, 22 partly fixed, 286 fixed, 1 refuted.
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
 | [damaged_put](damaged_put.md) | fixed | lost data | A PUT that was damaged on its way was saved and acknowledged |
 | [data_folder_loses_files](data_folder_loses_files.md) | fixed | lost data | `freshet dev` and `freshet emulator` deleted and overwrote other programs' files in their `--data` folder |
+| [deletion_ignores_parameters](deletion_ignores_parameters.md) | fixed | lost data | A DELETE that named one row in its query string deleted the whole namespace |
 | [deletion_with_a_body](deletion_with_a_body.md) | fixed | lost data | A DELETE that named some rows deleted the whole namespace |
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |

@@ -83,6 +83,12 @@ def test_what_the_sdks_add_is_ignored(plain):
     assert reply["results"] == [{"rows": [{"id": 1}]}]
 
 
+def test_a_deletion_with_a_parameter_is_refused_and_deletes_nothing(plain):
+    send("POST", plain.v2, WRITE[2]).ok()
+    assert send("DELETE", f"{plain.v2}?id=2").status == 400
+    assert plain.ids() == [1]
+
+
 def test_a_connection_outlives_errors(plain):
     connection = http.client.HTTPConnection(urlsplit(URLS[0]).netloc)
     connection.connect()
