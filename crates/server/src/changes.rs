@@ -3,13 +3,17 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_model::Error;
 use freshet_namespace::{MAX_PROBES, Probes};
 use http::request::Parts as Head;
 
-use crate::deferral::{Deferrals, Token, finished, is_always_deferred};
+use crate::authorized::Authorized;
+use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token, finished, is_always_deferred};
+use crate::endpoint::Endpoint;
 use crate::forward::Request;
 use crate::identity;
+use crate::keys::quotas::Usage;
 use crate::reply::{Reply, Resend};
 use crate::routing::{Arrival, Router};
 use crate::sender::Sender;
@@ -21,9 +25,64 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct Changes<'a> {
     pub(crate) router: &'a Router,
     pub(crate) deferrals: &'a Deferrals,
+    pub(crate) usage: &'a Usage,
 }
 
 impl Changes<'_> {
+    /// Counts a request against its key's rate.
+    ///
+    /// After a 429, an SDK's resend of a change could pass for a duplicate of an earlier call. So its
+    /// first attempt waits for its turn, unless its refusal can be deferred.
+    pub(crate) async fn count_request(
+        self,
+        authorized: &Authorized,
+        head: &Head,
+        body_bytes: Option<u64>,
+    ) -> Result<(), Error> {
+        let (grant, usage, host) = (&authorized.grant, self.usage, &self.router.owner.host);
+        let Some(rate) = grant.quotas.max_requests_per_second else { return Ok(()) };
+        let can_defer = self.can_defer_refusal(authorized, head, body_bytes);
+        match authorized.change() {
+            // The fetch is counted instead.
+            Some(change) if can_defer && is_always_deferred(change) => Ok(()),
+            Some(_)
+                if !can_defer
+                    && identity::is_first_without_key(&head.headers)
+                    && authorized.token.is_none() =>
+            {
+                Box::pin(usage.wait_to_count_request(host, grant.tenant, rate)).await
+            }
+            _ => usage.count_request(grant.tenant, rate, host.now()),
+        }
+    }
+
+    /// Whether the body of a request that is turned away is worth reading, for [`Self::turn_away`].
+    pub(crate) fn can_defer_refusal(
+        self,
+        authorized: &Authorized,
+        head: &Head,
+        body_bytes: Option<u64>,
+    ) -> bool {
+        authorized.changes_state()
+            && body_bytes.is_some_and(|bytes| bytes <= MAX_CARRIED_BYTES as u64)
+            && self.deferrals.is_allowed(&head.headers)
+    }
+
+    /// What to tell a request that was turned away before it was served.
+    pub(crate) fn turn_away(
+        self,
+        authorized: &Authorized,
+        head: &Head,
+        body: Bytes,
+        refusal: Reply,
+    ) -> Reply {
+        let Endpoint::Namespace(name, operation) = &authorized.endpoint else { return refusal };
+        match authorized.describe(self.router.owner.host.random(), (name, *operation), head, body) {
+            Ok(request) if operation.changes_state() => self.defer_refusal(&request, head, refusal),
+            _ => refusal,
+        }
+    }
+
     /// Answers a change, or the fetch of the deferred one that has this `token`.
     pub(crate) async fn make(
         self,
@@ -73,7 +132,7 @@ impl Changes<'_> {
     }
 
     /// Defers the change instead, if `reply` invites a resend and the client allows that.
-    pub(crate) fn defer_refusal(self, request: &Request, head: &Head, reply: Reply) -> Reply {
+    fn defer_refusal(self, request: &Request, head: &Head, reply: Reply) -> Reply {
         let resend = match reply.resend {
             Resend::Unstated => return reply,
             _ if reply.is_final || !self.deferrals.is_allowed(&head.headers) => return reply,

@@ -18,4 +18,5 @@ pub mod receipts;
 pub mod retention;
 #[cfg(test)]
 mod stored_tests;
+pub mod unloaded_log;
 pub mod verify;

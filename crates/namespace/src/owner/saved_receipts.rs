@@ -7,8 +7,8 @@ use freshet_governor::Pool;
 use freshet_host::{Lane, Share, planted};
 use freshet_model::Error;
 use freshet_storage::head::ReceiptsInfo;
-use freshet_storage::receipts::unloaded_log::{UnloadedReceipts, read_unloaded_receipts};
 use freshet_storage::receipts::{Receipt, read_receipts};
+use freshet_storage::unloaded_log::{UnloadedReceipts, read_unloaded_receipts};
 use futures::future::try_join_all;
 
 use crate::context::Context;

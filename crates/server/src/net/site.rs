@@ -238,7 +238,7 @@ impl Site {
         // This comes first, since it bounds the requests that wait for their key's rate.
         let count = || node.count_connection(authorized, self.settings.max_connections);
         connection.trust(authorized.tenant(), count, &self.trusted)?;
-        node.count_request(authorized, head, body_bytes).await
+        node.changes().count_request(authorized, head, body_bytes).await
     }
 }
 
@@ -250,11 +250,11 @@ async fn turn_away(
     body: &mut Incoming,
     refusal: Reply,
 ) -> Reply {
-    if node.can_defer_refusal(authorized, head, body.size_hint().exact())
+    if node.changes().can_defer_refusal(authorized, head, body.size_hint().exact())
         && let Ok(mut memory) = node.reserve_body(authorized, head)
         && let Ok(body) = body::read(body, &mut memory).await
     {
-        return node.defer_refusal(authorized, head, body, refusal);
+        return node.changes().turn_away(authorized, head, body, refusal);
     }
     refusal
 }

@@ -7,7 +7,6 @@
 pub mod encrypted_answers;
 mod receipt;
 mod stored;
-pub mod unloaded_log;
 
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
