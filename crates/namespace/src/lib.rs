@@ -41,7 +41,7 @@ pub use owner::description::Description;
 pub use owner::leaving::Leaving;
 pub use owner::tenure::{Ending, Tenure};
 pub use owner::write::FirstBinding;
-pub use receipts::identity::Identity;
+pub use receipts::identity::{Identity, KeyOrigin};
 pub use receipts::presence::{ClockReading, MAX_PROBES, Presence, Probes};
 pub use replica::{Activity, Freshness, Replica, Usage};
 pub use settings::Settings;

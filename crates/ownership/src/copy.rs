@@ -170,11 +170,7 @@ impl Attempt<'_> {
 
     /// What this attempt has in common with the others at its request.
     fn signature(&self) -> (CopyRequest, Option<RequestHash>) {
-        let key = match self.identity {
-            Identity::Keyed { key, .. } => Some(key),
-            Identity::Anonymous | Identity::Numbered { .. } => None,
-        };
-        (self.request.clone(), key)
+        (self.request.clone(), self.identity.key_of_whole_call())
     }
 
     /// A new snapshot, or `None` if this attempt is to finish the one in `progress`.

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use freshet_host::{Host, Lane, planted};
-use freshet_namespace::Identity;
+use freshet_namespace::{Identity, KeyOrigin};
 use freshet_storage::receipts::RequestHash;
 use http::{HeaderMap, HeaderName};
 use sha2::{Digest, Sha256};
@@ -93,7 +93,11 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             is_key_random: request.is_key_random,
             request: hash().await,
             retry_count,
-            may_be_copied: request.may_be_copied && request.was_deferred,
+            origin: if request.was_deferred {
+                KeyOrigin::Deferral { may_be_copied: request.may_be_copied }
+            } else {
+                KeyOrigin::Client
+            },
         },
         (None, Some(retry_count)) => Identity::Numbered {
             request: hash().await,

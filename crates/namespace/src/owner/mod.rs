@@ -257,10 +257,7 @@ impl Owner {
     /// will be refused.
     pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
         // The id is stored, which the key's own hash must not be.
-        let key = match identity {
-            Identity::Keyed { key, .. } => Some(alias(key).0),
-            Identity::Anonymous | Identity::Numbered { .. } => None,
-        };
+        let key = identity.key_of_whole_call().map(|key| alias(key).0);
         let if_empty = |state: &State| {
             state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;

@@ -22,7 +22,7 @@ use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
 use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash};
 
 use super::descriptions;
-use super::identity::Identity;
+use super::identity::{Identity, KeyOrigin};
 use super::table::ReceiptTable;
 
 /// What a client is finally told.
@@ -45,12 +45,12 @@ pub(crate) enum Verdict {
 pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
     let verdict = match identity {
         Identity::Anonymous => return Ok(Verdict::Apply),
-        Identity::Keyed { key, request, may_be_copied, .. } => {
+        Identity::Keyed { key, request, origin, .. } => {
             match judge_key(table, key, request, now)? {
                 // It needs no room, and no gap can hide it.
                 repeat @ Verdict::Repeat(_) => return Ok(repeat),
                 // Its copy may have been applied just before the cluster began to give keys.
-                Verdict::Apply if may_be_copied => table
+                Verdict::Apply if origin == KeyOrigin::Deferral { may_be_copied: true } => table
                     .numbered(request, now)
                     .find_map(|(count, effect)| effect.filter(|_| count == 0))
                     .map_or(Verdict::Apply, Verdict::Ambiguous),
@@ -193,7 +193,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(request),
             retry_count: None,
-            may_be_copied: false,
+            origin: KeyOrigin::Client,
         }
     }
 

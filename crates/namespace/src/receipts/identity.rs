@@ -22,8 +22,8 @@ pub enum Identity {
         request: RequestHash,
         /// How many attempts came before it, if it says. That matters only where receipts are missing.
         retry_count: Option<u8>,
-        /// Whether a node gave it this key, and its transport may have sent a copy that got none.
-        may_be_copied: bool,
+        /// Who chose the key.
+        origin: KeyOrigin,
     },
     /// Attempts with different counts may belong to one call, so only one of them takes effect.
     Numbered {
@@ -36,7 +36,28 @@ pub enum Identity {
     },
 }
 
+/// Who chose an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyOrigin {
+    /// The client, which sends it with every attempt.
+    Client,
+    /// A node, when it deferred the call's first attempt.
+    Deferral {
+        /// Whether the client's transport may have sent that attempt twice.
+        may_be_copied: bool,
+    },
+}
+
 impl Identity {
+    /// The key, if every attempt of the call has had it. Work that a first attempt began before it was
+    /// deferred, such as the staging of a copy, is under none.
+    pub fn key_of_whole_call(self) -> Option<RequestHash> {
+        match self {
+            Self::Keyed { key, origin: KeyOrigin::Client, .. } => Some(key),
+            _ => None,
+        }
+    }
+
     /// Whether an earlier attempt at it may be in the network. Its answer must then leave a receipt
     /// even if nothing changed, or that attempt could be applied once the namespace has moved on.
     pub fn may_be_resend(self) -> bool {

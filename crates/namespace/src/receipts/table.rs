@@ -160,6 +160,7 @@ mod tests {
     use freshet_model::{Affected, Id, Scalar, WriteOutcome};
 
     use super::*;
+    use crate::receipts::identity::KeyOrigin;
 
     const WINDOW: Duration = Duration::from_secs(300);
     const KEYED: Identity = Identity::Keyed {
@@ -167,7 +168,7 @@ mod tests {
         is_key_random: false,
         request: RequestHash(4),
         retry_count: None,
-        may_be_copied: false,
+        origin: KeyOrigin::Client,
     };
     const NUMBERED: Identity =
         Identity::Numbered { request: RequestHash(4), retry_count: 0, may_be_copied: false };

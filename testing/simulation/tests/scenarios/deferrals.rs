@@ -5,6 +5,7 @@ use http::request::Builder;
 use http::{Request, Response};
 use serde_json::{Value, json};
 
+use super::copies::{Stalled, adjust};
 use super::*;
 
 /// These stories check their own answers, so they use a namespace whose history is not recorded.
@@ -197,6 +198,20 @@ fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace(
             assert_eq!(ids(client).await, Some(vec![1]));
         },
     );
+}
+
+#[test]
+fn a_copy_that_was_deferred_while_it_ran_is_finished_though_its_source_was_deleted() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        client.perform(NAME, Operation::Delete).await;
+        let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
+        let body = json!({"copy_from_namespace": NAME});
+        let location = location(send(client, 0, request, &body).await);
+        drop(stall);
+        assert_eq!(fetch(client, 1, &location).await, 200);
+        assert_eq!(client.insist(0, &copy.name, &READ).await.0, copy.rows);
+    });
 }
 
 /// The node is sent the very same as by one call whose first reply was lost, which must change nothing.

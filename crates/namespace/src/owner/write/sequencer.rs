@@ -281,6 +281,7 @@ mod tests {
 
     use super::*;
     use crate::receipts::duplicates::{Verdict, judge};
+    use crate::receipts::identity::KeyOrigin;
     use freshet_storage::head::Head;
 
     use crate::settings::Settings;
@@ -368,7 +369,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
-            may_be_copied: false,
+            origin: KeyOrigin::Client,
         };
         fixture.offer(&[], keyed, || Ok(())).unwrap();
         let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
@@ -384,7 +385,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
-            may_be_copied: false,
+            origin: KeyOrigin::Client,
         };
         for is_created_again in [false, true] {
             let mut fixture = Fixture::new();
@@ -432,7 +433,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
-            may_be_copied: false,
+            origin: KeyOrigin::Client,
         };
         assert!(fixture.offer(&[1, 2, 3], keyed, || Err(unavailable("withdrawn"))).is_err());
         assert!(fixture.close().is_none() && fixture.sequencer.schema().is_none());
