@@ -60,7 +60,7 @@ The price is the client's delayed acknowledgment, 40 ms on Linux. So the questio
 | **Repeats, known by two B-trees of 32-bit hashes** | a CRC of 0.15 µs for 4 KB, 1.7 µs for the trees, and 16.5 bytes for five to ten minutes |
 
 The last figures are from a loop over trees of 1.2 million changes each, on a busy machine. At 4,000 batches a second they come to under 1% of a core, and 40 MB at most. Nothing is stored.
-A wrong match, of which there is then about one in 2,000, costs only a probe. Changes with a key or a count are not hashed or noted. A forwarded change has one more small field.
+A wrong match, of which there is then about one in 2,000, costs only a probe. Changes with a key or a count are not hashed or noted. Every change takes one more allocation, of 3 KB, for its routing, and a forwarded one has one more small field.
 
 The owner decides, just before it sequences the change, and the router probes. The owner's refusal carries a reading of its own clock, which comes back with the change. So the owner knows that the connection was open
 *after* it answered the twin, whatever the router's clock did. That is what stops [a frozen router](bugs/frozen_router.md).
