@@ -56,7 +56,7 @@ The price is the client's delayed acknowledgment, 40 ms on Linux. So the questio
 |---|---|
 | Everyone | up to 40 ms |
 | Repeats, known by stored receipts as for the SDKs | a SHA-256, 72 bytes of memory, bytes in the log, a PUT with each fold, and new ways to get a 429 or a 500 |
-| Repeats, known by a table of fixed size in memory | Built first, and removed by "Let the table of recent changes grow with its use". The counted costs showed 32 MiB allocated by a node's first write. |
+| Repeats, known by a table of fixed size in memory | Built first, in `38caa6ca`. The counted costs showed 32 MiB allocated by a node's first write. |
 | **Repeats, known by two B-trees of 32-bit hashes** | a CRC of 0.15 µs for 4 KB, 1.7 µs for the trees, and 16.5 bytes for five to ten minutes |
 
 The last figures are from a loop over trees of 1.2 million changes each, on a busy machine. At 4,000 batches a second they come to under 1% of a core, and 40 MB at most. Nothing is stored.
@@ -81,6 +81,12 @@ A probe can refuse a change but never excuse one, since behind a proxy it tests 
 
 The synchronous and asynchronous Python SDKs and the TypeScript one repeated deletions, and small and large writes, with and without a rate limit. They did so against a node with TLS,
 and through nginx 1.22 with TLS, a path prefix and two nodes in turn. Every call succeeded. When nginx itself resent a deletion whose reply was lost, the namespace that had been created meanwhile stayed.
+
+## In the simulation
+
+Half of its SDK calls now fetch deferred answers and copy their DELETEs, and some calls have no header and a late first attempt. The seeds 0 to 1,999 passed, and 600 from 1799402246000.
+`apply-abandoned-attempt`, `successor-probes-nothing` and `defer-a-resend` were caught by the seeds 7, 23 and 63.
+But `--require-marks` failed, since no seed reached `ambushes Before Floor`. No theme aims at floors or pulses, whose other three marks were reached only 3 to 14 times.
 
 ## The forms of receipts
 
