@@ -4,6 +4,8 @@ use freshet_cluster::Ticket;
 use freshet_host::Instant;
 use freshet_model::Name;
 
+use crate::receipts::presence::Presence;
+
 /// One attempt at a request.
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -19,4 +21,6 @@ pub struct Call {
     pub may_claim: bool,
     /// The memory that a write holds already, for its body and what that was parsed into.
     pub held_bytes: u64,
+    /// What is known of a change's client, if its router can probe the connection.
+    pub presence: Option<Presence>,
 }

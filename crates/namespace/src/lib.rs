@@ -8,7 +8,7 @@
 //!
 //! Which node gets to be the owner is decided a layer above. Within this crate, imports run down
 //! this list: `owner`, `copy`, `write` and `index`, `head_change`, `collect`, `tenure`, `follow`, `feed`,
-//! `replica`, `state`, `recall`, and last `warming` and `loader`, which are the only ways to the cache.
+//! `replica`, `state`, `recall`, `receipts`, and last `warming` and `loader`, which are the only ways to the cache.
 
 mod call;
 mod context;
@@ -16,12 +16,12 @@ mod failure;
 mod feed;
 mod follower;
 mod holds;
-mod inherited_receipts;
 mod loader;
 mod owner;
 mod pins;
 mod purge_times;
 mod recall;
+mod receipts;
 mod replica;
 mod settings;
 pub mod state;
@@ -42,7 +42,9 @@ pub use owner::ending::Ending;
 pub use owner::fence::AskSuccessor;
 pub use owner::leaving::Leaving;
 pub use owner::tenure::Tenure;
-pub use owner::write::{FirstBinding, Identity};
+pub use owner::write::FirstBinding;
+pub use receipts::identity::{Identity, KeyOrigin};
+pub use receipts::presence::{ClockReading, MAX_PROBES, Presence, Probes};
 pub use replica::{Activity, Freshness, Replica, Usage};
 pub use settings::Settings;
 pub use warming::audit_cache;

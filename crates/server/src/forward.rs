@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
 use freshet_model::{Error, Name};
-use freshet_namespace::Failure;
+use freshet_namespace::{Failure, Probes};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
@@ -27,10 +27,16 @@ pub(crate) struct Request {
     /// Whether that key is a random UUID.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_key_random: bool,
+    /// Whether that key is a node's, which [deferred](crate::deferral) the change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) was_deferred: bool,
     pub(crate) retry_count: Option<u8>,
     /// Whether its client's transport may send it twice, with the same count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) may_be_copied: bool,
+    /// Set for a change whose router can probe its client's connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) probes: Option<Probes>,
     pub(crate) gzipped: bool,
     pub(crate) accepts_gzip: bool,
     #[serde(skip)]
@@ -79,6 +85,8 @@ pub(crate) enum Message {
     Outlived(Vec<Incarnation>),
     /// Answered with the [`Steps`] of the query that has this id.
     Steps { request: u64 },
+    /// Answered with the body of the deferred change that has this id, or with nothing if it is gone.
+    HeldBody(Tenant, u64),
 }
 
 /// How far a query has come.

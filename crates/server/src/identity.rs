@@ -1,7 +1,10 @@
 //! The headers by which the attempts at one change are recognised, and the hashes made of them.
 
-use freshet_host::{Host, Lane};
-use freshet_namespace::Identity;
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use freshet_host::{Host, Lane, planted};
+use freshet_namespace::{Identity, KeyOrigin};
 use freshet_storage::receipts::RequestHash;
 use http::{HeaderMap, HeaderName};
 use sha2::{Digest, Sha256};
@@ -10,12 +13,20 @@ use crate::endpoint::Operation;
 use crate::forward::Request;
 use crate::gzip;
 use crate::limits::{SMALL_BODY_BYTES, sized};
+use crate::reply::RESPOND_ASYNC;
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 /// The official SDKs send 0 with a first attempt, 1 with the first resend, and so on.
 const RETRY_COUNT: HeaderName = HeaderName::from_static("x-stainless-retry-count");
 /// The Python SDK sends `false`, or from its asynchronous client `async:` and the event loop's library.
 const ASYNC: HeaderName = HeaderName::from_static("x-stainless-async");
+const PREFER: HeaderName = HeaderName::from_static("prefer");
+const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
+/// These fetch an answer outside their loop of retries. The SDK for Go does so inside it, and after a
+/// failed fetch may send the change again.
+const FETCHING_SDKS: [&str; 2] = ["python", "js"];
+/// A byte's checksum takes about this many times less than parsing it.
+const CHECKSUMS_ARE_FASTER: usize = 32;
 
 /// The hash of the request's idempotency key, if it has one.
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
@@ -40,11 +51,31 @@ pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
     Some(u8::try_from(count).unwrap_or(u8::MAX))
 }
 
-/// Whether the client's transport may send this attempt twice. HTTP allows that for a DELETE whose
-/// connection breaks, and the asynchronous Python SDK's transport does it, unknown to the SDK's count.
-pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap) -> bool {
+/// Whether this is the first attempt of a call that has no key.
+pub(crate) fn is_first_without_key(headers: &HeaderMap) -> bool {
+    let mut is_first = retry_count(headers) == Some(0);
+    if planted("defer-a-resend") {
+        is_first = true;
+    }
+    is_first && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
+}
+
+/// Whether the client would fetch the answer to a [deferred](crate::deferral) change, and never
+/// send that change again.
+pub(crate) fn fetches_answers(headers: &HeaderMap) -> bool {
+    headers.get(PREFER).is_some_and(|value| value == RESPOND_ASYNC)
+        && headers.get(LANGUAGE).is_some_and(|value| FETCHING_SDKS.iter().any(|sdk| value == sdk))
+}
+
+/// Whether this attempt is taken for one that its transport may send twice, unknown to the SDK's count.
+///
+/// HTTP allows that for any DELETE, but a deletion that is taken so cannot be told from an earlier one
+/// of the same count. So it is assumed only of the asynchronous Python SDK, whose transport does it,
+/// and where a deletion `is_rare`: a resend whose first attempt would have been deferred.
+pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap, is_rare: bool) -> bool {
     operation == Operation::Delete
-        && headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+        && (headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+            || is_rare)
 }
 
 /// A key promises more than a retry count does, so a request with both goes by its key.
@@ -62,6 +93,11 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             is_key_random: request.is_key_random,
             request: hash().await,
             retry_count,
+            origin: if request.was_deferred {
+                KeyOrigin::Deferral { may_be_copied: request.may_be_copied }
+            } else {
+                KeyOrigin::Client
+            },
         },
         (None, Some(retry_count)) => Identity::Numbered {
             request: hash().await,
@@ -70,6 +106,23 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
         },
         (None, None) => Identity::Anonymous,
     }
+}
+
+/// A cheap hash of a change that has neither a key nor a retry count. A wrong match costs only a probe.
+pub(crate) async fn fingerprint(host: &Host, request: &Request) -> Option<u32> {
+    if request.idempotency_key.is_some() || request.retry_count.is_some() {
+        return None;
+    }
+    // A gzipped body begins with the time at which it was made, and ends with the checksum of its contents.
+    let checksum = match request.body.last_chunk::<8>().filter(|_| request.gzipped) {
+        Some(trailer) => u64::from_le_bytes(*trailer) as u32,
+        None => {
+            let (body, size) = (request.body.clone(), request.body.len() / CHECKSUMS_ARE_FASTER);
+            sized(host, Lane::Write, size, move || crc32fast::hash(&body)).await
+        }
+    };
+    let change = (request.name.as_str(), request.operation.label(), checksum);
+    Some(FixedState::default().hash_one(change) as u32)
 }
 
 /// Covers the method, the path, the API key and the body.

@@ -15,7 +15,7 @@ pub(crate) mod leaving;
 pub(crate) mod planted;
 pub(crate) mod purge;
 mod query;
-pub(crate) mod receipts;
+pub(crate) mod saved_receipts;
 pub(crate) mod tenure;
 pub(crate) mod write;
 
@@ -47,7 +47,9 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::PublisherHandle;
 use crate::owner::leaving::Leaving;
 use crate::owner::tenure::Tenure;
-use crate::owner::write::{FirstBinding, Identity, Writer, described};
+use crate::owner::write::{FirstBinding, Writer};
+use crate::receipts::descriptions::described;
+use crate::receipts::identity::Identity;
 use crate::replica::{Replica, Update, measure_recall};
 use crate::state::{Documents, State};
 
@@ -257,10 +259,7 @@ impl Owner {
     /// will be refused.
     pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
         // The id is stored, which the key's own hash must not be.
-        let key = match identity {
-            Identity::Keyed { key, .. } => Some(alias(key).0),
-            Identity::Anonymous | Identity::Numbered { .. } => None,
-        };
+        let key = identity.key_of_whole_call().map(|key| alias(key).0);
         let if_empty = |state: &State| {
             state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;

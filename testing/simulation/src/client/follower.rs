@@ -70,6 +70,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
         may_claim: false,
         held_bytes: 0,
         ticket: None,
+        presence: None,
     };
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
         Ok(outcome) => {

@@ -105,6 +105,7 @@ impl Strike {
                 may_claim: true,
                 held_bytes: 0,
                 ticket: None,
+                presence: None,
             };
             let _ = node.namespaces().metadata(&call).await;
         });

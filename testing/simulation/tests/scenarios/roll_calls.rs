@@ -173,6 +173,7 @@ fn a_query_that_is_restarted_waits_for_no_second_proof() {
                 let call = Call {
                     name: Name::new(NAME).unwrap(),
                     arrived: host.now(),
+                    presence: None,
                     ticket: Some(node.cluster().draw_ticket()),
                     deadline: host.now() + CALM_PATIENCE,
                     may_claim: false,

@@ -18,10 +18,10 @@ use freshet_storage::receipts::encrypted_answers::encrypt;
 
 use super::resolve::{Resolved, Sequenced, Writes};
 use crate::owner::backlog::Backlog;
-use crate::owner::receipts::descriptions;
-use crate::owner::receipts::duplicates::{Answer, issue};
-use crate::owner::receipts::identity::Identity;
-use crate::owner::receipts::receipt_table::ReceiptTable;
+use crate::receipts::descriptions;
+use crate::receipts::duplicates::{Answer, issue};
+use crate::receipts::identity::Identity;
+use crate::receipts::table::ReceiptTable;
 use crate::state::{Documents, State, backlog_bytes, schema_backlog_bytes};
 
 /// An entry takes no more batches past this size, so that one PUT stays near one round trip.
@@ -280,7 +280,8 @@ mod tests {
     use freshet_storage::receipts::RequestHash;
 
     use super::*;
-    use crate::owner::receipts::duplicates::{Verdict, judge};
+    use crate::receipts::duplicates::{Verdict, judge};
+    use crate::receipts::identity::KeyOrigin;
     use freshet_storage::head::Head;
 
     use crate::settings::Settings;
@@ -368,6 +369,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
+            origin: KeyOrigin::Client,
         };
         fixture.offer(&[], keyed, || Ok(())).unwrap();
         let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
@@ -383,6 +385,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
+            origin: KeyOrigin::Client,
         };
         for is_created_again in [false, true] {
             let mut fixture = Fixture::new();
@@ -430,6 +433,7 @@ mod tests {
             is_key_random: false,
             request: RequestHash(8),
             retry_count: None,
+            origin: KeyOrigin::Client,
         };
         assert!(fixture.offer(&[1, 2, 3], keyed, || Err(unavailable("withdrawn"))).is_err());
         assert!(fixture.close().is_none() && fixture.sequencer.schema().is_none());
