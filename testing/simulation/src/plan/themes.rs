@@ -93,8 +93,15 @@ fn moves(plan: Plan, dice: &Dice) -> Plan {
 
 /// Owners that are replaced without knowing it, with clocks as far apart as is allowed.
 fn takeovers(plan: Plan, dice: &Dice) -> Plan {
-    let steps =
-        [Step::RosterRead, Step::RosterSwap, Step::Append, Step::Claim, Step::Seal, Step::Forward];
+    let steps = [
+        Step::RosterRead,
+        Step::RosterSwap,
+        Step::Append,
+        Step::Floor,
+        Step::Claim,
+        Step::Seal,
+        Step::Forward,
+    ];
     let mut plan = aimed_at(&steps, plan, dice);
     let faults = [
         Fault::Depose,
@@ -147,6 +154,7 @@ fn lifecycles(plan: Plan, dice: &Dice) -> Plan {
         Step::Claim,
         Step::Upload,
         Step::ReceiptsRead,
+        Step::Floor,
     ];
     let mut plan = aimed_at(&steps, plan, dice);
     plan.targets.push(dice.pick(&[Step::HeadMiss, Step::Creation, Step::Deletion]));
