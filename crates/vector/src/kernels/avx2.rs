@@ -13,17 +13,38 @@ pub unsafe fn score<const FIELDS: usize>(
     weights: Weights<'_>,
     scores: &mut [f32],
 ) {
-    let code_bytes = batch.shape.code_bytes();
-    batch.score_fours(weights, scores, |[a, b, c, d]| {
+    // SAFETY: the caller vouches for the sizes.
+    unsafe {
+        // The usual codes of 128 and of 768 dimensions get loops of their own.
+        match (FIELDS, batch.shape.code_bytes()) {
+            (4, 32) => score_sized::<FIELDS, 32>(batch, weights, scores),
+            (2, 64) => score_sized::<FIELDS, 64>(batch, weights, scores),
+            (8, 96) => score_sized::<FIELDS, 96>(batch, weights, scores),
+            _ => score_sized::<FIELDS, 0>(batch, weights, scores),
+        }
+    }
+}
+
+/// # Safety
+/// As [`score`]. `BYTES` is the size of a code, or 0 for any size.
+#[target_feature(enable = "avx2")]
+unsafe fn score_sized<const FIELDS: usize, const BYTES: usize>(
+    batch: &mut Batch<'_>,
+    weights: Weights<'_>,
+    scores: &mut [f32],
+) {
+    let size = batch.shape.code_bytes();
+    let code_bytes = move || if BYTES == 0 { size } else { BYTES };
+    batch.score_fours(code_bytes(), weights, scores, |[a, b, c, d]| {
         let mut sums = [_mm256_setzero_si256(); 2];
-        for lane in 0..code_bytes / LANE_BYTES {
+        for lane in 0..code_bytes() / LANE_BYTES {
             let at = lane * LANE_BYTES;
             for (sum, (low, high)) in sums.iter_mut().zip([(a, c), (b, d)]) {
                 // SAFETY: each load ends within its code, or within that field's weights.
                 let products = unsafe {
                     let (low, high) = (low.as_ptr().add(at), high.as_ptr().add(at));
                     let bytes = _mm256_loadu2_m128i(high.cast(), low.cast());
-                    products::<FIELDS>(bytes, weights.values.as_ptr().add(at), code_bytes)
+                    products::<FIELDS>(bytes, weights.values.as_ptr().add(at), code_bytes())
                 };
                 *sum = _mm256_add_epi32(*sum, products);
             }

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::batch::{Batch, Line, PANEL_ROWS, STEP_ROWS};
+use super::batch::{Batch, Line, PANEL_ROWS, STEP_ROWS, prefetch_row};
 use super::layout::{Factors, LANE_BYTES, LINE_BYTES, Weights};
 
 /// # Safety
@@ -87,10 +87,7 @@ unsafe fn quarter_sums<const FIELDS: usize, const QUARTER: usize>(
 ) -> __m512i {
     let row_bytes = code_bytes + size_of::<Factors>();
     for &start in &later.as_chunks::<4>().0[QUARTER] {
-        // SAFETY: a prefetch is only a hint, whatever the address.
-        let line = |at| unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(at).cast()) };
-        (0..row_bytes / LINE_BYTES + 1).for_each(|index| line(index * LINE_BYTES));
-        line(row_bytes - 1);
+        prefetch_row(start, row_bytes);
     }
     let four = starts.as_chunks().0[QUARTER];
     // SAFETY: the caller vouches for the sizes.

@@ -6,7 +6,9 @@
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
-use super::layout::{CodeLayout, CodeRows, Factors, Weights, prefetch, split_row};
+use super::layout::{
+    CodeLayout, CodeRows, Factors, LINE_BYTES, Weights, prefetch, prefetch_line, split_row,
+};
 use super::simd::vectorised;
 use crate::recycled::Recycled;
 
@@ -93,28 +95,57 @@ impl<'a> Batch<'a> {
         (PREFETCH_BYTES / self.shape.row_bytes()).clamp(4, 64)
     }
 
-    /// Scores four rows at a time, given their fields' dot products with the weights.
+    /// Scores four rows at a time, given their fields' dot products with the weights. `code_bytes` is
+    /// that of its shape. If it is a constant, the loops unroll.
     #[inline(always)]
     pub(super) fn score_fours(
         &mut self,
+        code_bytes: usize,
         weights: Weights<'_>,
         scores: &mut [f32],
         dots: impl Fn([&[u8]; 4]) -> [i32; 4],
     ) {
-        let offset = self.shape.width.top() * weights.sum;
-        let (ahead, rows) = (self.rows_ahead(), scores.len());
-        for (scores, at) in scores.chunks_mut(4).zip((0..).step_by(4)) {
-            (at + ahead..rows.min(at + ahead + 4)).for_each(|place| prefetch(self.row(place)));
-            let row = |lane: usize| split_row(self.row((at + lane).min(rows - 1)));
+        assert_eq!(code_bytes, self.shape.code_bytes());
+        let (offset, row_bytes) =
+            (self.shape.width.top() * weights.sum, code_bytes + size_of::<Factors>());
+        let (ahead, rows) = (self.rows_ahead(), self.starts.len());
+        let Some(&last) = self.starts.last() else { return };
+        // Repeating the last row spares the loop any test for the end, also when it looks ahead.
+        self.starts.resize(rows + ahead + STEP_ROWS, last);
+        let fours =
+            self.starts.as_chunks::<4>().0.iter().zip(self.starts[ahead..].as_chunks::<4>().0);
+        let outputs = scores.chunks_mut(4).zip(self.scales.as_chunks_mut::<4>().0);
+        for ((starts, later), (scores, scales)) in fours.zip(outputs) {
+            later.iter().for_each(|&start| prefetch_row(start, row_bytes));
+            let row = |lane: usize| {
+                // SAFETY: `push` checked that a whole row starts there.
+                split_row(unsafe { std::slice::from_raw_parts(starts[lane], row_bytes) })
+            };
             let four = [row(0), row(1), row(2), row(3)];
-            let dots = dots([four[0].0, four[1].0, four[2].0, four[3].0]);
-            for (lane, score) in scores.iter_mut().enumerate() {
-                let Factors { bias, scale } = four[lane].1;
-                *score += bias - scale * (weights.gain * (2 * dots[lane] - offset) as f32);
-                self.scales[at + lane] = scale;
+            let (dots, mut terms) = (dots([four[0].0, four[1].0, four[2].0, four[3].0]), [0.0; 4]);
+            for lane in 0..4 {
+                let (Factors { bias, scale }, dot) = (four[lane].1, dots[lane]);
+                let dot = dot.wrapping_add(dot).wrapping_sub(offset);
+                (terms[lane], scales[lane]) = (bias - scale * (weights.gain * dot as f32), scale);
+            }
+            let add = |scores: &mut [f32]| {
+                scores.iter_mut().zip(terms).for_each(|(it, term)| *it += term)
+            };
+            match scores.first_chunk_mut::<4>() {
+                Some(four) => add(four),
+                None => add(scores),
             }
         }
+        self.starts.truncate(rows);
     }
+}
+
+/// As [`prefetch`], but with no branch that depends on where the row starts.
+#[inline(always)]
+pub(super) fn prefetch_row(start: *const u8, row_bytes: usize) {
+    (0..row_bytes / LINE_BYTES + 1)
+        .for_each(|line| prefetch_line(start.wrapping_add(line * LINE_BYTES)));
+    prefetch_line(start.wrapping_add(row_bytes - 1));
 }
 
 vectorised! {

@@ -17,7 +17,7 @@ pub unsafe fn score<const FIELDS: usize>(
     let (code_bytes, bits) = (batch.shape.code_bytes(), 8 / FIELDS);
     // A whole byte is signed only once 128 is taken from it, which is made up for at the end.
     let taken = if FIELDS == 1 { 128 } else { 0 };
-    batch.score_fours(weights, scores, |codes| {
+    batch.score_fours(code_bytes, weights, scores, |codes| {
         let mut sums = [vdupq_n_s32(0); 4];
         for at in (0..code_bytes).step_by(LANE_BYTES) {
             for field in 0..FIELDS {

@@ -33,7 +33,7 @@ impl Batch<'_> {
         scores: &mut [f32],
     ) {
         match simd {
-            Simd::Portable => self.score_fours(weights, scores, |codes| {
+            Simd::Portable => self.score_fours(self.shape.code_bytes(), weights, scores, |codes| {
                 codes.map(|code| portable_dot::<FIELDS>(weights.values, code))
             }),
             // SAFETY: the processor has dot products, and `score_on` checked the lengths.
