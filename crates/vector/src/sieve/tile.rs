@@ -14,8 +14,8 @@ use crate::kernels::{CodeLayout, floats, prefetch};
 /// A plane then has 4 KiB. Shorter ones come from memory a quarter slower.
 const TILE_LINES: usize = 64;
 pub const TILE_ROWS: u32 = (TILE_LINES * LINE_ROWS) as u32;
-/// Only the first so many coordinates have planes.
-pub const MAX_SIGN_PLANES: usize = 256;
+/// Only the first so many coordinates have planes. More give a query larger ones to choose, and take memory.
+pub const MAX_SIGN_PLANES: usize = 512;
 /// The bounds of one line of rows take this many lines.
 const BOUND_LINES: usize = 3;
 /// Covers the rounding of a row's lengths.
