@@ -28,3 +28,63 @@ A bound is kept for each 16 rows, and not for each row, which takes 3 bits a row
 ## What it gives up
 A row's [standing](bugs/paging.md) made pages by `offset` fit together. Keeping it meant working out the sieve's verdict for each measured row, which cost the prototype up to 30% at top 100.
 [A cursor](cursor.md) does that job better, so it is gone. A warm and a cold search can now differ in a row that one of them misses.
+On real passages, five pages of ten by `offset` now repeat a row for 13 of 500 queries. Segments from before `format-5` keep the fixed rotation, and have no sieve, until they are merged.
+
+## Results
+All times are of one Zen 5 core, on a machine that was two to four times overloaded. A load from memory took 320 ns there, and a line 3 to 5 ns. Times vary by half between runs, so trust ratios and counts.
+The two builds ran the headline's mix (`search --mix 1700`) at the same time, on the same core.
+
+| | µs a query | With AVX2 | Codes scored | Rows measured | Recall |
+|---|--:|--:|--:|--:|--:|
+| Before | 461, 442 | 734 | 37,033 | 131 | 1.0000 |
+| After | 208, 195 | 265 | 6,958 | 64 | 0.9998 |
+
+That is 0.45 of the time. Early stopping took a third, in a review. For one segment, in µs at top 10, before / after:
+
+| Rows | No filter | 10% | 1% | Away from the query, 50% |
+|---|--:|--:|--:|--:|
+| The benchmark's, 1M x 128 | 3,576 / 736 | 1,321 / 595 | 336 / 216 | 6,004 / 2,099 |
+| The benchmark's, 400,000 x 768 | 5,518 / 382 | 1,626 / 351 | 417 / 169 | 10,812 / 1,420 |
+| Real text, 200,000 x 128 | 654 / 148 | 225 / 133 | 95 / 55 | 778 / 317 |
+| Real passages, 100,000 x 384 | 963 / 304 | 275 / 143 | 114 / 60 | 781 / 344 |
+| Real passages, 30,000 x 768 | 379 / 139 | 150 / 95 | 75 / 50 | 393 / 189 |
+
+Each row is one of two runs. In the other, the second row's new times were twice as long, and the fourth gained nothing under 10% or 1%. The real rows were measured with 256 planes, and signs from coded centroids.
+At top 100 under a filter of 1%, a search takes 0.5 to 0.85 of its time. No recall was under 0.998, there or on noise, near copies, unequal groups and rows far off centre.
+
+## Each change by itself
+Variants took turns query by query, in one process, on the mix. With all the changes it took 322 µs, and 3% is noise.
+
+| Without | µs | Kept |
+|---|--:|---|
+| the sieve | 460 | yes |
+| measuring each batch's best rows early, for a tight radius | 360 | yes |
+| 2.5 deviations for codes, and 3.5 against the answer's first row, in place of 3.2 and 5.9 | 358 | yes |
+| loading the tail's columns for 16 chunks at once | 330 | yes |
+| the same for the tail's vectors | 322 | no |
+| looking up all blocks of codes in one loop | 321 | no |
+| prefetching a filter's bitmaps | 323 | no |
+| a sieve in segments of under 20,000 rows | 319 | no |
+| visiting the nearest tiles first | 314 | no |
+
+Unrolling the AVX2 kernel took the mix from 254 µs to 228. At 768 dimensions, 512 planes in place of 256 save about a tenth without a filter, and a third or more away from the query, for 32 bytes a row.
+
+The first sieve saved nothing, though it spared nine codes in ten. It had planes of 1 KiB, and prefetched eight at a time. A test of memory alone showed why: that pattern costs 7.5 ns a line.
+Prefetches that alternate with the loads cost 5.1, and with planes of 4 KiB, 3.9. Longer planes gain a tenth at most.
+
+## The roofline of the mix
+The least time is the lines of memory at 4.5 ns, plus the waits that cannot overlap at 0.3 µs. Those of the last four stages are estimates. The shares are from a profile at 220 µs.
+
+| Stage | Reads | Least, µs | Takes |
+|---|---|--:|--:|
+| Sieve | 4,800 lines | 22 | 32 |
+| Codes, of rows, centroids and the tail | 7,000 codes, in about 9,000 lines | 40 | 45 |
+| Filters, of segments and the tail | about 1,000 lines and 40 waits | 17 | 30 |
+| Measuring 64 rows | 800 lines and 25 waits | 11 | 22 |
+| Finding blocks | about 130 look-ups | 2 | 12 |
+| Planning, listing, selecting, allocating | | 10 | 80 |
+
+So the kernels are near the limit, and the whole is within about twice it. Of the rest, no function has over 6%. Sharing a scan among waiting queries was not tried. The prototype gained a quarter from it, but here each query reads other planes.
+
+## Arm
+The kernels' tests pass under `qemu-aarch64 -cpu max`, which ran the NEON kernel. They were built apart from the crate with Rust 1.94, the newest at hand for that target. Nothing was timed, and CI does not run them.
