@@ -198,6 +198,8 @@ fn a_sponsor_that_has_heard_of_the_eviction_in_either_way_says_no() {
     told.land(&weigh(4, 0));
     shown.land(&[evict(0, 4)]);
     assert!(!told.says_yes() && !shown.says_yes());
+    assert!(shown.propose().is_empty());
+    shown.now = shown.now + ms(1_500);
     assert_eq!(shown.propose(), [Change::Strike { node: founder(0), sponsor: founder(2) }]);
 }
 
@@ -213,6 +215,7 @@ fn evicted_sponsors_keep_a_node_unfenced_until_there_is_evidence_which_must_wait
 
     fencing.on_evidence(roster, founder(0), founder(2));
     assert_eq!(fencing.words_wanted(roster, founder(0)), None);
+    claimant.now = claimant.now + ms(4_000);
     let strikes = claimant.propose();
     claimant.land(&strikes);
     let Roster { sponsorships, former_members, .. } = claimant.view.roster;
