@@ -398,6 +398,12 @@ fn the_head_and_floor_of_a_copy_that_was_made_within_our_epoch_get_no_entry_coll
                 }
             }
             rig.restart_node().await;
+            // An owner that is too new for our roster is another case, which gets a 503 and an alert.
+            let theirs: freshet_cluster::Roster =
+                freshet_format::envelope::decode(&other[freshet_cluster::ROSTER_KEY]).unwrap();
+            for _ in rig.world.storage.roster().unwrap().version.0..theirs.version.0 {
+                rig.restart_node().await;
+            }
             sleep(SWEEPING_TIME).await;
             let is_kept = |place| rig.world.storage.read(&slot(NAME, 1, place)).is_some();
             assert!((0..4).all(is_kept), "entries were collected");
@@ -421,6 +427,10 @@ fn a_deletion_through_a_head_that_is_ruled_out_does_not_pass_over_a_hold() {
             assert_eq!(rig.set_read_only(NAME, true).await, 200);
             let expected = rig.rows(NAME).await;
             rig.kill_all_and_let_requests_land().await;
+            // The older head must open, even if a merge has just had its segment collected.
+            for (key, body) in older.iter().filter(|(key, _)| key.contains("/segments/")) {
+                rig.replace(key, Some(body.clone()));
+            }
             let exact = rig.objects();
             for key in [HEAD, FLOOR, "names/tenant"] {
                 rig.replace(key, older.get(key).filter(|_| !is_started_anew).cloned());
