@@ -41,6 +41,22 @@ Two of two would need no quorums, but one slow peer would send two nodes to the 
 
 Not built: a router that is a sponsor could send its yes along with the query. That would save up to half of the calls on four nodes, and next to none on many.
 
+## Measured so far
+
+The target is a median within 1 ms of `--lease 1s`, and CPU within 5%. **It is not shown to be met, and the CPU is probably over.**
+These runs had four nodes, 2,000 queries a second for 8 s and no writes, on 32 cores whose load average was 70-150. So the latencies are mostly the host's. The CPU includes the sponsors'.
+
+| In order | p50; p99, ms | CPU for a query, µs | On followers | Calls to sponsors a second |
+|---|---|--:|--:|--:|
+| `--lease 1s` | 11.5; 49 | 1,487 | 15% | |
+| Sponsors | 13.1; 35 | 1,579 | 3% | 1,880 |
+| Sponsors, paced by a timer of 1 ms | 9.1; 36 | 1,757 | 32% | 2,174 |
+| `--lease 1s` | 7.1; 24 | 1,346 | 26% | |
+| Sponsors | 9.0; 30 | 1,757 | 35% | 2,250 |
+
+Every run made 30 reads of the roster a second, as six idle processes do. The floor's fixed reads came later, and so did the priority of roll calls on the network threads.
+The two ways of pacing could not be told apart. The share on followers varied, and each such query also costs a question. Repeat this on a quiet machine before tuning.
+
 ## What failed
 
 - **One read of the roster for each new waiter, with no repeats.** We took the read every 10 ms for waste. It was a hedge: the quickest of several overlapping pairs of reads comes well before one pair does.
