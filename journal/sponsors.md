@@ -54,7 +54,9 @@ These runs had four nodes, 2,000 queries a second for 8 s and no writes, on 32 c
 | `--lease 1s` | 7.1; 24 | 1,346 | 26% | |
 | Sponsors | 9.0; 30 | 1,757 | 35% | 2,250 |
 
-Every run made 30 reads of the roster a second, as six idle processes do. The floor's fixed reads came later, and so did the priority of roll calls on the network threads.
+Each of these made 30 reads of the roster a second, as six idle processes do. A sixth, paced by the timer, was starved: it missed 850 queries, had a median of 56 ms and made 106 reads.
+With writes, at a load average near 170, five of seven runs missed queries, one of them under the lease.
+The floor's fixed reads came later, and so did the priority of roll calls on the network threads.
 The two ways of pacing could not be told apart. The share on followers varied, and each such query also costs a question. Repeat this on a quiet machine before tuning.
 
 ## What failed
