@@ -94,9 +94,9 @@ impl Owner {
         };
         let share = Share::new(request.tenant, request.name.as_str());
         let mut work = Work { request, call, attempt, began, as_follower, share };
-        // Boxed, the rarer operations do not swell the future that every query moves about.
+        // Boxed, they do not swell the future of every call between peers, pings and roll calls included.
         let reply = match request.operation {
-            Operation::Query => self.query(&work).await,
+            Operation::Query => self.query(&work).boxed().await,
             operation if operation.changes_state() => {
                 share.scope(self.change(&mut work).boxed()).await
             }
