@@ -68,7 +68,20 @@ and maroon *everyone except* the fewest sponsors that can fence the owner.
 
 `FRESHET_SPONSORS=3` gives the staged tests sponsors in place of their lease. At first 24 of 437 failed, none by a wrong answer. Two showed that a partition cost up to 65 swaps of the roster where 40 are allowed,
 and one that nobody replaced a lost floor of the roster. Several started on the objects of another simulated world, whose processes had left no evidence, so simulated names became exclusive.
-The rest assert what only a lease or a read of the bucket gives, or depend on the exact timing of their seeds.
+
+At `295571dd`, 14 scenarios still failed with sponsors:
+
+| Tests | Why |
+|---|---|
+| `pools::a_node_does_not_follow_an_indexer_back_into_a_split` | **A fault of the system:** 58 swaps of the roster, where 40 are allowed. |
+| `damage::ruled_out::an_owner_that_believes_an_old_head_…` | **Not explained.** An old head and floor that were put back were still served 20 s after listings worked again. |
+| `health::nobody_gives_way_when_…`, two of `followers::…_that_skipped_heads`, `late_owners::…_share_one_budget_…` | **Not explained.** One more swap, a 429, and 1,514 ms where 1,500 are allowed. |
+| `health::nobody_is_evicted_when_the_bucket_turns_slow_…` | It allows no swap for ten minutes, and by reading, idle nodes give up their sponsors in that time. |
+| `clocks::a_rolling_restart_…`, `deadly_requests::a_read_that_kills_its_node_counts_…`, `copy_sources::nor_do_they_keep_…` | They need a request to wait for the bucket. |
+| `regressions::a_node_that_is_deposed_while_…`, `regressions::an_owner_that_may_be_stale_…` | They need a takeover before evidence allows one. `scenarios/fencing.rs` shows the refusal and the recovery. |
+| `followers::…_through_a_takeover_…`, `traps::writers_at_the_backlog_limit_…`, `damage::ruled_out::a_deletion_through_…` | They fail without sponsors too, once the lease is taken away. |
+
+Which tests fail also changes from build to build, since some depend on the timing of their seeds. Three tests of membership are about the lease itself.
 
 ## The models
 
