@@ -86,3 +86,23 @@ unsafe fn products<const FIELDS: usize>(
         _mm256_add_epi32(_mm256_madd_epi16(sum, _mm256_set1_epi16(1)), high_nibbles)
     }
 }
+
+/// See [`super::select()`].
+#[target_feature(enable = "avx2")]
+pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
+    for (scores, first) in scores.chunks(64).zip((0..).step_by(64)) {
+        let (eights, rest) = scores.as_chunks::<8>();
+        let is_within = |score: f32| (low < score) & (score <= high);
+        let mut word = rest.iter().rev().fold(0, |word, &it| word << 1 | u64::from(is_within(it)));
+        for &eight in eights.iter().rev() {
+            let eight: __m256 = zerocopy::transmute!(eight);
+            let above = _mm256_cmp_ps::<_CMP_GT_OQ>(eight, _mm256_set1_ps(low));
+            let below = _mm256_cmp_ps::<_CMP_LE_OQ>(eight, _mm256_set1_ps(high));
+            word = word << 8 | _mm256_movemask_ps(_mm256_and_ps(above, below)) as u64;
+        }
+        while word != 0 {
+            places.push(first + word.trailing_zeros());
+            word &= word - 1;
+        }
+    }
+}

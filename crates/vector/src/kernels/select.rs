@@ -19,12 +19,42 @@ pub(super) fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec
         Simd::Avx512 if std::is_x86_feature_detected!("avx512vbmi2") => unsafe {
             avx512::list_bits(words, first, &mut rows[start..]);
         },
+        _ if count > 2 * words.len() => list_by_bytes(words, first, &mut rows[start..]),
         _ => list_by_fours(words, first, &mut rows[start..]),
     }
     rows.truncate(start + count);
 }
 
+/// The places of the bits that are set in each byte, and then zeros.
+static PLACES: [[u8; 8]; 256] = {
+    let (mut places, mut byte) = ([[0; 8]; 256], 0);
+    while byte < places.len() {
+        let (mut rest, mut count) = (byte, 0);
+        while rest != 0 {
+            places[byte][count] = rest.trailing_zeros() as u8;
+            (rest, count) = (rest & (rest - 1), count + 1);
+        }
+        byte += 1;
+    }
+    places
+};
+
 vectorised! {
+    /// See [`list_bits`]. It has no branch, and takes the same time however many bits are set.
+    pub fn list_by_bytes(words: &[u64], first: u32, rows: &mut [u32]) {
+        let (mut first, mut length) = (first, 0);
+        for word in words {
+            for byte in word.to_le_bytes() {
+                let (places, mut eight) = (&PLACES[usize::from(byte)], [first; 8]);
+                for lane in 0..8 {
+                    eight[lane] = eight[lane].wrapping_add(places[lane].into());
+                }
+                rows[length..length + 8].copy_from_slice(&eight);
+                (first, length) = (first.wrapping_add(8), length + byte.count_ones() as usize);
+            }
+        }
+    }
+
     /// How many bits are set.
     pub fn count_bits(words: &[u64]) -> usize {
         words.iter().fold(0usize, |count, word| count.wrapping_add(word.count_ones() as usize))
@@ -68,6 +98,9 @@ pub(super) fn select_on(
         // SAFETY: the processor has AVX-512, and with it POPCNT.
         #[cfg(target_arch = "x86_64")]
         Simd::Avx512 => unsafe { avx512::select(scores, (low, high), places) },
+        // SAFETY: the processor has AVX2.
+        #[cfg(target_arch = "x86_64")]
+        Simd::Avx2 => unsafe { super::avx2::select(scores, (low, high), places) },
         _ => {
             let within = |score: &f32| (low < *score) & (*score <= high);
             for (scores, first) in scores.chunks(16).zip((0..).step_by(16)) {

@@ -78,8 +78,9 @@ impl Bounds {
     /// The bound. It is NaN or negative if there is none.
     #[inline(always)]
     pub fn at(self, gap: f32) -> f32 {
-        self.ratio
-            + gap * if gap < 0.0 { self.ratio * self.inverse_square } else { self.inverse_radius }
+        // Every field is used whatever the sign, or only AVX-512 could vectorise this.
+        let (above, below) = if gap > 0.0 { (gap, 0.0) } else { (0.0, gap) };
+        self.ratio * (1.0 + below * self.inverse_square) + above * self.inverse_radius
     }
 }
 
