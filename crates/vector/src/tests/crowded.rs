@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use super::fixture::*;
 
 #[test]
-fn recall_holds_when_the_least_estimates_are_only_the_luckiest() {
+pub fn recall_holds_when_the_least_estimates_are_only_the_luckiest() {
     const ROWS: usize = 200_000;
     const QUERIES: usize = 24;
     // Each query lies far along an axis of its own, which no other row uses. It is stored too, so the
@@ -34,7 +34,7 @@ fn recall_holds_when_the_least_estimates_are_only_the_luckiest() {
 }
 
 #[test]
-fn fewer_than_one_answer_in_a_hundred_lacks_half_of_its_rows_among_near_copies() {
+pub fn fewer_than_one_answer_in_a_hundred_lacks_half_of_its_rows_among_near_copies() {
     const ROWS: usize = 24_000;
     const QUERIES: usize = 2000;
     // A segment's copies have one code, so they are lucky together, and can rule out another segment's.

@@ -67,7 +67,7 @@ fn an_exact_search_equals_brute_force_on_awkward_data() {
 }
 
 #[test]
-fn an_approximate_search_of_few_rows_equals_brute_force_on_awkward_data() {
+pub fn an_approximate_search_of_few_rows_equals_brute_force_on_awkward_data() {
     assert_exact(900, &[500, 0, 1, 200], false);
 }
 
@@ -80,7 +80,7 @@ fn the_longest_vectors_are_searched_like_any_other() {
 }
 
 #[test]
-fn every_row_that_ties_with_the_last_is_returned() {
+pub fn every_row_that_ties_with_the_last_is_returned() {
     let base = noise(10, 32, 1);
     let vectors: Vec<_> = (0..900).map(|row| base[row % 10].clone()).collect();
     let fixture = Fixture::new(attribute(32, Metric::Cosine), vectors, &[300, 100]);
@@ -92,7 +92,7 @@ fn every_row_that_ties_with_the_last_is_returned() {
 }
 
 #[test]
-fn an_approximate_search_of_few_short_vectors_is_exact_too() {
+pub fn an_approximate_search_of_few_short_vectors_is_exact_too() {
     for (dimensions, seed) in
         [2, 4, 8, 17].into_iter().flat_map(|it| (0..100).map(move |seed| (it, seed)))
     {

@@ -17,6 +17,11 @@ use crate::*;
 pub const METRICS: [Metric; 2] = [Metric::EuclideanSquared, Metric::Cosine];
 type Blocks = HashMap<BlockKey, Block>;
 
+thread_local! {
+    /// The kind of rotation that this thread's fixtures get.
+    pub static ROTATION: Cell<Rotation> = const { Cell::new(Rotation::Drawn(0)) };
+}
+
 pub fn attribute(dimensions: usize, metric: Metric) -> VectorAttribute {
     VectorAttribute::new("vector", dimensions as u32, Precision::F32, metric)
 }
@@ -130,7 +135,7 @@ pub struct Found {
 impl Fixture {
     /// The first vectors go to segments of `segment_rows`, and the rest to chunks of 500.
     pub fn new(attribute: VectorAttribute, vectors: Vec<Vec<f32>>, segment_rows: &[usize]) -> Self {
-        Self::with_rotation(attribute, vectors, segment_rows, Rotation::Drawn(0))
+        Self::with_rotation(attribute, vectors, segment_rows, ROTATION.get())
     }
 
     pub fn with_rotation(
@@ -145,7 +150,7 @@ impl Fixture {
     /// One segment of a further vector, whose rows are not in the order of its codes.
     pub fn with_mapping(attribute: VectorAttribute, vectors: Vec<Vec<f32>>) -> Self {
         let rows = vectors.len();
-        Self::build(attribute, vectors, &[rows], Rotation::Drawn(0), true)
+        Self::build(attribute, vectors, &[rows], ROTATION.get(), true)
     }
 
     fn build(

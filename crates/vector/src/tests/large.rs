@@ -20,7 +20,7 @@ fn two_segments(vectors: Vec<Vec<f32>>) -> Fixture {
 }
 
 #[test]
-fn recall_holds_across_large_segments() {
+pub fn recall_holds_across_large_segments() {
     const QUERIES: usize = 30;
     let fixture = two_segments(topics(2 * ROWS, DIMENSIONS, 3));
     let filters: [&dyn Fn(usize) -> bool; 3] =
@@ -36,7 +36,7 @@ fn recall_holds_across_large_segments() {
 }
 
 #[test]
-fn a_stray_row_is_found_by_its_own_vector_though_another_segment_is_full_of_its_neighbours() {
+pub fn a_stray_row_is_found_by_its_own_vector_though_another_segment_is_full_of_its_neighbours() {
     let mut vectors = topics(ROWS, DIMENSIONS, 3);
     let is_stray = |row: &usize| row.is_multiple_of(1000);
     for (row, mut vector) in topics(ROWS, DIMENSIONS, 5).into_iter().enumerate() {
@@ -67,7 +67,7 @@ fn centroids_can_be_compared_across_segments() {
 }
 
 #[test]
-fn a_point_in_a_town_of_many_groups_is_found_by_its_own_vector() {
+pub fn a_point_in_a_town_of_many_groups_is_found_by_its_own_vector() {
     let (towns, mut vectors) = (noise(3, 2, 1), noise(ROWS + 8000, 2, 2));
     for (town, home) in towns.iter().cycle().zip(&mut vectors) {
         home.iter_mut().zip(town).for_each(|(value, centre)| *value = centre + 0.0003 * *value);

@@ -8,7 +8,7 @@ const DIMENSIONS: usize = 500;
 const ROWS: usize = 12_000;
 
 #[test]
-fn a_long_row_is_found_by_its_own_vector_among_near_copies() {
+pub fn a_long_row_is_found_by_its_own_vector_among_near_copies() {
     let mut vectors = topics(ROWS, DIMENSIONS, 1);
     for (row, jitter) in noise(2000, DIMENSIONS, 2).into_iter().enumerate() {
         let size = [1e-4, 0.01, 0.3][row % 3];

@@ -2,6 +2,7 @@
 
 mod crowded;
 mod exactness;
+mod fixed_rotation;
 pub mod fixture;
 mod large;
 mod long;

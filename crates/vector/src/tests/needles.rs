@@ -30,7 +30,7 @@ fn mean_recall(fixture: &Fixture, queries: &[Vec<f32>], count: usize) -> f64 {
 }
 
 #[test]
-fn rare_words_are_found() {
+pub fn rare_words_are_found() {
     let (passages, words) = passages_and_words(30_000, 192);
     let fixture = Fixture::new(attribute(192, Metric::Cosine), passages, &[30_000]);
     for count in [1, 10] {
@@ -40,7 +40,7 @@ fn rare_words_are_found() {
 }
 
 #[test]
-fn every_row_is_found_by_its_own_vector() {
+pub fn every_row_is_found_by_its_own_vector() {
     const DISTINCT: usize = 190_000;
     let (mut vectors, _) = passages_and_words(DISTINCT, 64);
     // Thousands of near copies of a few rows, whose codes can hardly be told apart.

@@ -41,22 +41,22 @@ fn assert_recall(vectors: &[Vec<f32>], queries: &[Vec<f32>], segment_rows: &[usi
 }
 
 #[test]
-fn recall_holds_on_overlapping_topics() {
+pub fn recall_holds_on_overlapping_topics() {
     assert_recall(&topics(60_000, 96, 3), &topics(QUERIES, 96, 4), &[60_000]);
 }
 
 #[test]
-fn recall_holds_on_noise() {
+pub fn recall_holds_on_noise() {
     assert_recall(&noise(20_000, 64, 3), &noise(QUERIES, 64, 4), &[20_000]);
 }
 
 #[test]
-fn recall_holds_across_segments_of_very_different_sizes() {
+pub fn recall_holds_across_segments_of_very_different_sizes() {
     assert_recall(&topics(30_000, 400, 3), &topics(QUERIES, 400, 4), &[24_000, 4_000, 900, 30]);
 }
 
 #[test]
-fn recall_holds_for_queries_unlike_the_stored_rows() {
+pub fn recall_holds_for_queries_unlike_the_stored_rows() {
     let vectors = topics(40_000, 64, 3);
     assert_recall(&vectors, &noise(QUERIES, 64, 4), &[40_000]);
     let (mut between, others) = (topics(QUERIES, 64, 5), topics(QUERIES, 64, 6));

@@ -24,7 +24,7 @@ fn mean_recall(fixture: &Fixture, queries: &[Vec<f32>]) -> f64 {
 }
 
 #[test]
-fn recall_holds_on_joined_vectors_of_just_under_a_power_of_two() {
+pub fn recall_holds_on_joined_vectors_of_just_under_a_power_of_two() {
     let (rows, queries) = joined(12_000, 2048, 1920);
     let fixture = Fixture::new(attribute(3968, Metric::Cosine), rows, &[12_000]);
     let recall = mean_recall(&fixture, &queries);
@@ -44,7 +44,7 @@ fn segments_with_the_earlier_rotation_are_searched_exactly_where_it_mixes_too_li
 }
 
 #[test]
-fn recall_holds_beside_one_near_row_when_the_others_are_almost_equally_far() {
+pub fn recall_holds_beside_one_near_row_when_the_others_are_almost_equally_far() {
     // The near row must not make the search less careful of the others. Each query is far from every
     // cluster, beside their width, which is where signs err the most.
     let (dimensions, centre) = (3072, noise(1, 3072, 1).remove(0));

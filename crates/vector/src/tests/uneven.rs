@@ -39,7 +39,7 @@ fn questions(count: usize, dimensions: usize) -> Vec<Vec<f32>> {
 }
 
 #[test]
-fn recall_holds_when_every_passage_has_a_dozen_copies() {
+pub fn recall_holds_when_every_passage_has_a_dozen_copies() {
     let (passages, changes) = (topics(4000, 96, 3), noise(48_000, 96, 6));
     for (name, share, metric, segments) in [
         ("exact copies", 0.0, Metric::Cosine, &[48_000][..]),
@@ -53,7 +53,7 @@ fn recall_holds_when_every_passage_has_a_dozen_copies() {
 }
 
 #[test]
-fn recall_holds_when_some_passages_have_thousands_of_copies() {
+pub fn recall_holds_when_some_passages_have_thousands_of_copies() {
     let mut vectors = topics(20_000, 96, 3);
     for (copy, change) in noise(20_000, 96, 6).iter().enumerate() {
         // Half of the copies are of one passage, a quarter of another, and so on.
@@ -65,7 +65,7 @@ fn recall_holds_when_some_passages_have_thousands_of_copies() {
 }
 
 #[test]
-fn a_row_that_was_indexed_among_an_import_on_another_subject_is_found_by_its_own_vector() {
+pub fn a_row_that_was_indexed_among_an_import_on_another_subject_is_found_by_its_own_vector() {
     const OLD_ROWS: usize = 60_000;
     let (mut vectors, subject) = (topics(OLD_ROWS, 96, 3), &noise(1, 96, 8)[0]);
     let everyday = topics(50, 96, 4);
@@ -81,7 +81,7 @@ fn a_row_that_was_indexed_among_an_import_on_another_subject_is_found_by_its_own
 }
 
 #[test]
-fn recall_holds_for_points_that_are_closer_together_than_codes_can_tell() {
+pub fn recall_holds_for_points_that_are_closer_together_than_codes_can_tell() {
     // Towns on a map: rounding a query to bytes moves it further than a town is wide.
     for dimensions in [2, 3, 8] {
         let towns = noise(8, dimensions, 1);
@@ -96,7 +96,7 @@ fn recall_holds_for_points_that_are_closer_together_than_codes_can_tell() {
 }
 
 #[test]
-fn thousands_of_identical_rows_all_tie() {
+pub fn thousands_of_identical_rows_all_tie() {
     for (dimensions, metric) in [2, 32, 300].into_iter().flat_map(|it| METRICS.map(|m| (it, m))) {
         let mut vectors = topics(20_000, dimensions, 3);
         let copied = vectors[7].clone();
@@ -175,7 +175,7 @@ fn a_cold_search_among_copies_gives_the_warm_answer() {
 }
 
 #[test]
-fn recall_holds_far_from_tight_groups_of_very_different_sizes() {
+pub fn recall_holds_far_from_tight_groups_of_very_different_sizes() {
     // Small groups share a cluster, so their estimates are far worse than those of large groups.
     let (centers, offsets) = (noise(400, 128, 1), noise(30_000, 128, 2));
     let row = |(row, offset): (usize, &Vec<f32>)| {
@@ -188,7 +188,7 @@ fn recall_holds_far_from_tight_groups_of_very_different_sizes() {
 }
 
 #[test]
-fn a_point_in_a_town_is_found_by_its_own_vector() {
+pub fn a_point_in_a_town_is_found_by_its_own_vector() {
     const ROWS: usize = 60_000;
     for (dimensions, widest) in [(2, 0.3), (2, 2.0), (3, 0.3)] {
         // The towns' sizes follow Zipf's law, and their widths differ a thousandfold.
