@@ -1,9 +1,11 @@
-//! Scoring with AVX2: each half of a register holds a lane of one code.
+//! Scoring with AVX2: a code fills whole registers if it can, and otherwise shares them with another.
 
 use std::arch::x86_64::*;
 
 use super::batch::Batch;
 use super::layout::{LANE_BYTES, Weights};
+
+const REGISTER_BYTES: usize = size_of::<__m256i>();
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`.
@@ -36,6 +38,17 @@ unsafe fn score_sized<const FIELDS: usize, const BYTES: usize>(
     let size = batch.shape.code_bytes();
     let code_bytes = move || if BYTES == 0 { size } else { BYTES };
     batch.score_fours(code_bytes(), weights, scores, |[a, b, c, d]| {
+        if FIELDS > 1 && code_bytes().is_multiple_of(REGISTER_BYTES) {
+            // SAFETY: the caller vouches for the weights.
+            let sum =
+                |code| unsafe { wide_sums::<FIELDS>(code, weights.values.as_ptr(), code_bytes()) };
+            let sums = _mm256_hadd_epi32(
+                _mm256_hadd_epi32(sum(a), sum(b)),
+                _mm256_hadd_epi32(sum(c), sum(d)),
+            );
+            let (low, high) = (_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
+            return zerocopy::transmute!(_mm_add_epi32(low, high));
+        }
         let mut sums = [_mm256_setzero_si256(); 2];
         for lane in 0..code_bytes() / LANE_BYTES {
             let at = lane * LANE_BYTES;
@@ -53,6 +66,44 @@ unsafe fn score_sized<const FIELDS: usize, const BYTES: usize>(
         let (low, high) = (_mm256_castsi256_si128(pairs), _mm256_extracti128_si256::<1>(pairs));
         zerocopy::transmute!(_mm_hadd_epi32(low, high))
     });
+}
+
+/// Partial sums for a `code` of whole registers. Odd fields stay one field up until they are summed,
+/// which halves the shifts. Nibbles would overflow there.
+///
+/// # Safety
+/// The code must have `code_bytes`, and `weights` must have `FIELDS` values for each.
+#[inline(always)]
+unsafe fn wide_sums<const FIELDS: usize>(
+    code: &[u8],
+    weights: *const i8,
+    code_bytes: usize,
+) -> __m256i {
+    let bits = 8 / FIELDS;
+    let raised = if bits < 4 { bits } else { 0 };
+    // SAFETY: each load ends within the code, or within that field's weights.
+    unsafe {
+        let mut total = _mm256_setzero_si256();
+        for register in 0..code_bytes / REGISTER_BYTES {
+            let at = register * REGISTER_BYTES;
+            let bytes = _mm256_loadu_si256(code.as_ptr().add(at).cast());
+            let mut sums = [_mm256_setzero_si256(); 2];
+            for field in 0..FIELDS {
+                let up = field % 2 * raised;
+                let shifted =
+                    _mm256_srl_epi16(bytes, _mm_cvtsi32_si128((field * bits - up) as i32));
+                let values =
+                    _mm256_and_si256(shifted, _mm256_set1_epi8((((1u32 << bits) - 1) << up) as i8));
+                let weights = _mm256_loadu_si256(weights.add(field * code_bytes + at).cast());
+                sums[field % 2] =
+                    _mm256_add_epi16(sums[field % 2], _mm256_maddubs_epi16(values, weights));
+            }
+            let lowered = _mm256_sra_epi16(sums[1], _mm_cvtsi32_si128(raised as i32));
+            let sum = _mm256_madd_epi16(_mm256_add_epi16(sums[0], lowered), _mm256_set1_epi16(1));
+            total = _mm256_add_epi32(total, sum);
+        }
+        total
+    }
 }
 
 /// Partial sums for one lane of two codes. Whole bytes go a nibble at a time, since `maddubs`

@@ -44,6 +44,7 @@ impl Bits {
 /// Eight of the query's coordinates.
 #[derive(Clone, Copy, Default)]
 pub struct Octet {
+    /// Their numbers. For a kernel, [where their planes start](Self::placed).
     pub coordinates: [u16; OCTET],
     /// All ones for each that is negative, and otherwise 0.
     pub signs: [u64; OCTET],
@@ -51,50 +52,47 @@ pub struct Octet {
     pub doublings: u8,
 }
 
-/// The same line of each coordinate's bitmap, in which the rows that are negative there are set.
-#[derive(Clone, Copy)]
-pub struct Signs<'a> {
-    /// From the first coordinate's line on.
-    pub lines: &'a [Bits],
-    /// How far on the next coordinate's is.
-    pub stride: usize,
-}
-
-impl Signs<'_> {
-    /// Starts to load the lines of an `octet` into the processor's cache.
+impl Octet {
+    /// The octet for a tile whose planes have so many `lines`.
     #[inline(always)]
-    fn prefetch(self, octet: &Octet) {
-        for coordinate in octet.coordinates {
-            prefetch_line(
-                self.lines.as_ptr().wrapping_add(usize::from(coordinate) * self.stride).cast(),
-            );
+    pub fn placed(mut self, lines: u16) -> Self {
+        self.coordinates.iter_mut().for_each(|coordinate| *coordinate *= lines);
+        self
+    }
+
+    /// Starts to load its lines of `signs` into the processor's cache.
+    #[inline(always)]
+    fn prefetch(&self, signs: &[Bits]) {
+        for start in &self.coordinates {
+            prefetch_line(signs.as_ptr().wrapping_add(usize::from(*start)).cast());
         }
     }
 
-    /// The rows whose sign differs from that of the coordinate at one `place` of an `octet`.
+    /// The rows whose sign differs from that of its coordinate at one `place`.
     #[inline(always)]
-    fn differing(self, octet: &Octet, place: usize) -> Bits {
-        let mut line = self.lines[usize::from(octet.coordinates[place]) * self.stride];
-        line.0.iter_mut().for_each(|word| *word ^= octet.signs[place]);
+    fn differing(&self, signs: &[Bits], place: usize) -> Bits {
+        let mut line = signs[usize::from(self.coordinates[place])];
+        line.0.iter_mut().for_each(|word| *word ^= self.signs[place]);
         line
     }
 }
 
 type Counts = [Bits; COUNT_BITS];
 
-/// Clears those `rows` whose count over `octets` exceeds the limit of their bundle.
+/// Clears those `rows` whose count over `octets` exceeds the limit of their bundle. `signs` are a tile's
+/// planes, from the first one's line for those rows on.
 ///
 /// Meanwhile it starts to load what a `later` call will read. Asked for all at once, that comes a third slower.
 #[inline(always)]
 pub fn sift_line(
-    (signs, octets): (Signs<'_>, &[Octet]),
-    later: (Signs<'_>, &[Octet]),
+    (signs, octets): (&[Bits], &[Octet]),
+    later: (&[Bits], &[Octet]),
     limits: &[u8; LINE_BUNDLES],
     rows: &mut Bits,
 ) {
     let (mut counts, mut to_load) = (Counts::default(), later.1.iter());
     for octet in octets {
-        to_load.next().inspect(|octet| later.0.prefetch(octet));
+        to_load.next().inspect(|octet| octet.prefetch(later.0));
         // Without this barrier the compiler breaks the counts up into single words.
         let counts = std::hint::black_box(&mut counts);
         for _ in 0..octet.doublings {
@@ -103,7 +101,7 @@ pub fn sift_line(
         }
         add_octet(counts, signs, octet);
     }
-    to_load.for_each(|octet| later.0.prefetch(octet));
+    to_load.for_each(|octet| octet.prefetch(later.0));
     keep_within(rows, std::hint::black_box(&counts), limits);
 }
 
@@ -122,12 +120,12 @@ fn add(sum: &mut Bits, left: Bits, right: Bits) -> Bits {
 
 /// Adds eight bits to each count, by a tree of carry-save adders.
 #[inline(always)]
-fn add_octet(counts: &mut Counts, signs: Signs<'_>, octet: &Octet) {
+fn add_octet(counts: &mut Counts, signs: &[Bits], octet: &Octet) {
     let [ones, twos, fours, higher @ ..] = counts;
     let (mut sum, mut pairs) = (*ones, [Bits::default(); OCTET / 2]);
     for (pair, carry) in pairs.iter_mut().enumerate() {
         *carry =
-            add(&mut sum, signs.differing(octet, 2 * pair), signs.differing(octet, 2 * pair + 1));
+            add(&mut sum, octet.differing(signs, 2 * pair), octet.differing(signs, 2 * pair + 1));
     }
     *ones = sum;
     let (low, high) = (add(twos, pairs[0], pairs[1]), add(twos, pairs[2], pairs[3]));

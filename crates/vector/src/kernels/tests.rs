@@ -5,7 +5,7 @@ use zerocopy::IntoBytes;
 
 use super::layout::split_row;
 use super::select::{list_bits_on, select_on};
-use super::sift::{Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, Octet, Signs};
+use super::sift::{Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, Octet};
 use super::simd::Simd;
 use super::*;
 
@@ -155,7 +155,7 @@ fn a_part_of_some_runs_is_filled_from_its_own_start() {
 }
 
 vectorised! {
-    pub fn sifted(signs: Signs<'_>, octets: &[Octet], limits: &[u8; LINE_BUNDLES], rows: Bits) -> Bits {
+    pub fn sifted(signs: &[Bits], octets: &[Octet], limits: &[u8; LINE_BUNDLES], rows: Bits) -> Bits {
         let mut rows = rows;
         sift::sift_line((signs, octets), (signs, octets), limits, &mut rows);
         rows
@@ -183,7 +183,12 @@ fn every_instruction_set_sifts_as_scalar_code_does() {
         };
         let (rows, limits) = (Bits(random.random()), std::array::from_fn(|it| count(16 * it)));
         for_each_instruction_set(|| {
-            let left = sifted(Signs { lines: &lines, stride: 3 }, &octets, &limits, rows);
+            let left = sifted(
+                &lines,
+                &Vec::from_iter(octets.iter().map(|it| it.placed(3))),
+                &limits,
+                rows,
+            );
             for row in 0..LINE_ROWS {
                 assert_eq!(
                     bit(&left, row),

@@ -156,6 +156,8 @@ vectorised! {
     /// See [`Sifter::sift`]. It returns how many octets it counted.
     pub fn sift_tile(sifter: &Sifter, tile: Tile<'_>, gaps: &[f32], rows: &mut [Bits]) -> usize {
         let gaps = gaps.as_chunks::<LINE_BUNDLES>().0;
+        let mut octets = sifter.octets;
+        octets.iter_mut().for_each(|octet| *octet = octet.placed(tile.stride()));
         let (mut tests, mut counted) = ([LineTest::default(); LINES_AHEAD + 1], 0);
         (0..LINES_AHEAD).for_each(|line| tile.prefetch_bounds(line));
         for ahead in 0..rows.len() + LINES_AHEAD {
@@ -167,8 +169,8 @@ vectorised! {
             let (later, test) = (&tests[ahead % tests.len()], &tests[(ahead + 1) % tests.len()]);
             if later.depth + test.depth > 0 {
                 let line = ahead.saturating_sub(LINES_AHEAD);
-                let later = (tile.signs_of(ahead), &sifter.octets[..later.depth]);
-                let now = (tile.signs_of(line), &sifter.octets[..test.depth]);
+                let later = (tile.signs_of(ahead), &octets[..later.depth]);
+                let now = (tile.signs_of(line), &octets[..test.depth]);
                 sift_line(now, later, &test.limits, &mut rows[line]);
                 counted += test.depth;
             }

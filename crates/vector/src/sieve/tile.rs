@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::codes::NEGLIGIBLE_LENGTH;
-use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_BUNDLES, LINE_ROWS, Signs};
+use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_BUNDLES, LINE_ROWS};
 use crate::kernels::{CodeLayout, floats, prefetch};
 
 /// A plane then has 4 KiB. Shorter ones come from memory a quarter slower.
@@ -119,9 +119,16 @@ impl<'a> Tile<'a> {
         }
     }
 
+    /// The planes, from one `line` of the first on.
     #[inline(always)]
-    pub fn signs_of(self, line: usize) -> Signs<'a> {
-        Signs { lines: &self.planes[line..], stride: stride(self.bounds.len()) }
+    pub fn signs_of(self, line: usize) -> &'a [Bits] {
+        &self.planes[line..]
+    }
+
+    /// The lines of each plane.
+    pub fn stride(self) -> u16 {
+        const { assert!(MAX_SIGN_PLANES * (TILE_LINES | 1) <= u16::MAX as usize) };
+        stride(self.bounds.len()) as u16
     }
 }
 
