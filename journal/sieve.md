@@ -67,10 +67,21 @@ Variants took turns query by query, in one process, on the mix. With all the cha
 | a sieve in segments of under 20,000 rows | 319 | no |
 | visiting the nearest tiles first | 314 | no |
 
-Unrolling the AVX2 kernel took the mix from 254 µs to 228. At 768 dimensions, 512 planes in place of 256 save about a tenth without a filter, and a third or more away from the query, for 32 bytes a row.
+At 768 dimensions, 512 planes in place of 256 save about a tenth without a filter, and a third or more away from the query, for 32 bytes a row.
 
 The first sieve saved nothing, though it spared nine codes in ten. It had planes of 1 KiB, and prefetched eight at a time. A test of memory alone showed why: that pattern costs 7.5 ns a line.
 Prefetches that alternate with the loads cost 5.1, and with planes of 4 KiB, 3.9. Longer planes gain a tenth at most.
+
+### Under AVX2
+On a machine with only AVX2, scoring and sifting were 30% of the nodes' time. Three changes took the mix from 224 µs to 175, on the Zen 5 with `FRESHET_SIMD=avx2`. The first table above has only the first of them.
+Each by itself, in µs on 60,000 rows that stay in the processor's caches:
+
+| | 128 dimensions | 768 |
+|---|--:|--:|
+| At first | 169 | |
+| Scoring unrolled for the usual codes, with no bounds checks | 126 | 256 |
+| The sieve's bounds, listing and selecting vectorised. A branch had kept the first scalar | 108 | 241 |
+| A whole register for each code, and planes placed once a tile | 106 | 236 |
 
 ## The roofline of the mix
 The least time is the lines of memory at 4.5 ns, plus the waits that cannot overlap at 0.3 µs. Those of the last four stages are estimates. The shares are from a profile at 220 µs.
