@@ -61,3 +61,11 @@ def test_an_aggregate_that_cannot_be_worked_out_is_refused_by_name(plain):
         expression, saying = [name, ["Add", "n", 1], "n"], f"`{name}` is not supported"
         plain.try_query(aggregate_by={"x": ["Sum", expression]}).refused(400, saying=saying)
         plain.try_query(aggregate_by={"x": ["Count"]}, group_by=[{"y": expression}]).refused(400, saying=saying)
+
+
+def test_a_percentile_takes_the_rank_that_its_decimal_share_names(namespace):
+    namespace.try_write(upsert_rows=[{"id": rank, "n": 2.0**rank} for rank in range(1, 101)]).ok()
+    for rank in range(1, 101):
+        shares = {"at": rank / 100, "just under": (rank - 0.1) / 100, "well under": (rank - 0.9) / 100}
+        aggregates = {label: ["ApproxPercentile", "n", share] for label, share in shares.items()}
+        assert namespace.query(aggregate_by=aggregates)["aggregations"] == dict.fromkeys(shares, 2.0**rank)

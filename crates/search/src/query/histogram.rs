@@ -52,7 +52,10 @@ impl Histogram {
     /// An estimate of the least number that a `quantile` of them do not exceed.
     pub fn percentile(&self, quantile: f64) -> Option<f64> {
         let total: u64 = self.0.values().map(|bucket| bucket.count).sum();
-        let mut before = ((quantile * total as f64).ceil() as u64).saturating_sub(1);
+        // Shares are compared, since a product can round past a whole number, as 0.55 x 100 does.
+        let nearest = (quantile * total as f64).round();
+        let rank = nearest as u64 + u64::from(nearest / (total as f64) < quantile);
+        let mut before = rank.saturating_sub(1);
         for &Bucket { count, least, greatest } in self.0.values() {
             if before < count {
                 // The difference is exact, since the two are so close. So both ends are too.
