@@ -7,7 +7,7 @@ use freshet_governor::{Scratch, spend};
 use serde::Deserialize;
 
 use super::analysis::{Analysis, Tokenizer};
-use super::legal::may_be_abbreviation;
+use super::legal::{may_be_abbreviation, may_be_one_word};
 
 const DIVIDED_BYTE_NANOS: u64 = 5;
 
@@ -70,6 +70,15 @@ impl Fragmenting {
             Self::None => {}
         }
         cut_at(text.len());
+        if analysis.tokenizer == Tokenizer::Legal {
+            fragments.dedup_by(|next, kept| {
+                let is_joined = may_be_one_word(&text[kept.clone()], &text[next.clone()]);
+                if is_joined {
+                    kept.end = next.end;
+                }
+                is_joined
+            });
+        }
         fragments
     }
 }

@@ -153,14 +153,20 @@ impl Orthography {
                 out.push(first);
             }
             '‘' | '’' | '‛' | 'ʼ' | '´' | '′' => out.push('\''),
-            // NFKC would make a footnote's number or a trade mark part of the word before it.
-            '™' | '℠' | '¹' | '²' | '³' | '⁰' | '⁴'..='⁹' => {
+            // A footnote's number or a trade mark is neither a word, nor part of the one before it.
+            '™' | '℠' | '®' | '¹' | '²' | '³' | '⁰' | '⁴'..='⁹' => {
                 // After a space, the apostrophe of a possessive would pass for a quotation mark.
                 out.push(if rest.starts_with(['\'', '’', 'ʼ']) { '*' } else { ' ' });
             }
             // Likewise a fraction, which may or may not belong to that word.
             '¼'..='¾' | '⅐'..='⅞' if before.ends_with(char::is_alphanumeric) => {
                 out.extend(ZERO_WIDTH_SPACE.chars().chain(cluster.nfkc()));
+            }
+            '№' if rest.starts_with(char::is_alphanumeric) => out.push_str("No "),
+            // NFKC keeps this ligature, which French keyboards lack.
+            'œ' if self.language == Some(Language::French) => out.push_str("oe"),
+            'Œ' if self.language == Some(Language::French) => {
+                out.push_str(if rest.starts_with(char::is_lowercase) { "Oe" } else { "OE" });
             }
             // Capitals have `SS` for it.
             'ß' | 'ẞ' if self.ignores_case => out.push_str("ss"),

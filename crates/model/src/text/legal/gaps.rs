@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use unicode_normalization::char::is_combining_mark;
+
 use super::characters::ZERO_WIDTH_SPACE;
 use crate::text::words::Gap;
 
@@ -85,4 +87,11 @@ fn is_spaced(character: char) -> bool {
 /// Whether `gap` is a hyphen at the end of a line.
 fn is_hyphenation(gap: &str) -> bool {
     gap.strip_prefix(['-', '‐']).is_some_and(|it| it.contains(['\r', '\n']) && it.trim().is_empty())
+}
+
+/// Whether a hyphen may divide a word between `line` and the `next`, both as they are stored.
+pub(in crate::text) fn may_be_one_word(line: &str, next: &str) -> bool {
+    let before = line.strip_suffix(['-', '\u{ad}', '\u{2010}', '\u{2011}']);
+    before.is_some_and(|it| it.trim_end_matches(is_combining_mark).ends_with(has_case))
+        && next.starts_with(has_case)
 }

@@ -13,6 +13,7 @@ mod pieces;
 pub(super) use self::abbreviations::may_be_abbreviation;
 pub(crate) use self::characters::grows_by_more_than;
 pub(super) use self::characters::{Orthography, PlainText};
+pub(super) use self::gaps::may_be_one_word;
 use super::language::Language;
 use super::words::{Gap, MAX_SPAN, Word};
 

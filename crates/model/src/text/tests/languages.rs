@@ -113,3 +113,12 @@ fn every_start_of_a_word_finds_it_under_stemming() {
     let query = QueryText::new(analysis(r#"{"stemming": true}"#), &["terminat"], true);
     assert!(!query.all().matches(["terminal"]));
 }
+
+#[test]
+fn a_typeset_sign_finds_what_is_typed_for_it() {
+    assert_alike(LEGAL, "the Acme widget|the Acme® widget|the Acme®\u{fe0f} widget");
+    assert_alike(LEGAL, "Order No. 5|Order № 5|Order №5");
+    for stemming in [false, true] {
+        assert_alike(&legal("french", stemming), "l'œuvre|l'oeuvre|l'Œuvre|L'ŒUVRE");
+    }
+}

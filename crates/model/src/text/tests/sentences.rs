@@ -82,3 +82,26 @@ fn the_end_of_a_longer_word_is_no_initial_or_abbreviation() {
         }
     }
 }
+
+#[test]
+fn no_fragment_ends_inside_a_word_that_a_hyphen_divides() {
+    for fragmenting in [Fragmenting::Sentence, Fragmenting::Paragraph] {
+        let count = |setting, words| {
+            let text = format!("The {words} ends.");
+            fragmenting.divide(&text, &analysis(setting), &mut Default::default()).len()
+        };
+        for word in ["agree-\nment", "AGREE\u{ad}\r\n MENT", "in-\ndemni\u{2010} \nty"] {
+            assert_eq!(count(LEGAL, word), 1, "{word}");
+        }
+        assert_eq!(count(LEGAL, "de\u{301}-\ncret"), 1);
+        assert_eq!(count(LEGAL, "list -\nof 1-\n2"), 3);
+        assert_eq!(count("true", "agree-\nment"), 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug wrapped_line_ends_sentence")]
+fn a_sentence_goes_on_across_a_wrapped_line() {
+    let sentences = legal_sentences("He gave notice to the\nTenant of the default.");
+    assert!(sentences == 1, "known bug wrapped_line_ends_sentence");
+}
