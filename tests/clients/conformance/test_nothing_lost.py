@@ -112,3 +112,21 @@ def test_a_deletion_that_names_rows_does_not_take_the_namespace(plain):
     assert plain.ids() == [1, 2]
     send("DELETE", plain.v2, {}).ok()
     assert not plain.exists()
+
+
+def test_rows_cannot_be_left_out_by_a_text_that_has_no_tokens(namespace):
+    schema = {"text": {"type": "string", "full_text_search": {"remove_stopwords": True}}}
+    namespace.try_write(upsert_rows=[{"id": 1, "text": "the will, § 2"}], schema=schema).ok()
+    for operator in ["ContainsAllTokens", "ContainsAnyToken", "ContainsTokenSequence"]:
+        for text in ["§", "the will"]:
+            test = ["text", operator, text]
+            namespace.try_query(filters=["Not", ["Or", [test]]], top_k=1).refused(400, saying="has no tokens")
+            assert namespace.query(filters=test, top_k=1)["rows"] == []
+        assert namespace.query(filters=["Not", ["text", operator, " "]], top_k=1)["rows"] == [{"id": 1}]
+
+
+def test_turning_keyword_search_on_again_keeps_its_options(namespace):
+    for id, setting in enumerate([{"stemming": True}, True]):
+        schema = {"text": {"type": "string", "full_text_search": setting}}
+        namespace.try_write(upsert_rows=[{"id": id, "text": "terminated"}], schema=schema).ok()
+    assert len(namespace.query(filters=["text", "ContainsAllTokens", "terminate"], top_k=9)["rows"]) == 2

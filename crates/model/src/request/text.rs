@@ -63,6 +63,7 @@ pub(super) struct TextField<'a> {
     name: &'a str,
     context: &'static str,
     purpose: Purpose,
+    may_match_nothing: bool,
     pub attribute: AttributeId,
     pub options: TextOptions,
     pub analysis: Analysis,
@@ -75,7 +76,16 @@ impl<'a> TextField<'a> {
         let problem = match found {
             Some((attribute, Some(options))) => {
                 let analysis = options.analysis();
-                return Ok(Self { name, context, purpose, attribute, options, analysis });
+                let may_match_nothing = binder.may_match_nothing();
+                return Ok(Self {
+                    name,
+                    context,
+                    purpose,
+                    may_match_nothing,
+                    attribute,
+                    options,
+                    analysis,
+                });
             }
             None if name != "id" && schema.vector_named(name).is_none() => {
                 "attribute not found in schema"
@@ -202,10 +212,15 @@ impl<'a> TextField<'a> {
 
     /// The text of a filter. It is refused if it loses a long word, and in a write also if it loses a
     /// stop word or has no tokens. What is left would select other rows than its author meant.
+    /// Under `Not` it must have a token or be blank, or the rows that it names would not be left out.
     fn analyse_whole(&self, text: &Literal, last_as_prefix: bool) -> Result<QueryText, Error> {
         let (name, analysed) = (self.name, self.analyse(text, last_as_prefix)?);
         self.check_length(text, &analysed)?;
         if self.purpose != Purpose::Write {
+            let is_blank = as_str(text).is_none_or(|it| it.trim().is_empty());
+            if !self.may_match_nothing && !is_blank && analysed.token_count() == 0 {
+                refuse!("`Not` cannot leave rows out by `{name}`: {text} has no tokens");
+            }
             return Ok(analysed);
         }
         let finished = last_as_prefix.then(|| self.analyse(text, false)).transpose()?;

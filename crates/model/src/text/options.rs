@@ -63,11 +63,14 @@ pub struct Bm25Parameters {
 }
 
 impl TextOptions {
-    /// Reads `true` or a JSON object, or says what is wrong with it. If it names no tokenizer, that
-    /// of the `previous` options stays.
+    /// Reads `true` or a JSON object, or says what is wrong with it. `true` keeps any `previous`
+    /// options, and an object keeps their tokenizer if it names none.
     pub fn parse(setting: &str, previous: Option<Self>) -> Result<Self, String> {
         let given = match serde_json::from_str(setting).map_err(|error| error.to_string())? {
-            serde_json::Value::Bool(true) => Given::default(),
+            serde_json::Value::Bool(true) => match previous {
+                Some(options) => return Ok(options),
+                None => Given::default(),
+            },
             object => match object["tokenizer"].as_str() {
                 Some(name) if LATER_TOKENIZERS.contains(&name) => {
                     return Err(format!("the tokenizer `{name}` is not supported"));
