@@ -51,8 +51,8 @@ fn operators_match_as_documented_and_not_is_their_complement() {
         2   | ["pages", "AnyGt", 5]
         12  | ["pages", "AnyGte", 5]
         1   | ["tags", "AnyGte", ""]
-            | ["body", "ContainsAnyToken", "§"]
-            | ["body", "ContainsAllTokens", "§"]
+            | ["body", "ContainsAnyToken", " "]
+            | ["body", "ContainsAllTokens", " "]
         1   | ["tags", "Eq", ["x", "y"]]
             | ["tags", "Eq", ["y", "x"]]
         2   | ["tags", "Eq", []]
@@ -74,6 +74,12 @@ fn operators_match_as_documented_and_not_is_their_complement() {
             assert_eq!(filter.matches(document), expected.contains(id), "{text} on {id}");
             assert_eq!(complement.matches(document), !expected.contains(id), "not {text} on {id}");
         }
+    }
+    for operator in ["ContainsAnyToken", "ContainsAllTokens"] {
+        let text = format!(r#"["body", "{operator}", "§"]"#);
+        let filter = bind(&library, &text).unwrap();
+        assert!(!library.documents.iter().any(|document| filter.matches(document)), "{text}");
+        assert!(bind(&library, &format!(r#"["Not", {text}]"#)).is_err(), "not {text}");
     }
 }
 
