@@ -158,3 +158,31 @@ async fn a_dry_run_writes_nothing_and_foretells_the_schema_or_the_failure() {
     let wrong = save(&folder, "b.jsonl", r#"{"id":3,"e":[1],"n":"many"}"#);
     tool(&cluster, &format!("import dry {wrong} --dry-run")).await.failed("`n`");
 }
+
+#[tokio::test]
+async fn one_word_in_braces_is_not_taken_for_an_array_unasked() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let path = save(&folder, "guids.csv", "id,a\n1,{6F9619FF-8B86}\n2,{}\n");
+    tool(&cluster, &format!("import guids {path}")).await.failed("may be text or an array");
+    for (name, declared, value) in [
+        ("text", "string", json!("{6F9619FF-8B86}")),
+        ("array", "[]string", json!(["6F9619FF-8B86"])),
+    ] {
+        let schema = json!({"a": declared});
+        tool(&cluster, &format!("import {name} {path} --schema {schema}")).await.ok();
+        tool(&cluster, &format!("import {name} {path}")).await.ok();
+        assert_eq!(exported(&cluster, name).await.1[0]["a"], value);
+    }
+}
+
+#[tokio::test]
+async fn an_import_says_how_many_of_its_rows_replace_others() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let first = save(&folder, "a.csv", "id,a\n0,x\n1,y\n");
+    let second = save(&folder, "b.csv", "id,a\n0,z\n1,z\n2,z\n2,z\n");
+    for flags in ["--dry-run", "--batch-bytes 1", "--batch-bytes 1000"] {
+        let ran = tool(&cluster, &format!("import both {first} {second} {flags}")).await.ok();
+        assert!(ran.stderr.contains("at least 3 of them repeat"), "{}", ran.stderr);
+    }
+    assert!(!tool(&cluster, &format!("import both {first}")).await.ok().stderr.contains("repeat"));
+}

@@ -1,6 +1,7 @@
 //! Records gathered into batches. A batch names each id once: a later row replaces an earlier.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,9 @@ const MAX_BATCH_ROWS: usize = 10_000;
 /// How many of a row's columns a message names.
 const MAX_NAMED_COLUMNS: usize = 30;
 
+/// So many of the first ids are remembered, in 18 MiB, to count the rows that repeat them.
+const MAX_REMEMBERED_IDS: usize = 1_000_000;
+
 /// Consecutive rows of the file.
 #[derive(Default)]
 pub(super) struct Batch {
@@ -26,6 +30,8 @@ pub(super) struct Batch {
     pub schema: Option<Declarations>,
     /// Whether some column gets its type from them.
     pub gives_type: bool,
+    /// How many of them are known to have the id of an earlier row, in any batch.
+    pub repeats: u64,
     /// Each as a JSON object.
     pub rows: Vec<String>,
     /// Each id as JSON, and the place of its row.
@@ -43,7 +49,7 @@ impl Batch {
         self.places.keys().any(|id| other.places.contains_key(id))
     }
 
-    fn push(&mut self, record: &Record, has_uuid_ids: bool) -> Result<()> {
+    fn push(&mut self, record: &Record, has_uuid_ids: bool, seen: &mut SeenIds) -> Result<()> {
         let id = record.get("id").with_context(|| {
             let names = Vec::from_iter(record.keys().take(MAX_NAMED_COLUMNS).map(String::as_str));
             format!("it has no id: give --id-column or --first-id; it has `{}`", names.join("`, `"))
@@ -54,6 +60,7 @@ impl Batch {
         let id = uuid.map_or_else(|| id.to_string(), |uuid| uuid.to_string());
         let row = serde_json::to_string(record)?;
         self.bytes += row.len() as u64;
+        self.repeats += u64::from(seen.repeats(&id) || self.places.contains_key(&id));
         let place = *self.places.entry(id).or_insert(self.rows.len());
         match self.rows.get_mut(place) {
             Some(earlier) => *earlier = row,
@@ -64,6 +71,32 @@ impl Batch {
 
     fn is_blank(&self) -> bool {
         self.rows.is_empty() && self.schema.is_none()
+    }
+}
+
+/// The hashes of an import's first ids.
+#[derive(Default)]
+struct SeenIds(HashSet<u64>);
+
+impl SeenIds {
+    /// Takes in `id`, and says whether it is among them already.
+    fn repeats(&mut self, id: &str) -> bool {
+        let hash = self.0.hasher().hash_one(id);
+        if self.0.len() < MAX_REMEMBERED_IDS {
+            !self.0.insert(hash)
+        } else {
+            self.0.contains(&hash)
+        }
+    }
+}
+
+/// Tells the user if rows replace each other, as when each of several files counts its ids from 0.
+pub(super) fn report_repeats(repeats: u64) {
+    if repeats > 0 {
+        eprintln!(
+            "warning: at least {repeats} of them repeat the id of an earlier row, and replace it. \
+             To keep every row, name another column with --id-column, or number them with --first-id"
+        );
     }
 }
 
@@ -79,12 +112,14 @@ pub(super) struct Batcher {
     most_bytes: u64,
     skipped_rows: u64,
     open: Batch,
+    seen: SeenIds,
     pub types: Types,
 }
 
 impl Batcher {
     pub fn new(ids: Ids, most_bytes: u64, skipped_rows: u64) -> Self {
-        Self { ids, most_bytes, skipped_rows, open: Batch::default(), types: Types::default() }
+        let (open, seen, types) = Default::default();
+        Self { ids, most_bytes, skipped_rows, open, seen, types }
     }
 
     /// Takes the file's next record. Gives the batch that it closes, if any.
@@ -104,7 +139,7 @@ impl Batcher {
         }
         let pushed = self
             .identify(&mut record, number)
-            .and_then(|()| self.open.push(&record, self.types.has_uuid_ids));
+            .and_then(|()| self.open.push(&record, self.types.has_uuid_ids, &mut self.seen));
         pushed.with_context(|| format!("row {}", number + 1))?;
         self.open.gives_type |= self.types.note(&record, number + 1);
         let full = self.open.bytes >= self.most_bytes || self.open.rows.len() >= MAX_BATCH_ROWS;

@@ -9,7 +9,7 @@ use indicatif::HumanCount;
 use serde_json::Value;
 use tokio::sync::mpsc;
 
-use super::batch::Batch;
+use super::batch::{Batch, report_repeats};
 use super::preamble::{Preamble, body, overlay};
 use crate::source::Declarations;
 
@@ -20,7 +20,7 @@ pub(super) async fn run(
     mut preamble: Preamble,
     mut batches: mpsc::Receiver<Result<Batch>>,
 ) -> Result<()> {
-    let (mut schema, mut rows) = (None, 0);
+    let (mut schema, mut rows, mut repeats) = (None, 0, 0);
     if !existing.is_empty() {
         let present = Preamble { of_file: existing, given: Declarations::new(), metric: None };
         schema = bind(name, None, &present, &[])?;
@@ -33,11 +33,13 @@ pub(super) async fn run(
         schema = bind(name, schema.as_ref(), &preamble, &batch.rows)
             .with_context(|| format!("in rows {} to {}", batch.span.start + 1, batch.span.end))?;
         rows += batch.span.end - batch.span.start;
+        repeats += batch.repeats;
     }
     if let Some(schema) = schema {
         println!("{:#}", Value::from(summarise_schema(&schema)));
     }
     eprintln!("would import {} rows", HumanCount(rows));
+    report_repeats(repeats);
     Ok(())
 }
 

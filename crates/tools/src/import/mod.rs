@@ -74,9 +74,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         if arguments.dry_run {
             return dry_run::run(&arguments.namespace, existing, preamble, batches).await;
         }
-        let (in_flight, window_bytes, done_rows) = Default::default();
-        let mut sender =
-            Sender { remote, arguments: &arguments, bar, in_flight, window_bytes, done_rows };
+        let (in_flight, window_bytes, done_rows, repeats) = Default::default();
+        let mut sender = Sender {
+            remote,
+            arguments: &arguments,
+            bar,
+            in_flight,
+            window_bytes,
+            done_rows,
+            repeats,
+        };
         let sent = sender.send_all(preamble, batches).await;
         sender.bar.finish_and_clear();
         let (done, resends) = (sender.done_rows, sender.remote.resends());
@@ -92,6 +99,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "imported {rows} rows in {:.1?}, with {resends} requests resent",
             started.elapsed()
         );
+        batch::report_repeats(sender.repeats);
         Ok(())
     })
 }
@@ -162,6 +170,8 @@ struct Sender<'a> {
     window_bytes: u64,
     /// The file's rows before this one are acknowledged, or were skipped.
     done_rows: u64,
+    /// How many of those are known to repeat an id.
+    repeats: u64,
 }
 
 impl Sender<'_> {
@@ -224,6 +234,7 @@ impl Sender<'_> {
                 .await?
                 .with_context(|| format!("writing rows {} to {}", span.start + 1, span.end))?;
             self.done_rows = span.end;
+            self.repeats += batch.repeats;
             let (rows, resends) = (HumanCount(span.end), self.remote.resends());
             self.bar.set_message(format!("{rows} rows, {resends} requests resent"));
         }

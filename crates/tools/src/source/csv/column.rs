@@ -6,6 +6,7 @@
 use anyhow::{Result, bail};
 
 use super::cell::{is_spelt_as_a_float, may_mean_missing, resembles_a_value, type_of, widen};
+use super::list::in_braces;
 
 /// How much of a cell a message quotes.
 const MAX_QUOTED_CHARS: usize = 60;
@@ -23,6 +24,10 @@ pub(super) struct Column {
     misfit: Option<String>,
     /// The first number that a float would not give back as it is written.
     respelt: Option<String>,
+    /// The first cell that is one word in braces. It may be an array, or text such as a GUID.
+    braced_word: Option<String>,
+    /// Whether some other cell is a list with elements, and so shows that lists are meant.
+    has_plain_list: bool,
 }
 
 /// The start of a message about a cell.
@@ -45,6 +50,13 @@ impl Column {
         self.letters[["t", "f"].iter().position(|letter| *letter == cell).unwrap_or(2)] = true;
         if found == "float" && !is_spelt_as_a_float(cell) {
             self.respelt.get_or_insert_with(&cite);
+        }
+        if found.starts_with("[]") && found != "[]" && !self.has_plain_list {
+            if in_braces(cell).is_some_and(|elements| elements.len() == 1) {
+                self.braced_word.get_or_insert_with(&cite);
+            } else {
+                self.has_plain_list = true;
+            }
         }
         // Leading zeros, or more digits than a number has, show a code. Text keeps all such cells.
         let is_code = found == "string" && cell.bytes().all(|byte| byte.is_ascii_digit());
@@ -76,6 +88,14 @@ impl Column {
                 )
             }
             _ => {}
+        }
+        let may_be_text =
+            existing.is_none() && self.narrowest != Some("string") && !self.has_plain_list;
+        if let Some(word) = self.braced_word.as_ref().filter(|_| may_be_text) {
+            bail!(
+                "{word}, which may be text or an array: declare the column as `string` or `{}` with --schema",
+                self.narrowest.unwrap_or_default()
+            );
         }
         let is_number = matches!(existing.or(self.narrowest), Some("float" | "int" | "uint"));
         let Some(respelt) = self.respelt.as_ref().filter(|_| is_number) else { return Ok(()) };
