@@ -47,3 +47,7 @@ Folding first was tried on Debian's word lists for ten languages, with plurals a
 So it was kept for the first three, where `fiancé` no longer finds `fiancée`. The other eight languages were not measured. To have both would take two tokens at one position, which phrases and scores do not allow for.
 
 To know stop words by their folded form was not built: it would drop words that differ from one only by an accent, such as the French `thé` under English, or the Dutch `één`.
+
+## Attempts to break it
+
+Once every reading was indexed, an independent tester made random texts of such pieces, under seven sets of options. Each text was found by its own phrase and words, and every answer, score and highlight was the same in the tail and in segments.

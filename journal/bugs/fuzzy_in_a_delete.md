@@ -15,3 +15,7 @@ A text that reaches no `min_query_chars` matches nothing, not even itself.
 ## Fix
 
 Such a filter gets a 400 in any filter or condition of a write, and under `Not` in a query. Elsewhere it still matches nothing, as a search box needs.
+
+## Attempts to break it
+
+An independent tester put the short text under nested `Not`, in a ranking, in a computed attribute and in a condition. Each got a 400. Token filters had the same fault: [not_of_no_tokens](not_of_no_tokens.md).

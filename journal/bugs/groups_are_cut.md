@@ -15,3 +15,7 @@ The limit is 10,000 by default.
 ## Fix
 
 The reply has `groups_remaining`, as a partial write has `rows_remaining`. A refusal would have stopped the clients that page through groups by a filter.
+
+## Attempts to break it
+
+An independent tester cut groups inside a multi-query. The flag came with one group left out, and not with a limit that just fitted. `offset` and `order_by` are refused there. The new aggregates were right at the extremes of each type, but for [percentile_takes_next_rank](percentile_takes_next_rank.md).

@@ -19,3 +19,8 @@ What is plainly meant is read so, and the rest stops the import with its line, i
 ## Cost
 
 A column of codes that are mostly digits must be declared as `string`. The first pass now parses lists: 5,000 CSV rows of 768 dimensions took 0.74 s of CPU with the vector unnamed, against 0.31 s before with `--vector-column`.
+
+## Attempts to break it
+
+An independent tester imported about 65 more small files: codes with zeros, decimal commas, footers, ragged rows, stray quotes, cut and joined gzip files, UTF-16 and broken JSON.
+All were read as documented or refused, but for [import_takes_guid_for_array](import_takes_guid_for_array.md) and [import_hides_repeated_ids](import_hides_repeated_ids.md).

@@ -29,3 +29,7 @@ The tokens change within version 6 of `legal` indexes, which no release had.
 No rule can finish this. A line that ends with `Schedule A.` before the heading `B. Payment` has the very shape of a wrapped `A. B. Payment`. To join them would hide `Schedule A` in most contracts that letter their headings.
 
 A wider fix joined any letters between two numbers. An independent tester of words found that it made one word of `5 p.m.` and the `A.` of a transcript's next line, `A. 6, I think`, and likewise of a heading's letter, which `ae91e24a` did not. It also joined 16 known names anywhere, which has the same fault: an address that ends with `S.E.`, before the heading `C. Notices`. Both rules were undone, and the test keeps those cases.
+
+## Attempts to break it
+
+Once every reading was indexed, an independent tester made random texts of such pieces, under seven sets of options. Each text was found by its own phrase and words, and every answer, score and highlight was the same in the tail and in segments.

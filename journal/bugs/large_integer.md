@@ -15,3 +15,7 @@ Any integer was cast to a float, in rows, patches, arrays and operands.
 ## Fix
 
 An integer is taken for a float only if it is [that float's exact or shortest spelling](../nothing-lost.md).
+
+## Attempts to break it
+
+An independent tester tried arrays, columns, both kinds of patch, `In`, `$ref_new`, and integers beyond 64 bits. None was rounded.

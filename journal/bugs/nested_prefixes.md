@@ -18,3 +18,7 @@ It locks and reads the file, and refuses a prefix within or around that of anoth
 
 A node only warns of a file that was made in another way. To refuse its keys would lock tenants out at an upgrade, and a mark for overlaps that are meant would make older nodes refuse the entry.
 To let the longest prefix win would take a firm's own namespaces from it whenever one of its teams got a key.
+
+## Attempts to break it
+
+An independent tester tried the shorter prefix second, an overlap in a key's second prefix, `t1` beside `t10`, and an empty prefix. Each was refused.

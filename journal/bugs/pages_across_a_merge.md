@@ -29,3 +29,5 @@ That is the cost of `kNN`, which a client can already choose. To force it on eve
 
 Someone else checked the argument under Fix, by reading. It holds, given two premises that are themselves promised: unindexed rows are searched exactly, and a page may have any offset. Serving the old segments for longer would only move
 the moment of the change. A cursor that named the segments would avoid it for as long as they were kept, but that is a new feature, and no existing client would send it.
+
+An independent tester paged by the cursor through 1,500 rows, under both metrics, with three types of id and of element, many ties, and distances beyond 32 bits. No row came twice, and `kNN` missed none. `ANN` missed one row of 6,000.

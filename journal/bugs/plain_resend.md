@@ -29,3 +29,5 @@ A repeat takes up to 50 ms longer. The setting costs nothing unless it is turned
 ## Attempts to break it
 
 The setting's test fails when the check is taken out.
+
+An independent tester repeated a write on purpose by `curl` over HTTP/1.0, in chunks, with `Expect` and with `Connection: close`, and by Node's `fetch`. Each repeat was applied and answered.

@@ -25,3 +25,7 @@ To join the `s` in the index would hide `the S.E.C.'s rule` from a search for `S
 - `ContainsAllTokens` of `SEC's` read every row that had `Sec.` and `S.`, which took a debug build 30 s for 100,000 rows.
 
 The second cannot be mended without reading the rows or marking apostrophes in the index, and a false match deletes rows that nobody named. So the fix was undone whole. `a_legal_filter_takes_no_other_s_for_a_possessive` keeps the cases of the first two.
+
+## Attempts to break it
+
+Once every reading was indexed, an independent tester made random texts of such pieces, under seven sets of options. Each text was found by its own phrase and words, and every answer, score and highlight was the same in the tail and in segments.

@@ -15,3 +15,7 @@ Prefixes were matched against stored tokens, and `termination` is stored as `ter
 ## Fix
 
 An index also has the words that stemming has cut. [The design](../every-reading.md#prefixes) has the options and the cost.
+
+## Attempts to break it
+
+An independent tester asked for every start of words in eleven languages, with and without stemming and folding. Each found its word. Under `remove_stopwords` a prefix does not find a stop word, which is not indexed.

@@ -19,3 +19,7 @@ The node notices versions, and the status then names them instead of saying that
 ## Cost
 
 On Google, one read for each request about purging.
+
+## Attempts to break it
+
+An independent tester turned a mock's versioning on under two running nodes, and later killed one. Neither ever said that the purge was done. With versioning suspended from the start, it was said to be done, as the guide warns.

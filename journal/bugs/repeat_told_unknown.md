@@ -39,3 +39,8 @@ These were weighed, and not built.
 - Leaving no receipt for the 200 lets one delayed attempt bring a deleted row back.
 - Letting count 1 through just after a refused count 0 is a guess. [One like it](resend_after_anothers_429.md) applied a call twice.
 - A redirect with a token would show that count 0 has a live client, since an abandoned attempt follows no redirect. TypeScript follows none, but the fix is this idea with a 202.
+
+## Attempts to break it
+
+An independent tester had eight unchanged Python and TypeScript clients repeat the same small and large writes and deletions, under rate limits, through a random balancer to three nodes. No acknowledged call was missing from the next query.
+With no fault, all 2,656 calls succeeded. With a node killed, 19 of 2,528 were told that their outcome was unknown, all while the balancer still sent attempts to it. With 8% of replies lost besides, 110 of 1,568 failed.

@@ -15,3 +15,7 @@ Unicode's word boundaries keep invisible marks and apostrophes within a word, an
 ## Fix
 
 The `legal` tokenizer has [rules for the whole class](../every-reading.md#the-same-word). The others keep their tokens, and a query names both encodings of its accents.
+
+## Attempts to break it
+
+An independent tester tried pairs of spellings in eleven languages, both ways, with and without stemming and folding, by every token filter, `BM25` and highlights. That found [typeset_signs](typeset_signs.md) and [hyphenated_word_in_no_fragment](hyphenated_word_in_no_fragment.md).

@@ -27,3 +27,8 @@ An old SDK would follow a 303 instead. But if that GET fails it sends the DELETE
 ## Cost
 
 One more round trip to a node for each deletion. Deleting a missing namespace leaves a receipt and an empty head for every current SDK, as it did for the asynchronous one.
+
+## Attempts to break it
+
+An independent tester had eight unchanged Python and TypeScript clients repeat the same small and large writes and deletions, under rate limits, through a random balancer to three nodes. No acknowledged call was missing from the next query.
+With no fault, all 2,656 calls succeeded. With a node killed, 19 of 2,528 were told that their outcome was unknown, all while the balancer still sent attempts to it. With 8% of replies lost besides, 110 of 1,568 failed.

@@ -19,3 +19,7 @@ A start runs the same checks briefly, and honours the doctor's verdict. See [the
 ## Cost
 
 A start takes about one listing longer.
+
+## Attempts to break it
+
+An independent tester added a node and an indexer to a running cluster through a proxy that drops `If-Match`, and one that drops `If-None-Match`. All four exited and named the cause.

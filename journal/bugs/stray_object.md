@@ -19,3 +19,8 @@ The keys of parts, markers, upload notes and pulses count only if writing them b
 Two places parsed nothing. Any object under an unused name was taken to show a lost head, which made that name unusable, and `freshet verify` took any folder for a namespace. Both now look only at parts.
 
 Any object under `heads/` still keeps a new cluster from being created there, which errs on the safe side.
+
+## Attempts to break it
+
+An independent tester put folder markers, `.DS_Store`, keys with two slashes and keys with odd letters in every folder, and copies named `.bak` and ` (1)` beside every object. Each time a node started, wrote and finished its purge.
+A stray under `heads/` whose name is valid, such as `.DS_Store`, is listed as a namespace, and `freshet verify` calls it damaged. It cannot be told from a damaged head, and harms no other namespace.

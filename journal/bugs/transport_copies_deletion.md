@@ -24,3 +24,7 @@ A deletion's first attempt is [deferred](../deferrals-and-probes.md). Each copy 
 If the first attempt never arrives, the resend is not deferred, and its copy is told that the outcome is unknown.
 
 The fix for old SDKs that [was weighed](second_deletion_told_unknown.md#fix) is not safe.
+
+## Attempts to break it
+
+An independent tester fetched a deferred deletion from one node, wrote the name again, and fetched it from another: the new rows stayed. A `HEAD`, or a key that only reads, deleted nothing. The SDKs' raw and streaming calls, and a URL with `{region}/..`, all finished their deletions.

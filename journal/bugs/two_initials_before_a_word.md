@@ -58,3 +58,5 @@ of `f357e41`, unindexed, and after the rebuild. Many that begin or end inside jo
 the rows that the query gave. During a rebuild, 20,000 rows were answered rightly, and 120,000 got a 409 until a second after an indexer of the new build had started. The two later changes came after these runs.
 
 A third person read those two changes, and ran six texts such as `the U. S. B sued` as phrases on real processes. Each found its own row. No-break spaces were not run.
+
+Once every reading was indexed, an independent tester made random texts of such pieces, under seven sets of options. Each text was found by its own phrase and words, and every answer, score and highlight was the same in the tail and in segments.

@@ -15,3 +15,7 @@ An index of an earlier version counted as absent, and over 100,000 rows without 
 ## Fix
 
 [It goes on answering](../every-reading.md#upgrades) for the rows whose tokens have not changed, and the others are read.
+
+## Attempts to break it
+
+An independent tester had `e61725e3` index texts whose tokens have changed, under six sets of options. 522 queries gave the rows, scores and highlights of a new namespace, both before and after the rebuild.

@@ -34,3 +34,5 @@ A wider fix also parted either `v` after the initials of 28 common parties, and 
 ## Attempts to break it
 
 Another tester found that the fix parts `R. v. Smith` from `R.v. Smith`, which had both been misread alike. It stays, since spaced captions are far commoner, and the wider rule that mended this is the one that was undone.
+
+Once every reading was indexed, an independent tester made random texts of such pieces, under seven sets of options. Each text was found by its own phrase and words, and every answer, score and highlight was the same in the tail and in segments.
