@@ -39,6 +39,7 @@ mod row_counts;
 mod scorer;
 mod shortlist;
 mod sieve;
+mod standing;
 mod tail;
 mod target;
 #[cfg(test)]

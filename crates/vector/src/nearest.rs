@@ -82,7 +82,8 @@ impl Nearest {
         Duration::from_nanos(bytes / BYTES_PER_NANOSECOND)
     }
 
-    /// The nearest `count` candidates, and any that tie with the last, by ascending distance.
+    /// The `count` candidates of least [standing](Neighbor::standing), and any that tie with the last in
+    /// that and in distance. They come by ascending distance.
     ///
     /// Call it again after [`ReadError::Missing`], but not after it has succeeded.
     /// A search that reads many full vectors calls [`Reader::unpin_all`] as it goes.

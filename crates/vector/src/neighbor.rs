@@ -19,4 +19,14 @@ pub struct Neighbor {
     /// Its true distance: finite, though perhaps beyond the range of `f32`. Equal vectors have
     /// equal distances, in whichever part they lie.
     pub distance: f64,
+    /// The distance by which it is chosen: the true one, or a greater one if its code erred by more
+    /// than the search allows for. It is the same at every depth of search, so pages are cut by it.
+    pub standing: f64,
+}
+
+impl Neighbor {
+    /// A key that orders rows as searches choose them: by standing, and then by distance.
+    pub fn rank(&self) -> (u64, u64) {
+        (self.standing.to_bits(), self.distance.to_bits())
+    }
 }

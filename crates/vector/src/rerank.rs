@@ -243,7 +243,7 @@ fn offer<'a>(
         // The rows before it may have tightened the bound.
         if Cutoff::of_measured(best).admits(entry) {
             let (part, vector) = (Part::Segment(entry.segment), index.floats(record, &mut widened));
-            best.offer(part, *row, vector)?;
+            best.offer_with(entry.floors(), part, *row, vector)?;
         }
     }
     Ok(())

@@ -197,6 +197,7 @@ impl Errors {
         }
     }
 
+    /// An entry must not depend on the cutoff, since it decides its row's [standing](crate::standing).
     fn entry(&self, segment: u32, row: u32, estimate: f32, scale: f32) -> Entry {
         let slack = self.least_slack + ROUNDING * estimate.max(0.0);
         let may_be_own = estimate <= slack + self.own_margin * scale;

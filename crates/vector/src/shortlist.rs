@@ -9,6 +9,7 @@ use freshet_format::ReadError;
 use freshet_governor::{hold, release};
 
 use crate::ranking::least;
+use crate::standing::Floors;
 use crate::top_k::TopK;
 
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
@@ -45,6 +46,19 @@ impl Entry {
     fn raised(&self) -> f32 {
         let estimate = self.estimate.max(f32::MIN_POSITIVE);
         estimate + self.slack + CAUTION * self.uncertainty * estimate.sqrt()
+    }
+
+    /// The least radii of the answer's last row, and of its first, at which it is
+    /// [admitted](Cutoff::admits).
+    pub fn floors(&self) -> Floors {
+        let estimate = f64::from(self.estimate - self.slack);
+        // The positive root of `r (r + uncertainty) = estimate`.
+        let root = |uncertainty: f32| {
+            let half = f64::from(uncertainty) / 2.0;
+            if estimate > 0.0 { estimate / ((half * half + estimate).sqrt() + half) } else { 0.0 }
+        };
+        let wide = root(MEASURED_FIRST_UNCERTAINTIES * self.uncertainty);
+        Floors { usual: root(self.uncertainty), beside_first: wide }
     }
 
     /// Whether it is surely nearer than `radius`.

@@ -11,6 +11,7 @@ use freshet_model::{Measure, Metric, Vector};
 
 use crate::frame::{inverse_length, normalizer};
 use crate::kernels::floats;
+use crate::standing::Floors;
 use crate::{Neighbor, Part};
 
 /// Covers the rounding of a distance to `f32`, and of a cosine vector to unit length.
@@ -20,7 +21,7 @@ const RESERVED_ROWS: usize = 128;
 /// Every row of a namespace may tie. Room for more than this many is charged to the query.
 const MOST_UNCHARGED_ROWS: usize = 1 << 12;
 
-/// The nearest rows so far, with every row that ties with the last of them.
+/// The rows of least [standing](crate::standing) so far, with every row that ties with the last of them.
 pub struct TopK {
     pub query: Vector,
     /// The query's [`normalizer`].
@@ -29,10 +30,13 @@ pub struct TopK {
     /// Nearer rows are left out. Those at this very distance are all kept, beside the `count`.
     pub start: Option<f64>,
     metric: Metric,
-    /// The bits of the least `count` distances, which order as the distances do.
-    least: BinaryHeap<u64>,
+    /// The bits of the least `count` standings, which order as the standings do. They take every row
+    /// to have its usual floor, so they can only be too high.
+    standings: BinaryHeap<u64>,
+    /// The least standing, if every row has its floor beside the first.
     nearest: f64,
-    found: Vec<Neighbor>,
+    /// Each with that floor, as a distance.
+    found: Vec<(Neighbor, f64)>,
     charged_bytes: u64,
 }
 
@@ -41,7 +45,7 @@ impl TopK {
     pub fn new(metric: Metric, query: Vector, count: usize) -> Self {
         assert!(count > 0, "an answer has room for a row");
         let query_scale = normalizer(metric, &query.0);
-        let least = BinaryHeap::with_capacity(count.min(RESERVED_ROWS));
+        let standings = BinaryHeap::with_capacity(count.min(RESERVED_ROWS));
         let (found, charged_bytes) = (Vec::new(), 0);
         Self {
             query,
@@ -49,7 +53,7 @@ impl TopK {
             count,
             start: None,
             metric,
-            least,
+            standings,
             nearest: f64::INFINITY,
             found,
             charged_bytes,
@@ -58,6 +62,17 @@ impl TopK {
 
     /// Measures a row's true distance, and keeps the row if that is near enough.
     pub fn offer(&mut self, part: Part, row: u32, vector: &[f32]) -> Result<(), Damaged> {
+        self.offer_with(Floors::default(), part, row, vector)
+    }
+
+    /// As [`Self::offer`], for a row that its code has chosen.
+    pub fn offer_with(
+        &mut self,
+        floors: Floors,
+        part: Part,
+        row: u32,
+        vector: &[f32],
+    ) -> Result<(), Damaged> {
         crate::RowCounts::add(|counts| &mut counts.reranked, 1);
         let distance = self.distance(vector);
         if !distance.is_finite() {
@@ -66,12 +81,16 @@ impl TopK {
         if distance > self.limit() || Some(distance) < self.start {
             return Ok(());
         }
-        if Some(distance) != self.start {
-            self.nearest = self.nearest.min(distance);
-            if self.least.len() == self.count {
-                self.least.pop();
+        let is_counted = Some(distance) != self.start;
+        let floors = if is_counted { floors } else { Floors::default() };
+        let standing = distance.max(self.distance_at(floors.usual));
+        let floor_beside_first = self.distance_at(floors.beside_first);
+        if is_counted {
+            self.nearest = self.nearest.min(distance.max(floor_beside_first));
+            self.standings.push(standing.to_bits());
+            if self.standings.len() > self.count {
+                self.standings.pop();
             }
-            self.least.push(distance.to_bits());
         }
         if self.found.len() == self.found.capacity() {
             self.prune();
@@ -83,7 +102,7 @@ impl TopK {
             }
             self.found.reserve(self.found.len().max(32));
         }
-        self.found.push(Neighbor { part, row, distance });
+        self.found.push((Neighbor { part, row, distance, standing }, floor_beside_first));
         Ok(())
     }
 
@@ -101,13 +120,13 @@ impl TopK {
 
     /// How many more rows a full answer needs.
     pub fn lacking(&self) -> usize {
-        self.count - self.least.len()
+        self.count - self.standings.len()
     }
 
     /// No row further than this can be in the answer.
     fn limit(&self) -> f64 {
-        match self.least.peek() {
-            Some(&bits) if self.least.len() == self.count => f64::from_bits(bits),
+        match self.standings.peek() {
+            Some(&bits) if self.standings.len() == self.count => f64::from_bits(bits),
             _ => f64::INFINITY,
         }
     }
@@ -137,16 +156,35 @@ impl TopK {
         (radius * (1.0 + ROUNDING)) as f32
     }
 
+    fn distance_at(&self, radius: f64) -> f64 {
+        match self.metric {
+            Metric::EuclideanSquared => radius * radius,
+            Metric::Cosine => radius * radius / 2.0,
+        }
+    }
+
     fn prune(&mut self) {
         let limit = self.limit();
-        self.found.retain(|neighbor| neighbor.distance <= limit);
+        self.found.retain(|(neighbor, _)| neighbor.distance <= limit);
     }
 
     /// The answer, nearest first.
     pub fn take(&mut self) -> Vec<Neighbor> {
         self.prune();
         release(std::mem::take(&mut self.charged_bytes));
-        let mut answer = std::mem::take(&mut self.found);
+        let settle = |(found, floor_beside_first): (Neighbor, f64)| {
+            let is_beside_first = floor_beside_first <= self.nearest;
+            Neighbor {
+                standing: if is_beside_first { found.distance } else { found.standing },
+                ..found
+            }
+        };
+        let mut answer = Vec::from_iter(std::mem::take(&mut self.found).into_iter().map(settle));
+        let count = self.count + answer.iter().filter(|it| Some(it.distance) == self.start).count();
+        if answer.len() > count {
+            let last = answer.select_nth_unstable_by_key(count - 1, Neighbor::rank).1.rank();
+            answer.retain(|found| found.rank() <= last);
+        }
         answer.sort_unstable_by_key(|found| (found.distance.to_bits(), found.part, found.row));
         answer
     }

@@ -261,7 +261,8 @@ impl Search {
             Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
-                let ranked = search.run(scope, reader)?;
+                let ranked;
+                (ranked, page.needs_sorting) = search.run(scope, reader)?;
                 self.is_approximate = search.is_approximate();
                 (ranked, page)
             }

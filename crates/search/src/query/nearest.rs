@@ -68,14 +68,23 @@ impl ByDistance {
         self.nearest.cost(segment_rows, tail_rows)
     }
 
-    /// The rows in order of distance.
-    pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
-        let found = self.with_parts(scope, reader, Nearest::run)?;
-        let rows = found.into_iter().map(|Neighbor { part, row, distance }| {
+    /// The rows in order of [standing](Neighbor::standing), and whether that differs from the order
+    /// of their distances.
+    pub fn run(
+        &mut self,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<(Vec<Ranked>, bool), ReadError> {
+        let mut found = self.with_parts(scope, reader, Nearest::run)?;
+        let is_reordered = found.iter().any(|it| it.standing != it.distance);
+        if is_reordered {
+            found.sort_by_key(Neighbor::rank);
+        }
+        let rows = found.into_iter().map(|found @ Neighbor { part, row, distance, .. }| {
             let part = place_among_all(part, self.attribute, &scope.snapshot);
-            (distance, Place { part, row }, Some(Measure::of_distance(distance)))
+            (found.rank(), Place { part, row }, Some(Measure::of_distance(distance)))
         });
-        Ok(rank(rows).collect())
+        Ok((rank(rows).collect(), is_reordered))
     }
 
     /// The part of [`Self::run`] that comes before the tail.

@@ -197,6 +197,8 @@ pub(super) struct ResultPage {
     pub offset: usize,
     pub limit: usize,
     pub projection: Projection,
+    /// Whether its rows are chosen by another order than that of their distances.
+    pub needs_sorting: bool,
 }
 
 impl ResultPage {
@@ -211,6 +213,7 @@ pub(super) struct Reading {
     /// The page's indexes in `ranked`.
     wanted: Range<usize>,
     projection: Projection,
+    needs_sorting: bool,
     /// The ties that the page's ends cut through, whose ids decide which rows are on it.
     cut_ties: Option<Documents>,
     page: Option<Documents>,
@@ -229,12 +232,13 @@ impl Reading {
             .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
         let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
         let cut_ties = Some(Documents::new(&ranked, tied));
-        let ResultPage { projection, .. } = page;
-        Self { ranked, wanted, projection, cut_ties, page: None, surplus_bytes }
+        let ResultPage { projection, needs_sorting, .. } = page;
+        Self { ranked, wanted, projection, needs_sorting, cut_ties, page: None, surplus_bytes }
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
-        let Self { ranked, wanted, projection, cut_ties, page, surplus_bytes } = self;
+        let Self { ranked, wanted, projection, needs_sorting, cut_ties, page, surplus_bytes } =
+            self;
         if let Some(ties) = cut_ties {
             let by_id =
                 ties.run(ranked, &Projection::default(), scope, reader).inspect_err(|_| {
@@ -261,6 +265,10 @@ impl Reading {
         let documents = page.run(ranked, projection, scope, reader)?.into_iter();
         let row =
             |(Ranked { distance, .. }, document)| Row { distance, ..Row::new(document, None) };
-        Ok(Vec::from_iter(documents.map(row)))
+        let mut rows = Vec::from_iter(documents.map(row));
+        if *needs_sorting {
+            sort_by_distance(&mut rows);
+        }
+        Ok(rows)
     }
 }
