@@ -60,32 +60,25 @@ fn page_of(table: &Table, memory: &Arc<Memory>, mut query: Query, start: usize) 
     rows.into_iter().map(|row| row.document.id).collect()
 }
 
-/// Requires the first of each pair of answers to have 99 in 100 of the second's rows, on average.
-fn assert_recall(pairs: impl Iterator<Item = (Vec<Id>, Vec<Id>)>) {
-    let (mut found, mut wanted) = (0, 0);
-    for (paged, truth) in pairs {
-        assert_eq!(paged.len(), truth.len());
-        let paged = BTreeSet::from_iter(paged);
-        found += truth.iter().filter(|id| paged.contains(id)).count();
-        wanted += truth.len();
-    }
-    assert!(100 * found >= 99 * wanted, "{found} of {wanted}");
-}
-
 #[test]
-fn pages_by_offset_hold_the_highest_recall_target_whatever_is_cached() {
+fn pages_neither_repeat_nor_skip_a_row() {
     for (copies, sizes) in [(1, [10; 5]), (1, [3, 20, 1, 16, 10]), (12, [10; 5])] {
         let table = table(copies);
-        let memories = [Arc::new(table.objects.blocks.clone()), table.fronts()];
-        assert_recall((0..300).map(|number| {
-            let mut paged = Vec::new();
-            for (size, memory) in sizes.into_iter().zip(memories.iter().cycle()) {
-                paged.extend(page(&table, memory, number, paged.len(), size));
+        let memory = Arc::new(table.objects.blocks.clone());
+        for number in 0..300 {
+            let mut paged = BTreeSet::new();
+            for size in sizes {
+                let ids = page(&table, &memory, number, paged.len(), size);
+                assert_eq!(ids.len(), size);
+                assert!(ids.into_iter().all(|id| paged.insert(id)), "query {number} repeats a row");
             }
-            let (attribute, vector) = (VectorId::FIRST, vector(number));
-            let exact = Ranking::Nearest { attribute, vector, exact: true, after: None };
-            (paged, page_of(&table, &memories[0], rows(None, exact, 50), 0))
-        }));
+            // A row that only the last search found may be left for the next page.
+            let head = page(&table, &memory, number, 0, 25);
+            assert!(
+                head.iter().all(|id| paged.contains(id)),
+                "query {number} of {sizes:?} skips a row"
+            );
+        }
     }
 }
 
@@ -95,6 +88,17 @@ fn the_last_page_is_short_and_those_after_it_are_empty() {
     let memory = Arc::new(table.objects.blocks.clone());
     let lengths = [5990, 5995, 6000, 6005, 7000].map(|at| page(&table, &memory, 0, at, 10).len());
     assert_eq!(lengths, [10, 5, 0, 0, 0]);
+}
+
+#[test]
+fn pages_repeat_no_row_though_the_namespace_is_cached_between_them() {
+    let table = table(1);
+    let (cold, warm) = (table.fronts(), Arc::new(table.objects.blocks.clone()));
+    for number in 0..1000 {
+        let (first, second) =
+            (page(&table, &cold, number, 0, 10), page(&table, &warm, number, 10, 10));
+        assert!(second.iter().all(|id| !first.contains(id)), "query {number}");
+    }
 }
 
 /// Long and short vectors, with and without near copies, in two segments and the tail.
@@ -116,7 +120,7 @@ pub fn mixed_table(dimensions: u32, copies: u64) -> Table {
 }
 
 #[test]
-fn pages_of_any_sizes_nearly_make_up_one_search_whatever_each_finds_cached() {
+fn pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     for (dimensions, copies) in [(DIMENSIONS, 1), (DIMENSIONS, 12), (128, 1)] {
         let table = mixed_table(dimensions, copies);
@@ -125,7 +129,7 @@ fn pages_of_any_sizes_nearly_make_up_one_search_whatever_each_finds_cached() {
             memory.retain(|key, _| (key.offset % 1009) as f64 / 1009.0 < share);
             Arc::new(memory)
         });
-        assert_recall((0..120).map(|number| {
+        for number in 0..120 {
             let vector = Vector(vector(2 * ROWS + number).0[..dimensions as usize].into());
             let mut ranking =
                 Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false, after: None };
@@ -146,8 +150,10 @@ fn pages_of_any_sizes_nearly_make_up_one_search_whatever_each_finds_cached() {
                 let memory = &memories[random.random_range(0..memories.len())];
                 paged.extend(page_of(&table, memory, query(size), paged.len()));
             }
-            let whole = page_of(&table, &memories[3], query(paged.len()), 0);
-            (paged, whole)
-        }));
+            let mut whole = page_of(&table, &memories[3], query(paged.len()), 0);
+            paged.sort();
+            whole.sort();
+            assert_eq!(paged, whole, "query {number} of {dimensions} dimensions, {copies} copies");
+        }
     }
 }
