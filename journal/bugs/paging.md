@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `no_page_depends_on_its_target_on_audits_or_on_a_restart` in `crates/freshet/tests/cluster/recall.rs`; `a_cursor_walks_through_all_rows_in_order_and_repeats_none` in `crates/search/tests/search/cursor.rs`
+- **Test:** `no_page_depends_on_its_target_on_audits_or_on_a_restart` in `crates/freshet/tests/cluster/recall.rs`; `pages_neither_repeat_nor_skip_a_row`, `pages_repeat_no_row_though_the_namespace_is_cached_between_them` and `pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached` in `crates/search/tests/search/paging.rs`
 
 ## How it showed
 
@@ -19,9 +19,7 @@ And audits raised the effort of one replica at a time, so two pages could be sea
 
 ## Fix
 
-Pages now follow [a cursor](../cursor.md), and those by `offset` promise only their recall. The first fix, which the rest of this page describes, [was removed](../sieve.md#what-it-gives-up).
-
-Each row has a *standing*: its distance, or the least radius at which its code lets it be measured, if that is greater. A search returns the rows of least standing, and a page
+Each row has a [standing](../../crates/vector/src/standing.rs): its distance, or the least radius at which its code lets it be measured, if that is greater. A search returns the rows of least standing, and a page
 is cut from that order and then sorted by distance. The standing depends on the row, the query and the effort, and not on the depth or on what else was measured. So pages of any sizes make up one search.
 
 Signs and corrections are no longer written or read. A search of up to 64 rows is always exact. Under `limit.per`, every page makes the same searches.
