@@ -304,9 +304,7 @@ pub fn answer(
         (Operation::Exists, 200) if reply["read_only"] == true => Answer::ReadOnly,
         (_, 200) => Answer::Yes,
         (_, 400) if reply["error"].as_str()?.contains("is read-only") => Answer::ReadOnly,
-        (Operation::Write(_), 400) if reply["error"].as_str()?.contains("the type of `id`") => {
-            Answer::Disallowed
-        }
+        (Operation::Read(query), 400) if query.needs_an_upsert() => Answer::Disallowed,
         (Operation::Copy(..), 400) => Answer::Occupied,
         (_, 404) => Answer::Absent,
         _ => return None,

@@ -56,8 +56,8 @@ fn a_bad_first_write_is_refused() {
         404 | not found | {"create_namespace": false, "upsert_rows": [{"id": 1}]}
         400 | type of `id` | {"create_namespace": true}
         400 | needs `distance_metric` | {"upsert_rows": [{"id": 1, "vector": [1]}]}
-        400 | needs `distance_metric` | {"create_namespace": true, "schema": {"id": "uint", "v": {"type": "[1]f32", "ann": true}}}
-        400 | needs `distance_metric` | {"schema": {"id": "uuid", "vector": {"type": "[2]f32", "ann": true}}}
+        400 | needs `distance_metric` | {"schema": {"v": {"type": "[1]f32", "ann": true}}, "upsert_rows": [{"id": 1, "v": [1]}]}
+        400 | needs `distance_metric` | {"schema": {"v": {"type": "[1]f32", "ann": true, "nullable": true}}, "upsert_rows": [{"id": 1}]}
         400 | must have the vector | {"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1}, {"id": 2, "vector": [1]}]}
         400 | id type is uint | {"upsert_rows": [{"id": 1}, {"id": "a"}]}
         400 | id type is uuid | {"schema": {"id": "uuid"}, "upsert_rows": [{"id": "a"}]}

@@ -99,6 +99,8 @@ pub struct Contents {
     pub options: Options,
     /// Whether it refuses every other change.
     pub is_read_only: bool,
+    /// Whether a schema created it, and no upsert has followed. It then has only `text` and `stamp`.
+    pub is_unsettled: bool,
 }
 
 /// A namespace; `None` while it does not exist.
@@ -201,7 +203,7 @@ pub enum Answer {
     Groups(Vec<[u64; 3]>),
     /// A count.
     Count(u64),
-    /// The schema does not allow the query, or is not enough to create the namespace.
+    /// The schema does not allow the query.
     Disallowed,
 }
 
@@ -231,11 +233,12 @@ impl Operation {
             {
                 Answer::ReadOnly
             }
-            (Self::Write(batch), None) if batch.upserts.is_empty() => match batch.options {
-                // Its schema would be lost, and does not declare the id.
-                Some(_) => Answer::Disallowed,
-                None => Answer::Affected(Default::default()),
-            },
+            (Self::Write(batch), None) if batch.upserts.is_empty() => {
+                let created =
+                    |options| Contents { options, is_unsettled: true, ..Contents::default() };
+                *state = batch.options.map(created).map(Arc::new);
+                Answer::Affected(Default::default())
+            }
             (Self::Write(batch), _) => batch.apply(Arc::make_mut(state.get_or_insert_default())),
             (Self::Copy(..), Some(contents)) if !contents.rows.is_empty() => Answer::Occupied,
             (Self::Copy(_, contents), _) => {
@@ -252,6 +255,11 @@ impl Operation {
                 Answer::Yes
             }
             (Self::Exists | Self::Listed, _) => Answer::Yes,
+            (Self::Read(query), Some(contents))
+                if contents.is_unsettled && query.needs_an_upsert() =>
+            {
+                Answer::Disallowed
+            }
             (Self::Read(query), Some(contents)) => query.answer(contents),
         }
     }
@@ -278,9 +286,10 @@ impl Operation {
 }
 
 impl Batch {
-    fn apply(&self, Contents { rows, options, .. }: &mut Contents) -> Answer {
+    fn apply(&self, Contents { rows, options, is_unsettled, .. }: &mut Contents) -> Answer {
         let Self { stamp, score, shape, .. } = *self;
         *options = self.options.unwrap_or(*options);
+        *is_unsettled &= self.upserts.is_empty();
         let [mut upserted, mut patched, mut deleted] = <[BTreeSet<u64>; 3]>::default();
         let doomed =
             rows.extract_if(.., |&id, row| match (&self.delete_containing, options.text_search) {
@@ -323,6 +332,17 @@ impl Batch {
 }
 
 impl Query {
+    /// Whether it names `score`, `mark` or `second`, which enter the schema with the first upsert.
+    pub(crate) fn needs_an_upsert(&self) -> bool {
+        match self {
+            Self::Nearest { space, below, .. } => *space == Space::Second || below.is_some(),
+            Self::Keywords { below, .. } => below.is_some(),
+            Self::Count(_)
+            | Self::Shaped(Shaped::Glob(_) | Shaped::Sorted { .. } | Shaped::Groups) => true,
+            _ => false,
+        }
+    }
+
     fn answer(&self, contents: &Contents) -> Answer {
         let Contents { rows, options, .. } = contents;
         let matching = |below| {
