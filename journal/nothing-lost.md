@@ -11,10 +11,15 @@ so no test or list of bugs did. The rule is now: do what was meant where that is
 |---|---|
 | Always refuse | A full schema is a plain request to create the namespace |
 | Always create, with a `uint` id and no vector | Both are fixed for good. The rows that follow would be refused until the namespace was deleted |
-| Leave the id and the vectors open until the first row | Every stored schema and index assumes them. It is a change of format for what one more line in the request settles |
-| **Create if the id is declared, and a vector too if a metric is given; else refuse** | Chosen |
+| Create if the id is declared, and a vector too if a metric is given; else refuse | Built first (`be8b199a`). It refuses the commonest set-up call, and a delete from a client that sends its schema with every write. It still applies until `format-5` is on |
+| **Leave the id, the vectors and their metric unsettled until the first upsert** | Chosen |
 
-A client that sends its schema with every write, deletes included, now gets a 400 or an empty namespace where it got nothing. We cannot tell it from one that sends the schema only once.
+I first rejected the last, since every index assumes the id's type and the vectors. But no index needs them while nothing is stored, so one rule makes the stand-ins safe: until the first upsert,
+a write's patches and deletes are checked and then dropped. That holds for a declared id too, or a segment of tombstones would lack the vector that comes later.
+A missing namespace is now bound as a blank unsettled one, so a first write and a first upsert take the same code.
+
+One assumption did break. A search took every chunk of the tail to have each vector that is not nullable, and numbered its results so. The empty chunk of the schema's own entry would have shifted
+every result to the chunk before. A search now skips the empty chunks at the start of the tail.
 
 ## An empty array before any other
 

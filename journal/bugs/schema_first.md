@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `test_a_schema_that_comes_before_any_row_holds_or_is_refused` in `tests/clients/conformance/test_nothing_lost.py`
+- **Test:** `test_a_schema_that_comes_before_any_row_holds` in `tests/clients/conformance/test_nothing_lost.py`
 
 ## How it showed
 
@@ -14,4 +14,4 @@ Only upserts and `create_namespace` created a namespace. The reference said so.
 
 ## Fix
 
-A write that declares anything creates the namespace too. It is refused if it leaves open the type of the id, or gives a metric and no vector, since no later write can settle those. See [the options](../nothing-lost.md).
+A write that declares anything creates the namespace too. The type of the id, the vectors and their metric can be added until the first upsert, which settles them. See [the options](../nothing-lost.md).

@@ -38,6 +38,6 @@ pub use reply::{
     render_write,
 };
 pub use reply_size::is_brief_reply;
-pub use schema::summarise as summarise_schema;
+pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
 pub use status::{retry_after, status};
 pub use write::{Write, check_deletion, parse_schema_update, parse_write};

@@ -133,6 +133,9 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     if !recall.is_empty() {
         reply["recall"] = describe_recall(recall);
     }
+    if schema.unsettled {
+        reply["awaits_first_upsert"] = true.into();
+    }
     if properties.read_only {
         reply["read_only"] = true.into();
     }

@@ -1,13 +1,16 @@
 //! The `schema` of a write, and a schema as replies show it.
 
 use freshet_model::request::limits::{MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES, MAX_VECTORS};
-use freshet_model::request::{Declaration, DeclaredType, excerpt, unsupported};
+use freshet_model::request::{Declaration, DeclaredType, VECTOR, excerpt, unsupported};
 use freshet_model::{Error, Metric, RecallTarget, Schema, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use crate::json::{Members, Object, as_text, is_object, parse_part};
+
+/// The type shown for an id or a vector that the first upsert will decide. Declaring it says nothing.
+pub const UNKNOWN_TYPE: &str = "unknown";
 
 /// Room for the id and the vectors too.
 pub type SchemaBody<'a> = Members<&'a RawValue, { MAX_ATTRIBUTES + MAX_VECTORS + 1 }>;
@@ -82,8 +85,9 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         }
         return Ok(Declaration { name, drop, ..Declaration::default() });
     }
-    let declared_type =
-        entry.type_name.map(|text| DeclaredType::parse(&name, &text)).transpose()?;
+    let type_name =
+        entry.type_name.filter(|text| text != UNKNOWN_TYPE || !["id", VECTOR].contains(&&*name));
+    let declared_type = type_name.map(|text| DeclaredType::parse(&name, &text)).transpose()?;
     let (ann, metric, recall_target) = match entry.ann {
         Some(raw) if is_object(raw) => {
             let ann: Ann = parse_part(&field, raw)?;
@@ -151,7 +155,8 @@ fn full_text_setting(field: &str, raw: &RawValue) -> Result<Option<String>, Erro
 pub fn describe(schema: &Schema) -> Map<String, Value> {
     let entry = |type_name: String, filterable: Option<bool>, setting: Option<Value>| json!({"type": type_name, "filterable": filterable, "full_text_search": setting});
     let mut entries = Map::new();
-    entries.insert("id".into(), entry(schema.id.to_string(), None, None));
+    let id_type = if schema.untyped_id { UNKNOWN_TYPE } else { schema.id.name() };
+    entries.insert("id".into(), entry(id_type.into(), None, None));
     for vector in &schema.vectors {
         let mut described = entry(DeclaredType::from(vector).to_string(), None, None);
         described["ann"] = match vector.recall_target {
@@ -183,8 +188,13 @@ pub fn summarise(schema: &Schema) -> Map<String, Value> {
     for entry in entries.values_mut().filter_map(Value::as_object_mut) {
         entry.retain(|_, value| !value.is_null());
     }
+    let Some(metric) = schema.metric() else { return entries };
+    let ann = || json!({"distance_metric": metric.name()});
+    if schema.vectors.is_empty() {
+        entries.insert(VECTOR.into(), json!({"type": UNKNOWN_TYPE, "ann": ann()}));
+    }
     for vector in &schema.vectors {
-        let mut ann = json!({"distance_metric": vector.metric.name()});
+        let mut ann = ann();
         if let Some(target) = vector.recall_target {
             ann["recall_target"] = target.share().into();
         }

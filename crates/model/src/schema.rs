@@ -2,7 +2,8 @@
 //! once it is dropped. An array gets the type of its elements with the first of them.
 //!
 //! So a segment or log entry that was written under an older schema reads the same under every later
-//! one, and changing the schema rewrites nothing.
+//! one, and changing the schema rewrites nothing. The id and the vectors can change only while the schema
+//! is [unsettled](Schema::unsettled), when nothing is stored under it.
 
 use std::fmt;
 
@@ -257,7 +258,7 @@ impl VectorAttribute {
 pub struct Schema {
     /// `Uint`, `String` or `Uuid`.
     pub id: ScalarType,
-    /// Indexed by [`VectorId`]. They all have one metric. After the first write, only nullable ones are added.
+    /// Indexed by [`VectorId`]. They all have one metric. After the first upsert, only nullable ones are added.
     #[serde(deserialize_with = "lossless")]
     pub vectors: Vec<VectorAttribute>,
     /// Indexed by [`AttributeId`].
@@ -266,6 +267,15 @@ pub struct Schema {
     /// The number of shards that the first write asked for. It is only echoed: nothing depends on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards: Option<u16>,
+    /// Set until the first upsert. No row or delete has been stored, so any vector can still be added.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsettled: bool,
+    /// Set while it is unsettled and the id has not been declared. `id` is then only a stand-in.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub untyped_id: bool,
+    /// While it is unsettled, the metric that a write has given. Until one has, its vectors have a stand-in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given_metric: Option<Metric>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -274,7 +284,21 @@ pub struct Schema {
 impl Schema {
     /// A schema that no newer version has added to.
     pub fn new(id: ScalarType, vectors: Vec<VectorAttribute>, attributes: Vec<Attribute>) -> Self {
-        Self { id, vectors, attributes, shards: None, unknown: Unknown::NONE }
+        Self {
+            id,
+            vectors,
+            attributes,
+            shards: None,
+            unsettled: false,
+            untyped_id: false,
+            given_metric: None,
+            unknown: Unknown::NONE,
+        }
+    }
+
+    /// How distance is measured, if that has been decided.
+    pub fn metric(&self) -> Option<Metric> {
+        if self.unsettled { self.given_metric } else { self.vectors.first().map(|it| it.metric) }
     }
 
     /// The attribute of that name, other than the id and the vectors.
@@ -317,9 +341,9 @@ impl Schema {
         self.attributes.get(usize::from(id.0)).is_some_and(|attribute| attribute.dropped)
     }
 
-    /// Whether `field` has had [only empty arrays](Attribute::untyped).
+    /// Whether `field` is an [untyped id](Self::untyped_id), or has had [only empty arrays](Attribute::untyped).
     pub fn is_untyped(&self, field: Field) -> bool {
-        field.attribute().is_some_and(|id| self.attributes[usize::from(id.0)].untyped)
+        field.attribute().map_or(self.untyped_id, |id| self.attributes[usize::from(id.0)].untyped)
     }
 
     /// The vector attribute with that id.

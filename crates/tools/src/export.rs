@@ -88,6 +88,9 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
     let mut query = json!({"rank_by": ["id", "asc"], "include_attributes": true});
     let (mut page_rows, mut rereads, mut schemas) = (FIRST_PAGE_ROWS, 0, Schemas::default());
     schemas.update(&first["schema"], output)?;
+    if first["awaits_first_upsert"] == true {
+        return Ok(0);
+    }
     loop {
         // A reply packs a vector's own element type, but an import reads base64 as `f32`. So narrower
         // vectors are asked for as numbers, and packed here.

@@ -142,6 +142,7 @@ fn metadata() -> Value {
         ("index", index, "Queries see every write either way."),
         ("recall", map(recall), "For each vector attribute, if there are any."),
         ("pinning", pinning, "Only if it is pinned."),
+        ("awaits_first_upsert", boolean(), "Only if it is true: any vector can then still be added."),
         ("read_only", boolean(), "Only if it is true."),
         ("branching", branching, "Only if it was made as a branch."),
         ("sharding", named("Sharding"), "Only if that was asked for."),

@@ -67,7 +67,7 @@ fn type_name() -> Value {
     with(
         string(),
         "pattern",
-        format!(r"^((\[\])?({scalars})|\[\]unknown|\[[1-9][0-9]*\](f16|f32|i8))$"),
+        format!(r"^((\[\])?({scalars}|unknown)|\[[1-9][0-9]*\](f16|f32|i8))$"),
     )
 }
 

@@ -33,10 +33,9 @@ impl ComputeRequest {
             }
             Self::Score(score) => score.bind(binder).map(Computation::Score),
             Self::Distance(name, vector) => {
-                let Some((attribute, declared)) = binder.schema.vector_named(name) else {
+                let Some(attribute) = binder.schema.vector_for(name, vector)? else {
                     refuse!("`VectorDist` needs a vector, but `{}` is not one", excerpt(name));
                 };
-                declared.check(vector)?;
                 Ok(Computation::Distance(attribute, vector.clone()))
             }
             Self::Highlight(name, options, rank_by) => {

@@ -114,6 +114,12 @@ impl<'a> Comparison<'a> {
         if !self.is_untyped {
             return self.with_literal_as(literal, declared.element);
         }
+        if self.field == Field::Id {
+            // There is no row yet, and the first may have an id of either kind.
+            let as_string = |_| self.with_literal_as(literal, ScalarType::String);
+            self.with_literal_as(literal, ScalarType::Uint).or_else(as_string)?;
+            return Ok(Filter::Or(Vec::new()));
+        }
         // An operand of any type will do, since every row has null or an empty array. Only the verdicts
         // on those are kept, so that no index is ever asked for a value of another type than its own.
         let filter =

@@ -16,6 +16,7 @@ mod query;
 mod row_text;
 mod schema_change;
 mod score;
+mod settling;
 mod table;
 mod text;
 mod vector;

@@ -74,7 +74,7 @@ impl PatternRequest {
     /// The field and whether it has a column, or else why it does not take this kind of pattern.
     fn check_field(&self, binder: &Binder, name: &str) -> Result<(Field, bool), &'static str> {
         let (field, field_type) = find_field(binder.schema, name)?;
-        if field_type.element != ScalarType::String {
+        if field_type.element != ScalarType::String && !binder.schema.is_untyped(field) {
             return Err("type mismatch, a pattern applies only to strings");
         }
         let attribute = binder.schema.attribute(name).map(|(_, attribute)| attribute);

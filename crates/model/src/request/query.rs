@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     Cursor, Error, Field, Id, Metric, Output, Projection, Query, Ranking, RecallQuery,
-    RecallTarget, Schema, ValueType, Vector, refuse,
+    RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -161,11 +161,10 @@ impl Subquery {
 
     fn bind_with(&self, binder: &Binder) -> Result<Query, Error> {
         let schema = binder.schema;
-        match (schema.vectors.first(), self.metric) {
-            (Some(vector), metric) => vector.check_metric(metric)?,
-            (None, Some(_)) => refuse!("`distance_metric`: the namespace has no vectors"),
-            (None, None) => {}
+        if self.metric.is_some() && schema.vectors.is_empty() && !schema.unsettled {
+            refuse!("`distance_metric`: the namespace has no vectors");
         }
+        schema.check_metric(self.metric)?;
         let output = match &self.output {
             OutputRequest::Rows { rank_by, offset, limit, attributes, per, after, computed } => {
                 let mut ranking = rank_by.bind(binder)?;
@@ -198,11 +197,10 @@ impl RankBy {
         let schema = binder.schema;
         match self {
             Self::Nearest { name, vector, exact } => {
-                let Some((attribute, declared)) = schema.vector_named(name) else {
+                let Some(attribute) = schema.vector_for(name, vector)? else {
                     let problem = find_field(schema, name).err().unwrap_or("not a vector");
                     refuse!("cannot rank by distance on `{}`: {problem}", excerpt(name));
                 };
-                declared.check(vector)?;
                 Ok(Ranking::Nearest {
                     attribute,
                     vector: vector.clone(),
@@ -241,7 +239,8 @@ impl CursorRequest {
                 "`after` is only for a `rank_by` with `ANN` or `kNN`: use `offset`, or a filter"
             );
         };
-        let Some(id) = self.id.to_scalar(schema.id).map(Id) else {
+        let as_string = || self.id.to_scalar(ScalarType::String).filter(|_| schema.untyped_id);
+        let Some(id) = self.id.to_scalar(schema.id).or_else(as_string).map(Id) else {
             refuse!("`after.id`: the namespace's id type is {}, but got {}", schema.id, self.id);
         };
         *after = Some(Box::new(Cursor { distance: self.distance, id }));
@@ -288,7 +287,7 @@ impl Attributes {
             match (schema.attribute(name), schema.vector_named(name)) {
                 (Some((id, _)), _) => named.attributes.push(id),
                 (_, Some((id, _))) => named.vectors.push(id),
-                _ if matches!(self, Self::Except(_)) => {}
+                _ if matches!(self, Self::Except(_)) || schema.awaits_vector(name) => {}
                 _ => refuse!(
                     "cannot include `{}` in `include_attributes`: attribute not found in schema",
                     excerpt(name)

@@ -5,76 +5,17 @@
 use std::sync::Arc;
 
 use super::limits::{MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS};
+use super::settling::STAND_IN_METRIC;
 use super::table::Column;
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR};
 use crate::text::TextOptions;
-use crate::{
-    Attribute, Error, Id, Metric, Precision, Scalar, ScalarType, Schema, ValueType,
-    VectorAttribute, refuse,
-};
+use crate::{Attribute, Error, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse};
 
 const STRINGS: ValueType = ValueType { element: ScalarType::String, array: true };
 
 impl Operations {
-    /// The id and the vectors, which a namespace's first write fixes. If the write does not
-    /// `create` the namespace, what it leaves unsaid does not matter.
-    pub(super) fn first_schema(&self, create: bool) -> Result<Schema, Error> {
-        let declared = self.declaration("id").and_then(|declaration| declaration.declared_type);
-        let id = match (declared, self.tables().flat_map(|table| &table.ids).next()) {
-            (Some(DeclaredType::Value(value_type)), _) => value_type.element,
-            (_, Some(Id(Scalar::String(_)))) => ScalarType::String,
-            (_, None) if create => return Err(untyped_id()),
-            _ => ScalarType::Uint,
-        };
-        Ok(Schema {
-            shards: self.shards,
-            ..Schema::new(id, self.first_vectors(create)?, Vec::new())
-        })
-    }
-
-    /// Refuses to create a namespace by its `schema` alone, if that leaves open what only a first write
-    /// can settle. Such a client expects its first rows to do that.
-    pub(super) fn check_schema_suffices(&self, schema: &Schema) -> Result<(), Error> {
-        if self.declaration("id").is_none_or(|it| it.declared_type.is_none()) {
-            return Err(untyped_id());
-        }
-        if self.metric.is_some() && schema.vectors.is_empty() {
-            refuse!(
-                "creating a namespace with no rows and a `distance_metric` needs its vector in \
-                 `schema`: declare it, or send the schema with the first rows"
-            );
-        }
-        Ok(())
-    }
-
-    /// The vectors that are declared, and the attribute `vector` if rows have it. That one comes
-    /// first and the others follow by name, since the order of a JSON object's keys means nothing.
-    fn first_vectors(&self, create: bool) -> Result<Vec<VectorAttribute>, Error> {
-        let declared = || self.declarations().filter(|declaration| declaration.is_vector());
-        let mut names: Vec<&str> = declared().map(|it| it.name.as_str()).chain([VECTOR]).collect();
-        names.sort_unstable_by_key(|name| (*name != VECTOR, *name));
-        names.dedup();
-        // These are added along with the other declarations, as they would be in any later write.
-        names.retain(|name| self.declaration(name).is_none_or(|it| it.nullable != Some(true)));
-        let metric = self.metric.or_else(|| declared().find_map(|declaration| declaration.metric));
-        let mut vectors = Vec::new();
-        for name in names {
-            let Some((dimensions, precision)) = self.vector_type(name)? else { continue };
-            if vectors.len() == MAX_VECTORS {
-                refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
-            }
-            let metric = match metric {
-                Some(metric) => metric,
-                None if create => refuse!("the first write with vectors needs `distance_metric`"),
-                None => Metric::Cosine,
-            };
-            vectors.push(VectorAttribute::new(name, dimensions, precision, metric));
-        }
-        Ok(vectors)
-    }
-
     /// The type that the vector `name` is declared with, or else that of its first value.
-    fn vector_type(&self, name: &str) -> Result<Option<(u32, Precision)>, Error> {
+    pub(super) fn vector_type(&self, name: &str) -> Result<Option<(u32, Precision)>, Error> {
         let column = self.upserts.as_ref().and_then(|upserts| upserts.find(name));
         let first = column.map(Column::vectors).transpose()?.and_then(<[_]>::first);
         Ok(match self.declaration(name).and_then(|declaration| declaration.declared_type) {
@@ -83,17 +24,26 @@ impl Operations {
         })
     }
 
-    /// `schema` with this write's declarations and inferences.
-    pub(super) fn extend_schema(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
-        if let Some(vector) = schema.vectors.first() {
-            vector.check_metric(self.metric)?;
+    /// `schema` with this write's declarations. If the write has upserts, the result is settled.
+    pub(super) fn declare_all(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
+        if schema.unsettled {
+            self.fill_in(&mut schema)?;
         }
+        schema.check_metric(self.metric)?;
         if self.shards.is_some() && self.shards != schema.shards {
             refuse!("`sharding` is fixed by a namespace's first write, and cannot be changed");
         }
         for declaration in self.declarations() {
             self.declare(&mut schema, declaration)?;
         }
+        if schema.unsettled && self.has_upserts() {
+            Arc::make_mut(&mut schema).settle()?;
+        }
+        Ok(schema)
+    }
+
+    /// `schema` with what this write's values imply.
+    pub(super) fn infer_all(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
         for column in self.tables().flat_map(|table| &table.columns) {
             let name = &*column.name;
             if schema.vector_named(name).is_some() || schema.attribute(name).is_some() {
@@ -124,7 +74,7 @@ impl Operations {
             return check_same_type(declaration, DeclaredType::Value(id_type));
         }
         if let Some((id, vector)) = schema.vector_named(name) {
-            vector.check_metric(declaration.metric)?;
+            schema.check_metric(declaration.metric)?;
             check_same_type(declaration, vector.into())?;
             if !declaration.is_vector() {
                 refuse!("vector attribute `{name}` must be declared with `\"ann\": true`");
@@ -170,8 +120,15 @@ impl Operations {
     /// Adds a vector to a schema whose documents, if it has any, lack it.
     fn add_vector(&self, schema: &mut Arc<Schema>, declaration: &Declaration) -> Result<(), Error> {
         let name = declaration.name.as_str();
-        if declaration.nullable != Some(true) {
+        let is_nullable = declaration.nullable == Some(true);
+        if !is_nullable && !schema.unsettled {
             return Err(late_vector(name));
+        }
+        // `fill_in` has added each required vector that it could. This one says only what the first
+        // upsert will imply.
+        let has_options = is_nullable || declaration.recall_target.is_some();
+        if schema.awaits_vector(name) && !has_options && !self.has_upserts() {
+            return Ok(());
         }
         if let Some((_, attribute)) = schema.attribute(name) {
             refuse!(
@@ -185,15 +142,14 @@ impl Operations {
         let Some((dimensions, precision)) = self.vector_type(name)? else {
             refuse!("new attribute `{name}` needs a `type` in `schema`");
         };
-        let existing = schema.vectors.first().map(|vector| vector.metric);
-        let Some(metric) = existing.or(self.metric).or(declaration.metric) else {
+        let given = schema.metric().or(self.metric).or(declaration.metric);
+        let Some(metric) = given.or(schema.unsettled.then_some(STAND_IN_METRIC)) else {
             refuse!("the first write with vectors needs `distance_metric`");
         };
         let vector = VectorAttribute::new(name, dimensions, precision, metric);
-        vector.check_metric(declaration.metric)?;
         let vector = VectorAttribute { recall_target: declaration.recall_target, ..vector };
         Arc::make_mut(schema).add_nullable_vector(vector);
-        Ok(())
+        schema.check_metric(declaration.metric)
     }
 
     /// The type of the first value that suggests one, widened if a fraction follows integers.
@@ -206,21 +162,12 @@ impl Operations {
         Some(if widen { ValueType { element: ScalarType::Float, ..first } } else { first })
     }
 
-    fn declarations(&self) -> impl Iterator<Item = &Declaration> {
+    pub(super) fn declarations(&self) -> impl Iterator<Item = &Declaration> {
         self.schema.iter().flatten()
     }
 
-    fn declaration(&self, name: &str) -> Option<&Declaration> {
+    pub(super) fn declaration(&self, name: &str) -> Option<&Declaration> {
         self.declarations().find(|declaration| declaration.name == name)
-    }
-}
-
-impl VectorAttribute {
-    pub(super) fn check_metric(&self, metric: Option<Metric>) -> Result<(), Error> {
-        if metric.is_some_and(|metric| metric != self.metric) {
-            refuse!("`distance_metric` must be the namespace's, which is {}", self.metric.name());
-        }
-        Ok(())
     }
 }
 
@@ -330,12 +277,4 @@ fn late_vector(name: &str) -> Error {
         "cannot add the vector `{name}`: after a namespace's first write, it must be declared \
          with `\"nullable\": true`"
     ))
-}
-
-fn untyped_id() -> Error {
-    Error::Invalid(
-        "creating a namespace with no rows needs the type of `id` in `schema`: declare it, or send \
-         the schema with the first rows"
-            .into(),
-    )
 }

@@ -8,7 +8,7 @@ use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
 use crate::{
-    Affected, AttributeId, Batch, Document, Error, Metric, Name, Patch, ScalarType, Schema,
+    Affected, AttributeId, Batch, Document, Error, Id, Metric, Name, Patch, ScalarType, Schema,
     Selection, Value, Vector, VectorAttribute, VectorId, Vectors, WriteOutcome, refuse,
 };
 
@@ -99,8 +99,7 @@ impl WriteRequest {
 
     /// Whether it would create a namespace that does not exist.
     pub fn creates(&self) -> bool {
-        let declares = || self.0.schema.iter().flatten().any(|declaration| !declaration.drop);
-        self.0.create_namespace.unwrap_or_else(|| has_rows(&self.0.upserts) || declares())
+        self.0.create_namespace.unwrap_or_else(|| self.0.has_upserts() || self.0.declares())
     }
 
     /// Checks the write against `schema` (`None`: the namespace does not exist) and infers what it
@@ -108,25 +107,51 @@ impl WriteRequest {
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
     pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
         let operations = &self.0;
-        let is_first = schema.is_none();
-        let exists_after = !is_first || self.creates();
+        let exists_after = schema.is_some() || self.creates();
         let schema = match schema {
             Some(schema) => schema.clone(),
             None if operations.create_namespace == Some(false) => {
                 return Err(Error::NotFound(name.to_string()));
             }
-            None => Arc::new(operations.first_schema(exists_after)?),
+            None if exists_after && !operations.has_upserts() && !operations.declares() => {
+                refuse!(
+                    "creating a namespace with no rows needs a `schema`, such as the type of `id`"
+                );
+            }
+            None => Arc::new(operations.blank_schema()),
         };
-        let mut batch = operations.bind_rows(operations.extend_schema(schema)?)?;
-        if !exists_after {
-            // Its filters name attributes of a namespace that is not there, which is no error.
-            return Ok(None);
+        let schema = operations.declare_all(schema)?;
+        if schema.unsettled {
+            // There is no row to patch or delete, so those are only checked, and imply no type. Its
+            // filters may name attributes that the first rows will bring, which is no error.
+            operations.bind_rows(operations.infer_all(schema.clone())?)?;
+            return exists_after.then(|| Operations::default().bind_rows(schema)).transpose();
         }
-        if is_first && operations.create_namespace.is_none() && batch.upserts.is_empty() {
-            operations.check_schema_suffices(&batch.schema)?;
-        }
+        let mut batch = operations.bind_rows(operations.infer_all(schema)?)?;
         operations.bind_filters(&mut batch)?;
         Ok(Some(batch))
+    }
+
+    /// Settles the schema of a namespace's first `batch`, for a cluster that cannot yet store an unsettled
+    /// one. Refuses if the client plainly expects its first rows to say more.
+    pub fn settle_at_once(&self, batch: &mut Batch) -> Result<(), Error> {
+        if !batch.schema.unsettled {
+            return Ok(());
+        }
+        Arc::make_mut(&mut batch.schema).settle()?;
+        let Self(operations) = self;
+        let has_idle_metric = operations.metric.is_some() && batch.schema.vectors.is_empty();
+        let is_lost =
+            |it: &Declaration| it.is_vector() && batch.schema.vector_named(&it.name).is_none();
+        if has_idle_metric && operations.create_namespace.is_none()
+            || operations.declarations().any(is_lost)
+        {
+            refuse!(
+                "creating a namespace with no rows needs the type of its vector in `schema`: declare \
+                 it, or send the schema with the first rows"
+            );
+        }
+        Ok(())
     }
 
     /// Zero rows for each kind of operation that the request uses, and `None` for the others.
@@ -151,6 +176,14 @@ impl Operations {
     pub(super) fn tables(&self) -> impl Iterator<Item = &Table> {
         let by_filter = self.patch_by_filter.iter().map(|(_, patch)| patch);
         self.upserts.iter().chain(&self.patches).chain(by_filter).chain(&self.deletes)
+    }
+
+    pub(super) fn has_upserts(&self) -> bool {
+        has_rows(&self.upserts)
+    }
+
+    fn declares(&self) -> bool {
+        self.declarations().any(|declaration| !declaration.drop)
     }
 
     /// A condition governs only its own list of rows. Beside a by-filter operation of its kind, or with
@@ -184,11 +217,14 @@ impl Operations {
 
     fn bind_rows(&self, schema: Arc<Schema>) -> Result<Batch, Error> {
         let none = Table::default();
+        let first_id = self.tables().flat_map(|table| &table.ids).next();
+        let id_type =
+            first_id.filter(|_| schema.untyped_id).map_or(schema.id, |Id(id)| id.scalar_type());
         let patch_table = self.patches.as_ref().unwrap_or(&none);
-        let patch_ids = patch_table.typed_ids(schema.id)?;
+        let patch_ids = patch_table.typed_ids(id_type)?;
         let patches = bind_patches(patch_table, patch_ids.len(), &schema)?;
         let upserts = bind_upserts(self.upserts.as_ref().unwrap_or(&none), &schema)?;
-        let deletes = self.deletes.as_ref().unwrap_or(&none).typed_ids(schema.id)?;
+        let deletes = self.deletes.as_ref().unwrap_or(&none).typed_ids(id_type)?;
         if schema.id == ScalarType::Uuid {
             // Two different strings can be one uuid.
             let upsert_ids = upserts.iter().map(|document| &document.id);

@@ -202,7 +202,13 @@ fn with_indexes<'a>(
     Ok(indexed)
 }
 
-/// The chunks that have the vector.
+/// How many chunks come before the first that has a row. A search skips them, since those from before
+/// the namespace's first upsert may have been made for other vectors than it has now.
+fn leading_empty_chunks(snapshot: &Snapshot) -> usize {
+    snapshot.chunks().take_while(|chunk| chunk.documents().is_empty()).count()
+}
+
+/// The chunks that have the vector, after the leading empty ones.
 fn masks<'a>(
     matches: &'a TailMatches,
     attribute: VectorId,
@@ -210,7 +216,11 @@ fn masks<'a>(
 ) -> Vec<(&'a TailVectors, Mask<'a>)> {
     let mask =
         |(chunk, mask): (&'a Chunk, _)| Some((chunk.indexes().vectors.get(attribute)?, Mask(mask)));
-    matches.by_chunk(snapshot.tail()).filter_map(mask).collect()
+    matches
+        .by_chunk(snapshot.tail())
+        .skip(leading_empty_chunks(snapshot))
+        .filter_map(mask)
+        .collect()
 }
 
 /// The search numbers only the parts that have the vector. This gives a `part`'s number among all.
@@ -219,17 +229,19 @@ fn place_among_all(part: Part, attribute: VectorId, snapshot: &Snapshot) -> Part
         let mut places = have_it.zip(0..).filter_map(|(has_it, place)| has_it.then_some(place));
         places.nth(index as usize).expect("the search was given that part")
     }
-    let Some(presence) = snapshot.schema().vector(attribute).and_then(|it| it.presence) else {
-        return part;
-    };
-    match part {
-        Part::Segment(index) => {
+    let presence = snapshot.schema().vector(attribute).and_then(|it| it.presence);
+    match (part, presence) {
+        (Part::Segment(_), None) => part,
+        (Part::Segment(index), Some(presence)) => {
             Part::Segment(nth(snapshot.segments().map(|(it, _)| it.holds(presence)), index))
         }
-        Part::Chunk(index) => Part::Chunk(nth(
-            snapshot.chunks().map(|it| it.indexes().vectors.get(attribute).is_some()),
-            index,
-        )),
+        (Part::Chunk(index), _) => {
+            let skipped = leading_empty_chunks(snapshot);
+            let has_it = |chunk: &Chunk| chunk.indexes().vectors.get(attribute).is_some();
+            let among_rest =
+                presence.map_or(index, |_| nth(snapshot.chunks().skip(skipped).map(has_it), index));
+            Part::Chunk(skipped as u32 + among_rest)
+        }
     }
 }
 

@@ -17,6 +17,7 @@ use crate::source::Declarations;
 pub(super) async fn run(
     name: &Name,
     existing: Declarations,
+    is_settled: bool,
     mut preamble: Preamble,
     mut batches: mpsc::Receiver<Result<Batch>>,
 ) -> Result<()> {
@@ -24,6 +25,7 @@ pub(super) async fn run(
     if !existing.is_empty() {
         let present = Preamble { of_file: existing, given: Declarations::new(), metric: None };
         schema = bind(name, None, &present, &[])?;
+        schema.iter_mut().filter(|_| is_settled).try_for_each(|it| Arc::make_mut(it).settle())?;
     }
     while let Some(batch) = batches.recv().await {
         let batch = batch?;

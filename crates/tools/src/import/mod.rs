@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use freshet_api::UNKNOWN_TYPE;
 use freshet_model::Name;
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::Value;
@@ -70,9 +71,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let (started, bar) = (Instant::now(), progress::bar("importing"));
         let metadata = remote.metadata(&arguments.namespace).await?.unwrap_or_default();
         let existing = metadata["schema"].as_object().cloned().unwrap_or_default();
-        let (preamble, batches) = start_reading(&arguments, &existing, &bar)?;
+        let mut typed = existing.clone();
+        typed.retain(|_, declaration| declaration["type"] != UNKNOWN_TYPE);
+        let (preamble, batches) = start_reading(&arguments, &typed, &bar)?;
         if arguments.dry_run {
-            return dry_run::run(&arguments.namespace, existing, preamble, batches).await;
+            let is_settled = metadata["awaits_first_upsert"] != true;
+            return dry_run::run(&arguments.namespace, existing, is_settled, preamble, batches)
+                .await;
         }
         let (in_flight, window_bytes, done_rows, repeats) = Default::default();
         let mut sender = Sender {

@@ -40,12 +40,29 @@ pub(super) async fn bind(
     schema: &Option<Arc<Schema>>,
     held_bytes: u64,
 ) -> Outcome {
-    let bound = bind_within(&context.host, name, request, schema, reserve(context, held_bytes));
-    check_format(bound.await?, schema.as_deref(), has_format_5(context))
+    let (memory, has_format_5) = (reserve(context, held_bytes), has_format_5(context));
+    let bound = bind_within(&context.host, name, request, schema, memory).await?;
+    fit_format(bound, request, schema.as_deref(), has_format_5)
 }
 
 fn has_format_5(context: &Context) -> bool {
     context.cluster.view().roster.is_on(FORMAT_5)
+}
+
+/// Keeps every stand-in out of the schema while an older build could read it.
+fn fit_format(
+    mut bound: Option<Bound>,
+    request: &WriteRequest,
+    old: Option<&Schema>,
+    has_format_5: bool,
+) -> Outcome {
+    if !has_format_5
+        && old.is_none()
+        && let Some(bound) = &mut bound
+    {
+        request.settle_at_once(Arc::make_mut(&mut bound.batch))?;
+    }
+    check_format(bound, old, has_format_5)
 }
 
 /// Refuses to add an untyped array while an older build could take its stand-in type for the real one.
@@ -103,11 +120,8 @@ impl FirstBinding {
         let memory = reserve(context, call.held_bytes);
         let has_format_5 = has_format_5(context);
         let bound = async move {
-            check_format(
-                bind_within(&host, &name, &request, &None, memory).await?,
-                None,
-                has_format_5,
-            )
+            let bound = bind_within(&host, &name, &request, &None, memory).await?;
+            fit_format(bound, &request, None, has_format_5)
         };
         Self(bound.boxed().shared())
     }
@@ -124,9 +138,34 @@ impl FirstBinding {
 
 #[cfg(test)]
 mod tests {
-    use freshet_model::request::{Literal, Operations, Table};
+    use freshet_model::Metric;
+    use freshet_model::request::{Declaration, DeclaredType, Literal, Operations, Table};
 
     use super::*;
+
+    #[test]
+    fn a_schema_is_left_unsettled_only_once_no_older_build_can_read_it() {
+        let is_left_unsettled = |name: &str, metric, has_format_5| {
+            let declared_type = DeclaredType::parse(name, "uuid").ok();
+            let schema = Some(vec![Declaration {
+                name: name.into(),
+                declared_type,
+                ..Declaration::default()
+            }]);
+            let write =
+                WriteRequest::new(Operations { schema, metric, ..Operations::default() }).unwrap();
+            let batch = Arc::new(write.bind(&Name::new("a").unwrap(), None).unwrap().unwrap());
+            let bound =
+                fit_format(Some(Bound { batch, _memory: None }), &write, None, has_format_5);
+            bound.ok().map(|bound| bound.unwrap().batch.schema.unsettled)
+        };
+        let cases =
+            [("id", None, Some(false)), ("id", Some(Metric::Cosine), None), ("owner", None, None)];
+        for (name, metric, without_format_5) in cases {
+            assert_eq!(is_left_unsettled(name, metric, false), without_format_5);
+            assert_eq!(is_left_unsettled(name, metric, true), Some(true));
+        }
+    }
 
     #[test]
     fn an_untyped_array_is_added_only_once_no_older_build_can_read_it() {
