@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant` in `crates/freshet/tests/cluster/access.rs`
+- **Test:** `a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant` and `a_key_file_with_nested_prefixes_keeps_the_tenants_apart` in `crates/freshet/tests/cluster/access.rs`
 
 ## How it showed
 
@@ -16,9 +16,11 @@ A review made keys for `acme-` and `acme-labs-`. Both end with a separator, as t
 
 It locks and reads the file, and refuses a prefix within or around that of another name, unless `--allow-overlap` is given. Equal prefixes stay allowed, as for a reader beside a writer: nobody types one without meaning those namespaces.
 
-A node only warns of a file that was made in another way. To refuse its keys would lock tenants out at an upgrade, and a mark for overlaps that are meant would make older nodes refuse the entry.
-To let the longest prefix win would take a firm's own namespaces from it whenever one of its teams got a key.
+A node at first only warned of a file that was made in another way, which left the leak. To refuse such keys would lock tenants out at an upgrade. So the longest prefix now decides between tenants, unless either entry has `allow_overlap`.
+Either, because a firm must not lose its own namespaces when one of its teams gets a key. An older node refuses an entry with that line, so the upgrade step is to give the firm the longer prefix too, which both builds read.
+
+A spoiled entry still closes its prefixes, since a node remembers them until the file is sound. One that is deleted cannot: the file is the only record of who has which names.
 
 ## Attempts to break it
 
-An independent tester tried the shorter prefix second, an overlap in a key's second prefix, `t1` beside `t10`, and an empty prefix. Each was refused.
+An independent tester gave `freshet key` the shorter prefix second, an overlap in a key's second prefix, `t1` beside `t10`, and an empty prefix. Each was refused.

@@ -82,7 +82,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (false, false) => Scope::Prefixes(prefix),
         (false, true) => Scope::Unstated,
     };
-    let grant = Grant::new(&name, access, scope)?.limited_to(quotas);
+    let grant =
+        Grant::new(&name, access, scope)?.limited_to(quotas).allowing_overlap(allow_overlap);
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
     add_entry(&keys_file, &grant, &key, allow_overlap)
         .with_context(|| format!("cannot add the key to {}", keys_file.display()))?;

@@ -371,24 +371,24 @@ impl Namespaces {
         Box::pin(self.open(call).await?.for_request().recall(call, request)).await
     }
 
-    /// Up to `limit` names that start with one of the `prefixes` and come after `after`. Any node can list.
+    /// Up to `limit` of the `wanted` names that come after `after`. Any node can list.
     pub async fn list(
         &self,
-        prefixes: &[&str],
+        wanted: list::Wanted<'_>,
         after: Option<&str>,
         limit: usize,
     ) -> Result<NamePage, Error> {
         let context = &self.registry.context;
         context.cluster.check_no_outage()?;
-        let listing = list::list(&context.host, &context.bucket, prefixes, after, limit);
+        let listing = list::list(&context.host, &context.bucket, wanted, after, limit);
         context.cluster.unless_outage(Box::pin(listing)).await?
     }
 
-    /// How many names start with one of the `prefixes`, up to `limit`.
-    pub async fn count(&self, prefixes: &[&str], limit: usize) -> Result<usize, Error> {
+    /// How many `wanted` names there are, up to `limit`.
+    pub async fn count(&self, wanted: list::Wanted<'_>, limit: usize) -> Result<usize, Error> {
         let context = &self.registry.context;
         context.cluster.check_no_outage()?;
-        let counting = list::count(&context.host, &context.bucket, prefixes, limit);
+        let counting = list::count(&context.host, &context.bucket, wanted, limit);
         context.cluster.unless_outage(Box::pin(counting)).await?
     }
 

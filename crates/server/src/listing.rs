@@ -3,6 +3,7 @@
 use freshet_api::ListRequest;
 use freshet_model::{Error, Name, NamePage};
 use freshet_ownership::Namespaces;
+use freshet_storage::list::Wanted;
 
 use crate::keys::Grant;
 
@@ -15,7 +16,8 @@ pub(crate) async fn list(
     let is_passed =
         |prefix: &str| after.is_some_and(|after| after > prefix && !after.starts_with(prefix));
     let prefixes = Vec::from_iter(prefixes(grant, &request.prefix).filter(|it| !is_passed(it)));
-    namespaces.list(&prefixes, after, request.limit).await
+    let wanted = Wanted { prefixes: &prefixes, filter: &|name| grant.covers(name) };
+    namespaces.list(wanted, after, request.limit).await
 }
 
 /// How many namespaces the key may see, up to `limit`.
@@ -24,7 +26,10 @@ pub(crate) async fn count(
     grant: &Grant,
     limit: usize,
 ) -> Result<usize, Error> {
-    namespaces.count(&Vec::from_iter(prefixes(grant, "")), limit).await
+    let prefixes = Vec::from_iter(prefixes(grant, ""));
+    namespaces
+        .count(Wanted { prefixes: &prefixes, filter: &|name| grant.covers(name) }, limit)
+        .await
 }
 
 /// The prefixes of the names that the key may see and that start with `wanted`, in order.

@@ -37,26 +37,41 @@ const MAX_LISTING_TIME: Duration = Duration::from_secs(45);
 /// A namespace's log and segments are bounded far below this many keys, seals included.
 const MAX_PAGES: usize = 10_000;
 
-/// Up to `limit` names that start with one of the `prefixes` and come after `after`. The prefixes are in
-/// order, and none starts with another. A listing that is slow gives the names that it has found so far.
+/// The names that a listing is of.
+#[derive(Clone, Copy)]
+pub struct Wanted<'a> {
+    /// Each starts with one of these. They are in order, and none starts with another.
+    pub prefixes: &'a [&'a str],
+    /// And each passes this.
+    pub filter: &'a (dyn Fn(&Name) -> bool + Sync),
+}
+
+impl<'a, const N: usize> From<&'a [&'a str; N]> for Wanted<'a> {
+    fn from(prefixes: &'a [&'a str; N]) -> Self {
+        Self { prefixes, filter: &|_| true }
+    }
+}
+
+/// Up to `limit` of the `wanted` names that come after `after`. A listing that is slow gives the names
+/// that it has found so far.
 pub async fn list(
     host: &Host,
     bucket: &Bucket,
-    prefixes: &[&str],
+    wanted: impl Into<Wanted<'_>>,
     after: Option<&str>,
     limit: usize,
 ) -> Result<NamePage, Error> {
-    find_names(host, bucket, prefixes, after, limit, SHORT_PAGE_TIME).await
+    find_names(host, bucket, wanted.into(), after, limit, SHORT_PAGE_TIME).await
 }
 
-/// How many names start with one of the `prefixes`, up to `limit`. It never gives too few.
+/// How many `wanted` names there are, up to `limit`. It never gives too few.
 pub async fn count(
     host: &Host,
     bucket: &Bucket,
-    prefixes: &[&str],
+    wanted: impl Into<Wanted<'_>>,
     limit: usize,
 ) -> Result<usize, Error> {
-    match find_names(host, bucket, prefixes, None, limit, MAX_LISTING_TIME).await? {
+    match find_names(host, bucket, wanted.into(), None, limit, MAX_LISTING_TIME).await? {
         NamePage { names, more: true } if names.len() < limit => Err(too_slow()),
         NamePage { names, .. } => Ok(names.len()),
     }
@@ -66,7 +81,7 @@ pub async fn count(
 async fn find_names(
     host: &Host,
     bucket: &Bucket,
-    prefixes: &[&str],
+    Wanted { prefixes, filter }: Wanted<'_>,
     after: Option<&str>,
     limit: usize,
     patience: Duration,
@@ -77,7 +92,8 @@ async fn find_names(
         // Deleted namespaces keep their heads, so a page of keys may hold few names.
         loop {
             let deadline = began + if names.is_empty() { MAX_LISTING_TIME } else { patience };
-            let page = read_page(host, bucket, prefix, after.as_deref(), limit + 1 - names.len());
+            let page =
+                read_page(host, bucket, prefix, filter, after.as_deref(), limit + 1 - names.len());
             let (existing, last) = match host.until(deadline, page).await {
                 Ok(page) => page?,
                 Err(_) if names.is_empty() => return Err(too_slow()),
@@ -106,6 +122,7 @@ async fn read_page(
     host: &Host,
     bucket: &Bucket,
     prefix: &str,
+    filter: &(dyn Fn(&Name) -> bool + Sync),
     after: Option<&str>,
     limit: usize,
 ) -> Result<(Vec<Name>, Option<String>), Error> {
@@ -120,7 +137,7 @@ async fn read_page(
     let says =
         |sizes: &Sizes, name: &Name| sizes.get(name.as_str()).map(|it| Head::exists_by_size(*it));
     let mut candidates = Vec::new();
-    for name in listed.filter_map(|name| Name::new(name).ok()) {
+    for name in listed.filter_map(|name| Name::new(name).ok()).filter(filter) {
         let said = (says(&heads, &name), says(&floors, &name));
         if said.0 != Some(false) || floors.get(name.as_str()) != Some(&DELETED_FLOOR_BYTES) {
             candidates.push((name, said));

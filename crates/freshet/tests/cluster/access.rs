@@ -476,6 +476,43 @@ async fn the_resend_of_a_write_that_reached_a_limit_is_not_refused() {
     assert_eq!(settled(async || client.write("acme-1", &row).await).await.status, 403);
 }
 
+#[tokio::test]
+async fn a_key_file_with_nested_prefixes_keeps_the_tenants_apart() {
+    let tenants = Tenants::start().await;
+    let labs = tenants.mint("labs --access write --prefix acme-labs-").await;
+    let first_file = std::fs::read_to_string(tenants.file()).unwrap();
+    std::fs::write(tenants.file(), "").unwrap();
+    let acme = tenants.mint("acme --access write --prefix acme- --max-namespaces 3").await;
+    let joined = std::fs::read_to_string(tenants.file()).unwrap() + &first_file;
+    std::fs::write(tenants.file(), joined).unwrap();
+    let auditor = tenants.mint("auditor --access read --prefix acme- --allow-overlap").await;
+    tenants.create(&["acme-a", "acme-labs-1", "acme-labs-2", "acme-z"]).await;
+    for node in 0..2 {
+        let client = tenants.client(node, &acme);
+        for (method, path, body, _) in ENDPOINTS {
+            let reply = send(&client, method, &path.replace("{}", "acme-labs-1"), body).await;
+            assert_eq!(reply.status, 403, "{method} {path}");
+        }
+        for field in ["copy_from_namespace", "branch_from_namespace"] {
+            let copy = json!({field: "acme-labs-1"}).to_string();
+            assert_eq!(send(&client, "POST", "/v2/namespaces/acme-b", &copy).await.status, 403);
+        }
+        for (cursor, name, next) in [("", "acme-a", Some("acme-a")), ("acme-a", "acme-z", None)] {
+            let path = format!("/v1/namespaces?page_size=1&cursor={cursor}");
+            let page = send(&client, "GET", &path, "").await.ok().unwrap();
+            assert_eq!(
+                (&page["namespaces"], page["next_cursor"].as_str()),
+                (&json!([{"id": name}]), next)
+            );
+        }
+        for key in [&labs, &auditor] {
+            let path = "/v2/namespaces/acme-labs-1/query";
+            send(&tenants.client(node, key), "POST", path, QUERY).await.ok().unwrap();
+        }
+    }
+    send(&tenants.client(0, &acme), "POST", "/v2/namespaces/acme-b", ROWS).await.ok().unwrap();
+}
+
 #[test]
 fn a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant() {
     let folder = Folder::new();

@@ -1,6 +1,6 @@
 //! The key file: a TOML table for each key.
 //!
-//! Damage to the file may cost a key its rights, but never gives it more. Two rules see to that.
+//! Damage to the file may cost a key its rights, but never gives it more than its entry did. Two rules see to that.
 //! Every right is stated, so a missing line grants nothing. And `freshet key` starts each entry
 //! with a checksum of the rest, which notices a prefix that lost a letter, or one key's hash that
 //! ended up with its neighbour's rights. The checksum may be left out, to edit an entry by hand.
@@ -41,6 +41,8 @@ struct Entry {
     prefixes: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     all_namespaces: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    allow_overlap: bool,
     max_connections: Option<NonZeroU32>,
     max_requests_per_second: Option<NonZeroU32>,
     max_namespaces: Option<NonZeroU32>,
@@ -52,8 +54,9 @@ impl Entry {
     fn expected_checksum(&self) -> String {
         let Self { name, sha256, access, prefixes, all_namespaces, .. } = self;
         let rights = (name, sha256, access, prefixes, all_namespaces);
-        // An entry without limits keeps the checksum that it had before there were any.
+        // An entry without options keeps the checksum that it had before there were any.
         let values = match self.quotas() {
+            quotas if self.allow_overlap => serde_json::to_vec(&(rights, quotas, true)),
             quotas if quotas.is_unlimited() => serde_json::to_vec(&rights),
             quotas => serde_json::to_vec(&(rights, quotas)),
         };
@@ -88,7 +91,8 @@ impl Entry {
             (None, true) => Scope::AllNamespaces,
             (None, false) => Scope::Unstated,
         };
-        Ok((digest, Grant::new(&self.name, self.access, scope)?.limited_to(quotas)))
+        let grant = Grant::new(&self.name, self.access, scope)?;
+        Ok((digest, grant.limited_to(quotas).allowing_overlap(self.allow_overlap)))
     }
 }
 
@@ -194,8 +198,9 @@ impl Grant {
             name: self.name.clone(),
             sha256: hex::encode(digest(key.as_bytes())),
             access: self.access,
-            prefixes: has_prefixes.then(|| self.prefixes.clone()),
+            prefixes: has_prefixes.then(|| [&self.prefixes[..], &self.inner_prefixes].concat()),
             all_namespaces,
+            allow_overlap: self.allow_overlap,
             max_connections: self.quotas.max_connections,
             max_requests_per_second: self.quotas.max_requests_per_second,
             max_namespaces: self.quotas.max_namespaces,

@@ -1,5 +1,6 @@
 //! What one key allows: a level of access, over some namespaces.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_governor::Tenant;
@@ -49,6 +50,15 @@ pub struct Grant {
     pub(crate) access: Access,
     /// Sorted, and none starts with another, so the names under them are in order too.
     pub(crate) prefixes: Vec<String>,
+    /// The others that it was given, which start with one of those. They count only against other tenants.
+    #[serde(skip)]
+    pub(crate) inner_prefixes: Vec<String>,
+    /// Longer prefixes within its own, each with whether the key reaches it. For a name the longest decides.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) exceptions: BTreeMap<String, bool>,
+    /// Whether its overlaps with other tenants' prefixes are meant.
+    #[serde(skip)]
+    pub(crate) allow_overlap: bool,
     #[serde(default, skip_serializing_if = "Quotas::is_unlimited")]
     pub(crate) quotas: Quotas,
 }
@@ -83,9 +93,20 @@ impl Grant {
             (_, Scope::Prefixes(prefixes)) => prefixes,
         };
         prefixes.sort();
+        let mut inner_prefixes = prefixes.clone();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
+        inner_prefixes.retain(|prefix| prefixes.binary_search(prefix).is_err());
         let tenant = Tenant(first_word(&digest(name.as_bytes())));
-        Ok(Self { name: name.into(), tenant, access, prefixes, quotas: Quotas::default() })
+        Ok(Self {
+            name: name.into(),
+            tenant,
+            access,
+            prefixes,
+            inner_prefixes,
+            exceptions: BTreeMap::new(),
+            allow_overlap: false,
+            quotas: Quotas::default(),
+        })
     }
 
     /// The same, within limits.
@@ -93,13 +114,25 @@ impl Grant {
         Self { quotas, ..self }
     }
 
+    /// The same, saying whether its overlaps with other tenants' prefixes are meant.
+    pub fn allowing_overlap(self, allow_overlap: bool) -> Self {
+        Self { allow_overlap, ..self }
+    }
+
     pub(super) fn built_in(name: &str, access: Access) -> Arc<Self> {
         Arc::new(Self::new(name, access, Scope::Unstated).expect("its access settles its scope"))
     }
 
     pub(crate) fn covers(&self, name: &Name) -> bool {
+        let exception = || beginnings(name.as_str()).find_map(|it| self.exceptions.get(it));
         self.prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
+            && (self.exceptions.is_empty() || exception() != Some(&false))
     }
+}
+
+/// Each prefix of `text` that is not empty, longest first.
+pub(super) fn beginnings(text: &str) -> impl Iterator<Item = &str> {
+    (1..=text.len()).rev().filter_map(|end| text.get(..end))
 }
 
 pub(super) type KeyDigest = [u8; 32];

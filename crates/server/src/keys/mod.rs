@@ -16,10 +16,12 @@ use arc_swap::ArcSwap;
 use foldhash::HashMap;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
+use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 
 pub use self::grant::{Access, Grant, KeyError, Scope};
 use self::grant::{KeyDigest, digest, first_word};
+use self::overlap::Prefixes;
 pub use self::quotas::Quotas;
 use crate::reply::Reply;
 pub(crate) use freshet_governor::Tenant;
@@ -36,6 +38,8 @@ pub struct Keys {
     /// The keys that were given as settings, which outlast every key file.
     fixed: Arc<Table>,
     table: Arc<ArcSwap<Table>>,
+    /// Of the keys in the last sound key file, and in any since.
+    prefixes: Arc<Mutex<Prefixes>>,
 }
 
 impl Keys {
@@ -63,7 +67,12 @@ impl Keys {
 
     fn with(fixed: Table) -> Self {
         let fixed = Arc::new(fixed);
-        Self { anyone: None, table: Arc::new(ArcSwap::new(fixed.clone())), fixed }
+        Self {
+            anyone: None,
+            table: Arc::new(ArcSwap::new(fixed.clone())),
+            fixed,
+            prefixes: Arc::default(),
+        }
     }
 
     /// Replaces the keys of the last key file with the sound entries of this one, and says what is
@@ -86,16 +95,14 @@ impl Keys {
         // Nobody can tell which of two entries was meant, so neither counts. A setting always does.
         table.retain(|word, _| !repeated.contains(word));
         table.extend(Table::clone(&self.fixed));
-        // It may be meant, and the file cannot say so. To refuse either key would lock a tenant out.
-        let grants = || table.values().map(|(_, grant)| &**grant);
-        let prefixes = overlap::Prefixes::of(grants());
-        let overlaps = Vec::from_iter(grants().filter_map(|grant| prefixes.around(grant)));
-        if let Some(example) = overlaps.iter().map(ToString::to_string).min() {
-            tracing::warn!(
-                keys = overlaps.len(),
-                example,
-                "some keys lie within another tenant's prefix"
-            );
+        let mut prefixes = self.prefixes.lock();
+        // A mistake in a tenant's entry must not open its namespaces to a shorter prefix.
+        if problems.is_empty() && table.len() > self.fixed.len() {
+            *prefixes = Prefixes::default();
+        }
+        table.values().for_each(|(_, grant)| prefixes.add(grant));
+        for (_, grant) in table.values_mut() {
+            Arc::make_mut(grant).exceptions = prefixes.exceptions_to(grant);
         }
         self.table.store(Arc::new(table));
         problems

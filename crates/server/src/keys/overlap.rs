@@ -1,34 +1,60 @@
-//! Finds prefixes by which one tenant would reach another's namespaces.
+//! Keeps tenants apart whose prefixes are nested: the longest decides, unless the overlap is meant.
 //!
 //! `acme-` covers `acme-labs-deals`, though both prefixes end with a separator. Keys of one name are
 //! one tenant's. Equal prefixes, and keys to all namespaces, say in so many words what they share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use super::file;
-use super::grant::{Grant, KeyError};
+use super::grant::{Grant, KeyError, beginnings};
 
-/// The prefixes of some grants, each with the names of the keys that have it.
-pub(super) struct Prefixes<'a>(BTreeMap<&'a str, Vec<&'a str>>);
+/// The prefixes of some grants, each with the keys that have it.
+#[derive(Default)]
+pub(super) struct Prefixes(BTreeMap<String, BTreeSet<Holder>>);
 
-impl<'a> Prefixes<'a> {
-    pub fn of(grants: impl IntoIterator<Item = &'a Grant>) -> Self {
-        let mut names = BTreeMap::<_, Vec<_>>::new();
-        for grant in grants {
-            for prefix in grant.prefixes.iter().filter(|prefix| !prefix.is_empty()) {
-                names.entry(prefix.as_str()).or_default().push(grant.name.as_str());
-            }
-        }
-        Self(names)
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Holder {
+    name: String,
+    allow_overlap: bool,
+}
+
+impl Prefixes {
+    fn of<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> Self {
+        let mut prefixes = Self::default();
+        grants.into_iter().for_each(|grant| prefixes.add(grant));
+        prefixes
     }
 
-    /// One by which another tenant reaches some of the namespaces of `inner`.
-    pub fn around(&self, inner: &Grant) -> Option<KeyError> {
+    pub fn add(&mut self, grant: &Grant) {
+        for prefix in grant.prefixes.iter().chain(&grant.inner_prefixes) {
+            let holder = Holder { name: grant.name.clone(), allow_overlap: grant.allow_overlap };
+            self.0.entry(prefix.clone()).or_default().insert(holder);
+        }
+    }
+
+    /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`.
+    pub fn exceptions_to(&self, outer: &Grant) -> BTreeMap<String, bool> {
+        let mut exceptions = BTreeMap::new();
+        for short in outer.prefixes.iter().filter(|it| !it.is_empty() && !outer.allow_overlap) {
+            let later = self.0.range::<String, _>((Bound::Excluded(short), Bound::Unbounded));
+            for (long, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
+                let is_own = holders.iter().any(|holder| holder.name == outer.name);
+                if is_own || holders.iter().any(|holder| !holder.allow_overlap) {
+                    exceptions.insert(long.clone(), is_own);
+                }
+            }
+        }
+        exceptions
+    }
+
+    /// One of another tenant that is around one of `inner`.
+    fn around(&self, inner: &Grant) -> Option<KeyError> {
         inner.prefixes.iter().find_map(|long| {
-            long.char_indices().map(|(end, _)| &long[..end]).find_map(|short| {
-                let outer = self.0.get(short)?.iter().find(|name| **name != inner.name)?;
+            beginnings(long).skip(1).find_map(|short| {
+                let outer = &self.0.get(short)?.iter().find(|it| it.name != inner.name)?.name;
                 Some(KeyError(format!(
-                    "by its prefix `{short}`, key `{outer}` reaches the namespaces of key `{}` under `{long}`",
+                    "the prefix `{short}` of key `{outer}` overlaps the prefix `{long}` of key `{}`",
                     inner.name
                 )))
             })

@@ -120,6 +120,37 @@ fn no_entry_inside_a_block_comment_is_admitted() {
 }
 
 #[test]
+fn between_tenants_the_longest_prefix_decides_unless_an_entry_allows_the_overlap() {
+    let entry = |name, own: &[&str], allow_overlap| {
+        let grant = Grant::new(name, Access::Write, prefixes(own)).unwrap();
+        grant.allowing_overlap(allow_overlap).entry_for(name)
+    };
+    let keys = Keys::new(Some("root"), None).unwrap();
+    let reach = |key| {
+        let grant = grant(&keys, &format!("Bearer {key}")).unwrap();
+        ["a-1", "a-b-", "a-b-c-1"].map(|name| u8::from(grant.covers(&Name::new(name).unwrap())))
+    };
+    let (outer, inner) = (entry("a", &["a-"], false), entry("b", &["a-b-"], false));
+    for (entries, of_outer, of_inner) in [
+        ([&*outer, &inner, ""], [1, 0, 0], [0, 1, 1]),
+        ([&entry("a", &["a-"], true), &inner, ""], [1, 1, 1], [0, 1, 1]),
+        ([&outer, &entry("b", &["a-b-"], true), ""], [1, 1, 1], [0, 1, 1]),
+        ([&outer, &inner, &entry("c", &["a-b-", "a-b-c-"], true)], [1, 0, 0], [0, 1, 1]),
+        ([&entry("a", &["a-", "a-b-"], false), &inner, ""], [1, 1, 1], [0, 1, 1]),
+        ([&entry("a", &["a-", "a-b-c-"], false), &inner, ""], [1, 0, 1], [0, 1, 0]),
+    ] {
+        assert!(keys.load(&entries.concat()).is_empty());
+        assert_eq!(["a", "b", "root"].map(reach), [of_outer, of_inner, [1; 3]], "{entries:?}");
+    }
+    keys.load(&format!("{outer}{inner}"));
+    keys.load("");
+    assert_eq!(keys.load(&format!("{outer}{inner}oops")).len(), 1);
+    assert_eq!(reach("a"), [1, 0, 0]);
+    keys.load(&outer);
+    assert_eq!(reach("a"), [1, 1, 1]);
+}
+
+#[test]
 fn an_empty_list_of_prefixes_covers_nothing() {
     let grant = Grant::new("a", Access::Write, prefixes(&[])).unwrap();
     assert!(!grant.covers(&Name::new("a").unwrap()));
