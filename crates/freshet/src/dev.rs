@@ -5,12 +5,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use freshet_local::{Latency, LocalCluster, Options, Process};
+use futures::future::{join, join_all, try_join_all};
 
 use crate::process::{keep_new_files_private, memory_bytes, termination};
 use crate::units;
 
 const RESTART_AFTER: Duration = Duration::from_secs(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// An earlier run's nodes are evicted within seconds of the start.
+const FENCING_INTERVAL: Duration = Duration::from_secs(2);
+const FENCING_LOOKS: usize = 30;
 
 /// The flags of `freshet dev`.
 #[derive(clap::Args)]
@@ -135,7 +139,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let watching = processes.iter().map(|process| keep_running(&cluster, process));
         tokio::select! {
             () = told_to_stop => {}
-            _ = futures::future::join_all(watching) => {}
+            _ = join(join_all(watching), fence_absent_nodes(&cluster)) => {}
         }
         tokio::select! {
             () = cluster.stop() => {}
@@ -148,9 +152,31 @@ pub fn run(arguments: Arguments) -> Result<()> {
 /// An older build's folder has the newer features off. No process of that build is left to need that.
 async fn start(options: Options) -> Result<LocalCluster> {
     let cluster = LocalCluster::start(options).await?;
+    let enable = async |name| cluster.run_on_bucket(&["features", "--enable", name]).await;
     let features = freshet_storage::features::ALL.iter();
-    futures::future::try_join_all(features.map(|it| cluster.enable_feature(it.name))).await?;
+    try_join_all(features.map(|it| enable(it.name))).await?;
     Ok(cluster)
+}
+
+/// Fences the nodes of an earlier run that this one does not start again. After a reboot nothing else
+/// shows their end. But the folder is ours alone, and its bucket with it.
+async fn fence_absent_nodes(cluster: &LocalCluster) {
+    let (client, nodes) = (cluster.client(0), cluster.nodes());
+    let fence = async || {
+        let status = client.get("/admin/status").await?.ok()?;
+        let unfenced = status["unfenced"].as_array().into_iter().flatten();
+        let mut absent = Vec::from_iter(unfenced.filter_map(|it| it["name"].as_str()));
+        absent.retain(|name| nodes.iter().all(|node| node.name() != *name));
+        if absent.is_empty() {
+            return Ok(());
+        }
+        cluster.run_on_bucket(&[&["fence"], &absent[..]].concat()).await
+    };
+    for _ in 0..FENCING_LOOKS {
+        tokio::time::sleep(FENCING_INTERVAL).await;
+        // The next look tries again.
+        let _: Result<()> = fence().await;
+    }
 }
 
 async fn keep_running(cluster: &LocalCluster, process: &Process) {

@@ -31,6 +31,10 @@ pub fn run(Arguments { names, bucket: url }: Arguments) -> Result<()> {
         }
         for (name, processes) in names.iter().zip(lost) {
             match processes[..] {
+                [] if roster.members.iter().any(|it| it.name == *name) => println!(
+                    "{name} is still a member, so there is nothing to fence. If it is lost, start \
+                     another node, which will evict it, and then run this again."
+                ),
                 [] => println!("{name} holds nothing up, so there is nothing to fence."),
                 _ => println!("{name} is fenced. Other nodes can now take over its namespaces."),
             }

@@ -185,11 +185,11 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Turns a feature of the stored formats on, as an operator does after an upgrade.
-    pub async fn enable_feature(&self, name: &str) -> Result<()> {
+    /// Runs a command of `freshet` that works on the bucket, as an operator would.
+    pub async fn run_on_bucket(&self, command: &[&str]) -> Result<()> {
         let node = self.node(0);
         let location = self.bucket_for(node.name()).location;
-        node.run_tool(&["features", "--bucket", &location, "--enable", name]).await
+        node.run_tool(&[command, &["--bucket", &location]].concat()).await
     }
 
     /// Stops every process in good order, the bucket last.

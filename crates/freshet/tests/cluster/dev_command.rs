@@ -6,6 +6,7 @@ use freshet_local::{Client, LocalCluster, Options};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+use crate::fencing::lose_containers;
 use crate::fixture::{BINARY, Folder, gauge, until, until_true};
 use crate::table::Table;
 
@@ -98,6 +99,33 @@ async fn its_nodes_take_sponsors_even_in_the_folder_of_an_older_build() {
     let client = client(&description(&folder, &Value::Null).await, 0);
     until_true("it has sponsors", async || gauge(&client, "freshet_sponsors").await == Some(2.0))
         .await;
+}
+
+#[tokio::test]
+async fn it_takes_writes_with_fewer_nodes_after_its_container_was_lost() {
+    let folder = Folder::new();
+    let mut tables = Vec::from_iter((0..16).map(|it| Table::new(&format!("kept-{it}"), 4)));
+    let environment = vec![("FRESHET_THREADS".into(), "2".into())];
+    let options = Options::new(BINARY, folder.0.path());
+    let options = Options { nodes: 6, has_exclusive_names: true, environment, ..options };
+    let larger = LocalCluster::start(options).await.unwrap();
+    for node in 0..6 {
+        let has_three = async || gauge(&larger.client(node), "freshet_sponsors").await == Some(3.0);
+        until_true("the node has sponsors", has_three).await;
+    }
+    for table in &mut tables {
+        table.upsert(&larger.client(0), 0..10, 1).await;
+    }
+    lose_containers(&larger).await;
+    larger.stop().await;
+    drop(larger);
+
+    let _dev = Dev::start(&folder);
+    let client = client(&description(&folder, &Value::Null).await, 0);
+    for table in &mut tables {
+        table.upsert(&client, 5..15, 2).await;
+        table.check(&client).await;
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -2,7 +2,7 @@
 
 use freshet_cluster::Roster;
 use freshet_format::envelope;
-use freshet_local::{Client, Process};
+use freshet_local::{Client, LocalCluster, Process};
 use futures::future::join_all;
 use serde_json::Value;
 
@@ -46,14 +46,14 @@ async fn until_refused(client: &Client, table: &Table) -> String {
     .await
 }
 
-async fn kill_all(cluster: &Cluster) {
+async fn kill_all(cluster: &LocalCluster) {
     let members = [cluster.nodes(), cluster.indexers()].concat();
     members.iter().for_each(|it| it.pause());
     join_all(members.iter().map(|it| it.kill())).await;
 }
 
-/// Restarts every process as if in a new container, where the old process ids mean nothing.
-async fn replace_containers(cluster: &Cluster, meanwhile: impl Fn(&Process)) {
+/// Kills every process as if with its container, so that the old process ids mean nothing.
+pub async fn lose_containers(cluster: &LocalCluster) {
     kill_all(cluster).await;
     let stored = cluster.control().get(&format!("/_control/objects/{ROSTER}")).await.unwrap();
     let mut roster: Roster = envelope::decode(&stored.body).unwrap();
@@ -61,6 +61,10 @@ async fn replace_containers(cluster: &Cluster, meanwhile: impl Fn(&Process)) {
         member.place = member.place.take().map(|it| it.replace("pid:[", "pid:[1"));
     }
     plant(cluster, ROSTER, Some(envelope::encode(&roster).to_vec())).await;
+}
+
+async fn replace_containers(cluster: &Cluster, meanwhile: impl Fn(&Process)) {
+    lose_containers(cluster).await;
     cluster.restart_nodes(meanwhile).await;
 }
 

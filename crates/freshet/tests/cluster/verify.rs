@@ -9,7 +9,7 @@ use crate::table::{Table, page_from};
 use crate::tool::tool;
 
 /// Replaces the object at `key`, which starts with the bucket's name. `None` deletes it.
-pub async fn plant(cluster: &Cluster, key: &str, bytes: Option<Vec<u8>>) {
+pub async fn plant(cluster: &freshet_local::LocalCluster, key: &str, bytes: Option<Vec<u8>>) {
     let (method, path) =
         (if bytes.is_some() { "PUT" } else { "DELETE" }, format!("/_control/objects/{key}"));
     cluster.control().send(method, &path, bytes.unwrap_or_default()).await.unwrap().ok().unwrap();
