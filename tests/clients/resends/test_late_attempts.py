@@ -46,6 +46,11 @@ class Proxy(ThreadingHTTPServer):
         status, headers, _ = send(url, *self.requests[0])
         # It would take effect only if its client fetched that address, and the client has gone.
         assert status == 202 and "/operations/" in headers["location"]
+        # An SDK that fetches nothing is refused instead.
+        method, path, sent, body = self.requests[0]
+        sent = {name: value for name, value in sent.items() if name.lower() != "prefer"}
+        status, headers, _ = send(url, method, path, sent, body)
+        assert (status, headers["retry-after-ms"]) == (503, "1")
 
 
 class Relay(BaseHTTPRequestHandler):
