@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Keeps the scorecard's runs in scorecard.json, and writes the documents' tables from them.
+"""Keeps the scorecard's runs in scorecard.json, and writes the journal's table from them.
 
     scorecard.py new "MACHINE" < OUTPUT    replaces the runs with those in OUTPUT
     scorecard.py add < OUTPUT              adds them
@@ -21,7 +21,7 @@ RECORD = ROOT / "benchmarks/scorecard.json"
 TABLE = re.compile(r"(?<=<!-- scorecard -->\n).*?(?=<!-- end of scorecard -->)", re.S)
 
 # Each row is a label and the template of its cells, in which {part.figure} stands for a range.
-BRIEF = [
+ROWS = [
     ("Data in memory, 20,000 filtered queries and 4,000 write batches a second on four nodes: query p50; p99; p99.9",
      "{headline.p50_ms}; **{headline.p99_ms}**; {headline.p999_ms} ms"),
     ("p99 of those writes, durable in the bucket", "{headline.write_p99_ms} ms"),
@@ -40,8 +40,6 @@ BRIEF = [
      "{on-disk.queries_s} a second; {on-disk.p99_ms} ms"),
     ("CPU and bytes read for each such query; the process's peak memory, for 4 GB of data",
      "{on-disk.cpu_ms} ms; {on-disk.read_kb} KB; {on-disk.peak_mib} MiB"),
-]
-FULL = BRIEF + [
     ("Requests missed under the first row's load", "{headline.missed}"),
     ("The five seconds before it, just after loading: p99 of the worst second; queries missed",
      "{headline.cold_worst_ms} ms; {headline.cold_missed}"),
@@ -58,7 +56,7 @@ FULL = BRIEF + [
     ("Rows on disk for five minutes, with bursts of 10,000 rows a second: p99; that of the worst second; CPU for each query",
      "{bursts.p99_ms} ms; {bursts.worst_ms} ms; {bursts.cpu_ms} ms"),
 ]
-PAGES = {"README.md": BRIEF, "docs/benchmarks.md": FULL}
+PAGES = {"journal/scorecard.md": ROWS}
 
 
 def cell(template, runs):

@@ -112,6 +112,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Counting costs instead of timing them](counted-costs.md)
 
 ## Measuring
+- [The scorecard, and other figures of builds with a lease](scorecard.md)
 - [The load generator](load-generator.md)
 - [Measuring recall](measuring-recall.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)

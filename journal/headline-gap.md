@@ -97,7 +97,7 @@ Side by side at half the headline, at `1055f5a`, in samples of a millisecond ove
 - **The slowest searches** have an `In` list of 128 values, whose postings and bitmaps are a third of their time. A byte for each row, in columns of few values, would replace those by a look-up. It was not built.
 
 ## On the quiet machine
-[The scorecard](../docs/benchmarks.md#the-scorecard) of `9abf4da` has a p99 of 5.4, 5.8 and 7.8 ms against 18.2, 7.4 and 7.9, on 13.5, 14.3 and 14.4 cores against 14.1, 12.5 and 12.9. Only the second pair had a quiet host.
+[The scorecard](scorecard.md#the-scorecard) of `9abf4da` has a p99 of 5.4, 5.8 and 7.8 ms against 18.2, 7.4 and 7.9, on 13.5, 14.3 and 14.4 cores against 14.1, 12.5 and 12.9. Only the second pair had a quiet host.
 
 In both builds, the nodes' cores rise with the indexers'. At `1055f5a`, a run in which the indexers took 1.6 cores had 12.6 and a p99 of 4.8 ms, and one in which they took 2.9 had 15.4 and 12.8 ms. Probably the hot namespace's
 last large merge after the load falls inside some runs, and leaves it with more segments meanwhile. That was not confirmed. Counting its segments in each second would show it.
