@@ -9,7 +9,7 @@ In the tests of freshness the bucket took 100-200 ms. Everything ran on six core
 
 | Finding | How to see it |
 |---|---|
-| `freshet dev` said "ready", but 6 of 8 namespaces took no writes. No namesake or cache lock spoke for the nodes that were not started again. | `dev --nodes 5`, write, kill everything, change the boot id, and `dev --nodes 1`. |
+| `freshet dev` said "ready", but 6 of 8 namespaces took no writes. No namesake or cache lock spoke for the nodes that were not started again. `fb95f46f` is its fix. | `dev --nodes 5`, write, kill everything, change the boot id, and `dev --nodes 1`. |
 | `freshet fence` reported success and did nothing, since nobody had yet evicted the lost nodes. It had to be run again. | Kill every process, run `fence` on all of them, and then start nodes with new names on other machines. |
 | The 503 that names `freshet fence` took 25 s for a write, and 10 s for a query or metadata. A client with less patience sees only a timeout. | The same. |
 | When two of three processes vanish, writes wait 6.3 s. The goal is 5 s, and it takes 3.5 s without sponsors. The cause was not traced. | Three nodes and no indexer; pause two. |
@@ -81,3 +81,9 @@ Each was compared with brute force at top 1, 10 and 100, under three filters, an
 
 Each of 12,400 rows was found by its own vector. No answer was short, repeated a row, or had one that was deleted or did not match.
 Not tried: `f16`, segments of millions of rows, and segments of earlier builds.
+
+## Again, with the wider sieve and the AVX2 kernels
+
+On `b2ad7e0c`, each kind was run under AVX2 and under AVX-512, at 66 to 3,072 dimensions. The lowest mean in those 48 sets was 0.997. Four sets with 1,500 queries each gave 1.000 under AVX2.
+
+Two more fault runs had no stale answer in 127,267, and lost none of 4,382 writes. One had the seed of the unexplained exit, which did not recur.
