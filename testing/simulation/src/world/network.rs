@@ -154,7 +154,7 @@ impl Network {
     }
 
     /// The address of the node that was last asked to prepare for a handover.
-    pub(crate) fn last_successor(&self) -> Option<usize> {
+    pub fn last_successor(&self) -> Option<usize> {
         self.last_preparation.lock().as_ref()?.0.address.parse().ok()
     }
 

@@ -305,6 +305,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Lets those swaps land, but keeps it from learning that they have.
+    pub fn hide_handovers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Handover, Step::HeadRead];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::After, fails: false })
+    }
+
     /// Likewise holds back its calls as a follower, so that it hears nothing more from owners.
     pub fn hold_feed(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Feed, Step::Question];

@@ -132,6 +132,40 @@ fn an_owner_answers_while_its_handovers_swap_is_in_flight() {
 }
 
 #[test]
+fn an_owner_that_has_not_heard_of_its_handovers_swap_stops_once_its_successor_serves() {
+    tell(with_sponsors, async |client| {
+        let (fleet, world, (owner, _)) = (&client.fleet, &client.fleet.world, create(client).await);
+        await_sponsors(fleet).await;
+        slowest_read(client, owner, NAME).await;
+        let _news = world.hide_handovers(owner);
+        world.storage.take_requests();
+        fleet.cluster(owner).unwrap().set_weight(0).await;
+        let is_swap = |it: &world::Request| it.verb == Verb::Put && it.key.starts_with("heads/");
+        let is_sent = || world.storage.take_requests().iter().any(is_swap);
+        world.wait_for(ms(5_000), is_sent).await.unwrap();
+        sleep(ms(300)).await;
+
+        // Routers keep to the old owner, so the successor is made to look at the head.
+        let successor = world.network.last_successor().unwrap();
+        let (node, host) =
+            (fleet.node(successor).unwrap(), fleet.computer(successor).unwrap().host());
+        let call = Call {
+            name: Name::new(NAME).unwrap(),
+            arrived: host.now(),
+            deadline: host.now() + ms(5_000),
+            may_claim: true,
+            held_bytes: 0,
+            ticket: None,
+            presence: None,
+        };
+        assert!(host.spawn(async move { node.namespaces().metadata(&call).await.is_ok() }).await);
+        succeed(client, successor, remove(1)).await;
+        // It may refuse. The check of the history fails an answer that still has the row.
+        client.try_once(owner, NAME, READ, ms(1_000)).await;
+    });
+}
+
+#[test]
 fn an_unfenced_owners_namespace_takes_no_writes_but_answers_what_is_not_in_doubt() {
     tell(
         |plan| without_lease(plan, 5, 3),
