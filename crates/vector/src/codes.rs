@@ -18,6 +18,8 @@ use crate::rotation::Rotation;
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;
+/// The relative error of an estimate's `f32` arithmetic, with room to spare.
+pub const ROUNDING: f32 = 4e-6;
 
 /// The step with which signed bytes span `point`.
 pub fn byte_step(point: &[f32]) -> f32 {

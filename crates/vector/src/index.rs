@@ -27,7 +27,7 @@ use crate::kernels::{CodeLayout, Width};
 use crate::mapping::{Mapping, MappingPages};
 use crate::paged_array::PagedArray;
 use crate::rotation::Rotation;
-use crate::sieve::{SieveLayout, TILE_ROWS};
+use crate::sieve::{SieveLayout, StoredSieve, TILE_ROWS};
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
@@ -255,6 +255,16 @@ impl Index {
     /// Where its codes are to be had.
     pub fn code_tier(&self, reader: &Reader) -> Tier {
         reader.tier(self.object, self.codes.offset)
+    }
+
+    pub(crate) fn sieve(&self) -> Option<StoredSieve<'_>> {
+        let (shape, starts) = (self.directory.code_shape(), &self.directory.starts[..]);
+        Some(StoredSieve {
+            object: self.object,
+            layout: self.directory.sieve.as_ref()?,
+            shape,
+            starts,
+        })
     }
 
     /// Whether its full vectors seem to be in memory.

@@ -15,6 +15,7 @@ use crate::home::Start;
 use crate::kernels::{list_bits, prefetch};
 use crate::ranking::least;
 use crate::recycled::Recycled;
+use crate::sieve::{Gaps, SieveFloors};
 use crate::target::Target;
 use crate::tiles::{STRIP_WORDS, mask_of};
 
@@ -104,6 +105,20 @@ impl Plan {
         let done = if kind == Kind::Strips { 0 } else { cursor.item };
         let distances = &self.distances[distances.clone()][done..];
         Some(Items { kind, target, numbers, distances })
+    }
+
+    /// What gives rows their floors, for each of the segments whose rows may be sifted.
+    pub fn sieve_floors(&self, targets: &[Target<'_>]) -> Vec<(u32, SieveFloors)> {
+        let is_sifted = |step: &&Step| {
+            step.kind == Kind::Strips && targets[step.target].index.sieve().is_some()
+        };
+        let floors = |step: &Step| {
+            let target = &targets[step.target];
+            let (sifter, gaps) = (target.sifter().clone(), Gaps::new(&target.query));
+            let distances = self.distances[step.distances.clone()].to_vec();
+            (target.segment, SieveFloors { sifter, gaps, distances })
+        };
+        self.steps.iter().filter(is_sifted).map(floors).collect()
     }
 
     /// The place that is so many `items` on, which are within one step.

@@ -150,6 +150,9 @@ impl Progress {
         if !self.is_planned {
             scorer.tally.listed.reset();
             self.is_planned = scorer.round.attempt(self.plan.make(targets))?.is_some();
+            if self.is_planned && may_measure {
+                scorer.best.sieves = self.plan.sieve_floors(targets);
+            }
             scorer.tally.measures_early = may_measure
                 && self.plan.siftable / SIFTED_ROWS_PER_EARLY_ROW >= count
                 && targets.iter().all(|target| target.index.has_rows_at_hand(reader));

@@ -10,12 +10,13 @@
 //! in which they are stored. Otherwise each window would read scattered rows, and the gaps between
 //! them, from all over a segment, and the windows together would read it many times.
 
-use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
+use freshet_format::{Damaged, ReadError, Reader, Round, RowRecord, Tier};
 
 use crate::Part;
 use crate::index::Index;
 use crate::kernels::{prefetch, prefetch_start};
 use crate::shortlist::{Cutoff, Entry};
+use crate::standing::Floors;
 use crate::top_k::TopK;
 
 /// How many full vectors are loaded from memory together.
@@ -243,8 +244,25 @@ fn offer<'a>(
         // The rows before it may have tightened the bound.
         if Cutoff::of_measured(best).admits(entry) {
             let (part, vector) = (Part::Segment(entry.segment), index.floats(record, &mut widened));
-            best.offer_with(entry.floors(), part, *row, vector)?;
+            let floors = |best: &TopK, radius| floors_of(entry, index, radius, best, reader);
+            best.offer_with(floors, part, *row, vector)?;
         }
     }
     Ok(())
+}
+
+/// The floors of an `entry` that has been measured to lie at `radius`.
+fn floors_of(
+    entry: &Entry,
+    index: &Index,
+    radius: f32,
+    best: &TopK,
+    reader: &Reader,
+) -> Result<Floors, Damaged> {
+    let sifted = best.sieves.iter().find(|(segment, _)| *segment == entry.segment);
+    let sieve = match sifted.zip(index.sieve()) {
+        Some(((_, floors), sieve)) => floors.of(sieve, entry.row, radius, reader)?,
+        None => 0.0,
+    };
+    Ok(Floors { sieve: sieve.into(), ..entry.floors() })
 }

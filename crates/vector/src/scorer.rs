@@ -3,12 +3,12 @@
 use freshet_format::{ReadError, Round};
 use freshet_governor::spend;
 
-use crate::codes::NEGLIGIBLE_LENGTH;
+use crate::codes::{NEGLIGIBLE_LENGTH, ROUNDING};
 use crate::kernels::{Batch, floats, select};
 use crate::plan::{Items, Kind};
 use crate::ranking::least;
 use crate::rerank;
-use crate::shortlist::{Cutoff, Entry, ROUNDING, Shortlist};
+use crate::shortlist::{Cutoff, Entry, Shortlist};
 use crate::target::Target;
 use crate::tiles::Listed;
 use crate::top_k::TopK;
@@ -58,7 +58,7 @@ impl Tally {
 /// notes what it needs.
 pub struct Scorer<'a, 't> {
     pub tally: &'t mut Tally,
-    best: &'t mut TopK,
+    pub best: &'t mut TopK,
     pub round: Round,
     /// How many blocks of codes it has come to since one was missing, and the last one's segment and number.
     pub blocks_ahead: usize,

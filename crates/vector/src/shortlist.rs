@@ -8,6 +8,7 @@
 use freshet_format::ReadError;
 use freshet_governor::{hold, release};
 
+use crate::codes::ROUNDING;
 use crate::ranking::least;
 use crate::standing::Floors;
 use crate::top_k::TopK;
@@ -25,9 +26,6 @@ const _: () = assert!(MEASURED_FIRST_UNCERTAINTIES <= ESTIMATED_FIRST_UNCERTAINT
 
 /// Fewer entries than this are not worth pruning before the end.
 const MIN_PRUNED_ENTRIES: usize = 2048;
-
-/// The relative error of an estimate's `f32` arithmetic, with room to spare.
-pub const ROUNDING: f32 = 4e-6;
 
 /// A row with its estimated distance.
 #[derive(Clone, Copy)]
@@ -58,7 +56,7 @@ impl Entry {
             if estimate > 0.0 { estimate / ((half * half + estimate).sqrt() + half) } else { 0.0 }
         };
         let wide = root(MEASURED_FIRST_UNCERTAINTIES * self.uncertainty);
-        Floors { usual: root(self.uncertainty), beside_first: wide }
+        Floors { usual: root(self.uncertainty), beside_first: wide, sieve: 0.0 }
     }
 
     /// Whether it is surely nearer than `radius`.

@@ -1,5 +1,5 @@
-//! Which rows an approximate search returns. The choice depends neither on what is cached nor on how
-//! many rows are asked for, so the pages of one ranking neither repeat nor skip a row.
+//! Which rows an approximate search returns. The choice does not depend on how many rows are asked for,
+//! so the pages of one ranking neither repeat nor skip a row.
 //!
 //! A search measures a row if its estimate could put it in the answer. A row whose estimate is far too
 //! high is thus missed by a shallow search, and found by a deeper one. If that one ranked it by its
@@ -11,13 +11,18 @@
 //! it does not matter which further rows are measured, nor in what order.
 //!
 //! For nearly every row the standing is the distance. A row that the answer's first row
-//! [admits](crate::shortlist) is measured at every depth, and always stands at its distance.
+//! [admits](crate::shortlist) gets no floor from its code.
+//!
+//! The [sieve](crate::sieve) gives a floor too, but only while it is in memory. So pages can differ if it
+//! comes or goes between them (journal/bugs/pages_across_warming.md).
 
-/// The least radii at which a row is sure to be measured. Both are 0 if no code was asked.
+/// The least radii at which a row is sure to be measured. All are 0 if no code was asked.
 #[derive(Clone, Copy, Default)]
 pub struct Floors {
     /// That of the answer's last row.
     pub usual: f64,
     /// That of its first row. It is no greater.
     pub beside_first: f64,
+    /// That of the last row, for the sieve to let it reach its code.
+    pub sieve: f64,
 }

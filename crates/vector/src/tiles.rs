@@ -10,12 +10,10 @@ use std::ops::Range;
 use freshet_format::ReadError;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::kernels::floats::LANES;
 use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_ROWS};
 use crate::kernels::{list_bits, prefetch, runs};
-use crate::shortlist::ROUNDING;
-use crate::sieve::{TILE_ROWS, Tile, is_worth_sifting};
+use crate::sieve::{Gaps, TILE_ROWS, Tile, is_worth_sifting};
 use crate::target::Target;
 
 pub const TILE_STRIPS: u32 = 8;
@@ -49,8 +47,9 @@ struct Visit<'v, 'a> {
     /// The clusters that have any of those rows, and their distances.
     clusters: Range<usize>,
     distances: &'v [f32],
-    /// The answer lies within this distance of the rounded query.
+    /// The answer lies within this distance of the query.
     radius: f32,
+    gaps: Gaps,
 }
 
 impl Listed {
@@ -125,8 +124,8 @@ impl<'v, 'a> Visit<'v, 'a> {
             prefetch(&sieve.centroid_squares[clusters.clone()]);
             prefetch(&sieve.centroid_margins[clusters.clone()]);
         }
-        let radius = radius + target.query.error + NEGLIGIBLE_LENGTH;
-        Self { target, rows, distances: &distances[clusters.clone()], clusters, radius }
+        let gaps = Gaps::new(&target.query);
+        Self { target, rows, distances: &distances[clusters.clone()], clusters, radius, gaps }
     }
 
     /// The rows that each cluster has here, counted from the tile's first.
@@ -137,16 +136,11 @@ impl<'v, 'a> Visit<'v, 'a> {
         starts.iter().zip(&starts[1..]).map(move |(&start, &end)| place(start)..place(end))
     }
 
-    /// A centroid's `distance`, less all that rounding can have added.
-    fn lowered(&self, distance: f32) -> f32 {
-        distance * (1.0 - 4.0 * ROUNDING) - 4.0 * ROUNDING * self.target.query.squared_length
-    }
-
     fn clear_far_clusters(&self, words: &mut [u64]) {
         let radii = &self.target.index.directory.outer_radii[self.clusters.clone()];
         for ((span, &distance), outer_radius) in self.spans().zip(self.distances).zip(radii) {
-            let reach = (self.radius + outer_radius) * (1.0 + RADIUS_ROUNDING);
-            if self.lowered(distance) >= reach * reach {
+            let reach = (self.gaps.widened(self.radius) + outer_radius) * (1.0 + RADIUS_ROUNDING);
+            if self.gaps.lowered(distance) >= reach * reach {
                 clear(words, span);
             }
         }
@@ -162,13 +156,10 @@ impl<'v, 'a> Visit<'v, 'a> {
         let tile = Tile::new(&block, lines.len(), directory.code_shape())?;
         tile.prefetch_bounds(0);
         let mut gaps = [f32::INFINITY; TILE_BUNDLES + LANES];
-        let length = self.target.query.squared_length.sqrt();
         for ((span, &distance), cluster) in
             self.spans().zip(self.distances).zip(self.clusters.clone())
         {
-            let square =
-                layout.centroid_squares[cluster] + 2.0 * length * layout.centroid_margins[cluster];
-            let gap = self.lowered(distance) - square - self.radius * self.radius;
+            let gap = self.gaps.of(layout, cluster, distance, self.radius);
             // A bundle that several clusters share takes the least of their gaps.
             let first = span.start / BUNDLE_ROWS;
             let shared = if span.start % BUNDLE_ROWS == 0 { gap } else { gaps[first].min(gap) };

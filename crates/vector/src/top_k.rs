@@ -11,6 +11,7 @@ use freshet_model::{Measure, Metric, Vector};
 
 use crate::frame::{inverse_length, normalizer};
 use crate::kernels::floats;
+use crate::sieve::SieveFloors;
 use crate::standing::Floors;
 use crate::{Neighbor, Part};
 
@@ -29,15 +30,24 @@ pub struct TopK {
     pub count: usize,
     /// Nearer rows are left out. Those at this very distance are all kept, beside the `count`.
     pub start: Option<f64>,
+    /// Those of the segments whose rows may be sifted, by number.
+    pub sieves: Vec<(u32, SieveFloors)>,
     metric: Metric,
     /// The bits of the least `count` standings, which order as the standings do. They take every row
     /// to have its usual floor, so they can only be too high.
     standings: BinaryHeap<u64>,
     /// The least standing, if every row has its floor beside the first.
     nearest: f64,
-    /// Each with that floor, as a distance.
-    found: Vec<(Neighbor, f64)>,
+    found: Vec<Found>,
     charged_bytes: u64,
+}
+
+/// A row, at the standing that its usual floor gives it.
+struct Found {
+    neighbor: Neighbor,
+    /// Its floor beside the first row, as a distance, and its standing if that row is so far.
+    floor_beside_first: f64,
+    least_standing: f64,
 }
 
 impl TopK {
@@ -52,6 +62,7 @@ impl TopK {
             query_scale,
             count,
             start: None,
+            sieves: Vec::new(),
             metric,
             standings,
             nearest: f64::INFINITY,
@@ -62,13 +73,14 @@ impl TopK {
 
     /// Measures a row's true distance, and keeps the row if that is near enough.
     pub fn offer(&mut self, part: Part, row: u32, vector: &[f32]) -> Result<(), Damaged> {
-        self.offer_with(Floors::default(), part, row, vector)
+        self.offer_with(|_, _| Ok(Floors::default()), part, row, vector)
     }
 
-    /// As [`Self::offer`], for a row that its code has chosen.
+    /// As [`Self::offer`], for a row that its code has chosen. `floors` is given its radius, and is
+    /// only asked if the row is near enough.
     pub fn offer_with(
         &mut self,
-        floors: Floors,
+        floors: impl FnOnce(&Self, f32) -> Result<Floors, Damaged>,
         part: Part,
         row: u32,
         vector: &[f32],
@@ -82,11 +94,13 @@ impl TopK {
             return Ok(());
         }
         let is_counted = Some(distance) != self.start;
-        let floors = if is_counted { floors } else { Floors::default() };
-        let standing = distance.max(self.distance_at(floors.usual));
+        let floors =
+            if is_counted { floors(self, self.radius_of(distance))? } else { Floors::default() };
+        let least_standing = distance.max(self.distance_at(floors.sieve));
+        let standing = least_standing.max(self.distance_at(floors.usual));
         let floor_beside_first = self.distance_at(floors.beside_first);
         if is_counted {
-            self.nearest = self.nearest.min(distance.max(floor_beside_first));
+            self.nearest = self.nearest.min(least_standing.max(floor_beside_first));
             self.standings.push(standing.to_bits());
             if self.standings.len() > self.count {
                 self.standings.pop();
@@ -102,7 +116,8 @@ impl TopK {
             }
             self.found.reserve(self.found.len().max(32));
         }
-        self.found.push((Neighbor { part, row, distance, standing }, floor_beside_first));
+        let neighbor = Neighbor { part, row, distance, standing };
+        self.found.push(Found { neighbor, floor_beside_first, least_standing });
         Ok(())
     }
 
@@ -165,19 +180,17 @@ impl TopK {
 
     fn prune(&mut self) {
         let limit = self.limit();
-        self.found.retain(|(neighbor, _)| neighbor.distance <= limit);
+        self.found.retain(|found| found.least_standing <= limit);
     }
 
     /// The answer, nearest first.
     pub fn take(&mut self) -> Vec<Neighbor> {
         self.prune();
         release(std::mem::take(&mut self.charged_bytes));
-        let settle = |(found, floor_beside_first): (Neighbor, f64)| {
+        let settle = |Found { neighbor, floor_beside_first, least_standing }| {
             let is_beside_first = floor_beside_first <= self.nearest;
-            Neighbor {
-                standing: if is_beside_first { found.distance } else { found.standing },
-                ..found
-            }
+            let standing = if is_beside_first { least_standing } else { neighbor.standing };
+            Neighbor { standing, ..neighbor }
         };
         let mut answer = Vec::from_iter(std::mem::take(&mut self.found).into_iter().map(settle));
         let count = self.count + answer.iter().filter(|it| Some(it.distance) == self.start).count();

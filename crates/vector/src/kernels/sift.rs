@@ -62,7 +62,7 @@ impl Octet {
 
     /// Starts to load its lines of `signs` into the processor's cache.
     #[inline(always)]
-    fn prefetch(&self, signs: &[Bits]) {
+    pub fn prefetch(&self, signs: &[Bits]) {
         for start in &self.coordinates {
             prefetch_line(signs.as_ptr().wrapping_add(usize::from(*start)).cast());
         }

@@ -8,9 +8,9 @@
 use crate::kernels::sift::{MAX_OCTETS, OCTET};
 use crate::kernels::{floats, vectorised};
 
-/// A count may be this many standard deviations above its mean. That fails about 1 in 290 of the rows
-/// that only just belong in an answer, and far fewer of the others.
-const DEVIATIONS: f32 = 2.7;
+/// A count may be this many standard deviations above its mean. Of the rows that only just belong in an
+/// answer, about 1 in 300 then fail at some depth, and far fewer of the others.
+const DEVIATIONS: f32 = 3.1;
 /// Cosines from 0 to 1 are rounded down to this many *steps*.
 pub const STEPS: usize = 64;
 /// No row is tested for a greater cosine than this. Up to there, the cosine that a count points to has
@@ -40,6 +40,7 @@ pub struct Strength {
 }
 
 /// Each field is indexed by the last octet that is counted.
+#[derive(Clone)]
 pub struct Limits {
     /// The greatest count that passes, at each step.
     pub counts: [[u8; STEPS]; MAX_OCTETS],
@@ -96,7 +97,8 @@ vectorised! {
             }
             let spread = variances[0] + (gradients[0] * USUAL_SPREAD).powi(2)
                 - gradients[0] * gradients[0] / dimensions;
-            (limits.usual_means[last], limits.usual_precisions[last]) = (means[0], 1.0 / spread.sqrt());
+            (limits.usual_means[last], limits.usual_precisions[last]) =
+                (means[0] / weight, weight / spread.sqrt());
         }
         // A row that needs no cosine at all may be in the answer whatever its signs are.
         limits.counts.iter_mut().for_each(|counts| counts[0] = u8::MAX);

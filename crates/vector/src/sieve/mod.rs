@@ -17,12 +17,16 @@
 //!
 //! A sieve only saves time, so it is used if it is in memory, and never fetched.
 
+mod floors;
+mod gaps;
 mod limits;
 mod sifter;
 #[cfg(test)]
 mod tests;
 mod tile;
 
+pub use floors::{SieveFloors, StoredSieve};
+pub use gaps::Gaps;
 pub use limits::centroid_margin;
 pub use sifter::{Sifter, is_worth_sifting};
 pub use tile::{Bounds, SieveLayout, TILE_ROWS, Tile, TileBuilder};

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use super::limits::{LAST_STEP, Limits, STEPS, Strength, floor_within, limits_for};
-use super::tile::{MAX_SIGN_PLANES, Tile, sign_planes};
+use super::tile::{Bounds, MAX_SIGN_PLANES, Tile, sign_planes};
 use crate::codes::{NEGLIGIBLE_LENGTH, RoundedQuery};
 use crate::kernels::sift::{Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, OCTET, Octet, sift_line};
 use crate::kernels::{CodeLayout, vectorised};
@@ -31,6 +31,7 @@ struct LineTest {
     limits: [u8; LINE_BUNDLES],
 }
 
+#[derive(Clone)]
 pub struct Sifter {
     /// The query's coordinates, the largest first. Those tell the most of a row's cosine.
     pub(super) octets: [Octet; MAX_OCTETS],
@@ -89,6 +90,36 @@ impl Sifter {
         crate::RowCounts::add(|counts| &mut counts.signs, octets * OCTET * LINE_ROWS);
     }
 
+    /// The count that [`Self::sift`] would reach for one `row` of a `tile`, after each octet.
+    pub(super) fn counts_of(&self, tile: Tile<'_>, row: usize) -> [u8; MAX_OCTETS] {
+        let (signs, stride) = (tile.signs_of(row / LINE_ROWS), usize::from(tile.stride()));
+        let (mut counts, mut count) = ([0; MAX_OCTETS], 0u8);
+        self.octets.iter().for_each(|octet| octet.placed(tile.stride()).prefetch(signs));
+        for (octet, so_far) in self.octets.iter().zip(&mut counts) {
+            count <<= octet.doublings;
+            for (&coordinate, sign) in octet.coordinates.iter().zip(octet.signs) {
+                let word = signs[usize::from(coordinate) * stride].0[row % LINE_ROWS / 64];
+                count = count.wrapping_add(((word ^ sign) >> (row % 64)) as u8 & 1);
+            }
+            *so_far = count;
+        }
+        counts
+    }
+
+    /// Whether a row with these `counts` and `bounds` fails at some depth, at this `gap` or a smaller one.
+    pub(super) fn may_fail(&self, counts: &[u8; MAX_OCTETS], bounds: Bounds, gap: f32) -> bool {
+        let step = usize::from(self.step_for(bounds, gap));
+        let least = |limits: &[u8; STEPS]| limits[..=step].iter().copied().fold(u8::MAX, u8::min);
+        counts.iter().zip(&self.limits.counts).any(|(&count, limits)| count > least(limits))
+    }
+
+    /// The step of the cosine that rows with these `bounds` need. It never falls as the `gap` rises.
+    #[inline(always)]
+    fn step_for(&self, bounds: Bounds, gap: f32) -> u8 {
+        let needed = self.gain * bounds.at(gap);
+        floor_within(if needed > 0.0 { needed } else { 0.0 }, LAST_STEP)
+    }
+
     /// The test for the `rows` of one `line`. It is chosen before their signs are read, and so is fair to each.
     #[inline(always)]
     fn test_for(
@@ -104,8 +135,7 @@ impl Sifter {
         }
         let (bounds, mut steps) = (tile.bounds_of(line), [0u16; LINE_BUNDLES]);
         for (bundle, step) in steps.iter_mut().enumerate() {
-            let needed = self.gain * bounds(bundle).at(gaps[bundle]);
-            *step = floor_within(if needed > 0.0 { needed } else { 0.0 }, LAST_STEP).into();
+            *step = self.step_for(bounds(bundle), gaps[bundle]).into();
         }
         let (steps, mut sum, mut occupied) = (std::hint::black_box(&steps), 0u16, 0u16);
         for (bundle, &rows) in rows.bundles().iter().enumerate() {

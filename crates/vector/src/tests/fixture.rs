@@ -124,6 +124,7 @@ pub struct Fixture {
 /// What a search found, and how many blocks and records it fetched in each round.
 pub struct Found {
     pub rows: Vec<(usize, f64)>,
+    pub neighbors: Vec<Neighbor>,
     pub rounds: Vec<usize>,
     pub fetched_bytes: usize,
     /// How many words of the segments' filters it evaluated.
@@ -284,7 +285,14 @@ impl Fixture {
             Part::Chunk(at) => (self.tail[at as usize].1[row as usize], distance),
         });
         let filled_words = sets.iter().map(|(_, set)| set.1.get()).sum();
-        Ok(Found { rows: rows.collect(), rounds, fetched_bytes, filled_words, pinned_bytes })
+        Ok(Found {
+            rows: rows.collect(),
+            neighbors,
+            rounds,
+            fetched_bytes,
+            filled_words,
+            pinned_bytes,
+        })
     }
 
     /// What `reader` lacks. Each record is verified as it would be if it were read alone.

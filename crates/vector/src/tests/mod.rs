@@ -7,6 +7,7 @@ pub mod fixture;
 mod large;
 mod long;
 mod needles;
+mod paging;
 mod recall;
 mod rotation;
 mod storage;
