@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use super::limits::STEPS;
 use super::*;
 use crate::codes::RoundedQuery;
-use crate::kernels::sift::{BUNDLE_ROWS, LINE_ROWS, MAX_OCTETS};
+use crate::kernels::sift::{BUNDLE_ROWS, LINE_ROWS};
 use crate::kernels::{CodeLayout, Width, floats, for_each_instruction_set};
 use crate::target::Target;
 use crate::tests::fixture::*;
@@ -17,11 +17,11 @@ use crate::tiles::{Listed, STRIP_WORDS};
 use crate::top_k::TopK;
 use crate::{Index, Rotation, RowCounts};
 
-/// The share of rotations under which a row fails that has just the cosine of `step`, at the worst depth.
+/// The share of rotations under which a row fails at any depth, if it has just the cosine of the worst of `steps`.
 /// The query and the row lie in the plane of two unit vectors that are `across` each other.
 fn worst_failure_rate(across: &[Vec<f32>; 2], steps: &[usize]) -> f64 {
     const ROTATIONS: u32 = 8000;
-    let mut failures = vec![[0u32; MAX_OCTETS]; steps.len()];
+    let mut failures = vec![0u32; steps.len()];
     for id in 0..ROTATIONS {
         let [query, other] = across.clone().map(|mut point| {
             Rotation::drawn_for(ObjectId(id.into())).apply(&mut point);
@@ -30,18 +30,19 @@ fn worst_failure_rate(across: &[Vec<f32>; 2], steps: &[usize]) -> f64 {
         let sifter =
             Sifter::new(&RoundedQuery::new(&query), CodeLayout::new(Width::Two, query.len()));
         for (&step, failures) in steps.iter().zip(&mut failures) {
-            let (cosine, mut count) = (step as f32 / STEPS as f32, 0);
+            let (cosine, mut count, mut fails) = (step as f32 / STEPS as f32, 0, false);
             let row = |at: usize| cosine * query[at] + (1.0 - cosine * cosine).sqrt() * other[at];
             for (last, octet) in sifter.octets.iter().enumerate() {
                 let differs = |at: &usize| {
                     (row(octet.coordinates[*at].into()) < 0.0) != (octet.signs[*at] != 0)
                 };
                 count = (count << octet.doublings) + (0..8).filter(differs).count();
-                failures[last] += u32::from(count > sifter.limits.counts[last][step].into());
+                fails |= count > sifter.limits.counts[last][step].into();
             }
+            *failures += u32::from(fails);
         }
     }
-    f64::from(*failures.as_flattened().iter().max().unwrap()) / f64::from(ROTATIONS)
+    f64::from(*failures.iter().max().unwrap()) / f64::from(ROTATIONS)
 }
 
 #[test]
@@ -54,7 +55,7 @@ fn a_row_on_the_edge_of_an_answer_rarely_fails_however_few_coordinates_it_uses()
         };
         let rate =
             worst_failure_rate(&[unit(0), unit(dimensions - used)], &[1, 12, 24, 36, 48, 60]);
-        // It aims at 0.0035. This is the worst of 96 samples, each of which is off by about 0.0007.
+        // It aims at 0.003. This is the worst of 6 samples, each of which is off by about 0.0007.
         assert!((0.002..0.006).contains(&rate), "{rate} with {used} of {dimensions}");
     }
 }
