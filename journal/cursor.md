@@ -3,8 +3,8 @@
 ## The problem
 
 Two pages of one `ANN` ranking, taken by `offset`, could [share a row](bugs/pages_across_a_merge.md) if the rows were indexed between them: 7 of 3,000 pairs of pages of 1,000.
-No fix exists under `offset`, since a count of rows does not say which rows those were. To keep even the weaker promise, that pages agree while nothing changes, the search chose rows by a
-*standing* of their own, and could not vary its effort ([paging](bugs/paging.md)).
+No fix exists under `offset`, since a count of rows does not say which rows those were. To keep even the weaker promise, that pages agree while nothing changes, the search chooses rows by a
+*standing* of their own, and cannot vary its effort ([paging](bugs/paging.md)).
 
 ## Options
 

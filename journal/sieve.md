@@ -17,7 +17,7 @@ The largest quarter of a rotated query's coordinates hold 72% of its squared len
 Stored by coordinate, signs are added by carry-save adders, 512 rows at a time. That is plain logic, so one source serves AVX-512, AVX2 and NEON.
 
 The sieve is stored in the segment. So the cache charges and evicts it like any block, and no query builds it. Only segments with a rotation of their own get one:
-under the fixed rotation, the prototype failed 7% of the edge rows that used two coordinates. Over 8,000 drawn rotations, the worst of 96 depths and cosines fails 0.26% to 0.44%, for dense and for sparse vectors alike. The aim is 0.35%.
+under the fixed rotation, the prototype failed 7% of the edge rows that used two coordinates. Over 8,000 drawn rotations, 0.23% to 0.38% fail at some depth, at the worst of six cosines, for dense and for sparse vectors alike.
 
 The first version took signs of the same residual as the codes, which is measured from the *coded* centroid. That was wrong: the coding error is a function of the rotated coordinates, so the residual was not independent of the rotation.
 In a simulation with 2-bit centroids and a radius of half the centroid's length, edge rows failed 6% of the time for a query at a cosine of 0.9 with the centroid, and 61% at 1, at the worst depth. The depths that searches really chose
@@ -25,10 +25,30 @@ hid it: 7 of 24,000 edge rows failed, against 6 now. Signs are now measured from
 
 A bound is kept for each 16 rows, and not for each row, which takes 3 bits a row for 8. A cluster's rows are sorted so that neighbours have like bounds.
 
-## What it gives up
-A row's [standing](bugs/paging.md) made pages by `offset` fit together. Keeping it meant working out the sieve's verdict for each measured row, which cost the prototype up to 30% at top 100.
-[A cursor](cursor.md) does that job better, so it is gone. A warm and a cold search can now differ in a row that one of them misses.
-On real passages, five pages of ten by `offset` now repeat a row for 13 of 500 queries. Segments from before `format-5` keep the fixed rotation, and have no sieve, until they are merged.
+Segments from before `format-5` keep the fixed rotation, and have no sieve, until they are merged.
+
+## Pages
+A row's [standing](bugs/paging.md) makes pages by `offset` fit together. It was removed at first, since it had cost the prototype up to 30% at top 100, and there was now [a cursor](cursor.md).
+That was a mistake: existing programs page by `offset`, and on real passages five pages of ten repeated a row for 13 of 500 queries. They now do for none, whether or not the full vectors are in memory.
+
+So the standing is back, and a row's floor is also the least radius from which on it passes the sieve at every depth. That reads 128 lines, but only for a row that is measured, is near enough for the answer so far,
+and lies outside the nearest clusters, which no search sifts. It is worked out at once, and not for the final answer alone, so the radius never has to grow again.
+
+A row now has 16 chances to fail. At 2.7 deviations 1.1% to 1.4% of edge rows did, so the limits allow 3.1. That showed a slip: a depth whose signs weigh less was priced with its limit in one unit and its mean in another,
+and so was chosen too seldom. Each line below adds to the last. They took turns in one process, on the headline's mix at top 10, and each query's time is the least of 15.
+
+| | µs | Codes scored | Lines of signs | Recall |
+|---|--:|--:|--:|--:|
+| No standing | 258 | 6,958 | 4,785 | 0.9998 |
+| Floors from codes | 262 | 6,958 | 4,785 | 0.9998 |
+| Floors from the sieve | 262 | 6,959 | 4,785 | 0.9997 |
+| 3.1 deviations | 273 | 8,508 | 5,114 | 0.9997 |
+| Depths priced rightly | 262 | 5,485 | 7,400 | 0.9997 |
+
+On 100,000 real passages, the best of three runs took from 4% less to 10% more than with no standing, by filter. Top 100 was not timed.
+Allowing only four or six depths, at 3.0 deviations, failed as few rows and was no faster.
+
+A search that lacks the sieve lacks its floors too, which is [an open bug](bugs/pages_across_warming.md). The figures below are from before this section's changes.
 
 ## Results
 All times are of one Zen 5 core, on a machine that was two to four times overloaded. A load from memory took 320 ns there, and a line 3 to 5 ns. Times vary by half between runs, so trust ratios and counts.

@@ -15,7 +15,7 @@ Unindexed rows are searched exactly. An indexed row whose code errs by over 3.2 
 
 ## Fix
 
-[A cursor](../cursor.md), with which no row can repeat. Pages by `offset` behave as before, and now promise only their recall.
+[A cursor](../cursor.md), with which no row can repeat. Pages by `offset` behave as before, and promise to fit together only while nothing changes.
 
 For those, no fix is possible while `ANN` is approximate. A request for a second page does not say which segments served the first. So the second page must suit a first one
 that came from unindexed rows, which is exact. Hence it must be exact too, and the same holds of every page.

@@ -27,6 +27,8 @@ Signs and corrections are no longer written or read. A search of up to 64 rows i
 There is now one effort, the greatest that audits could ever have called for. Neither audits nor a `recall_target` change a search. Audits report the recall, and a missed target raises an alert.
 The test on real processes fails with the program of `69a4e38`, and passes with this fix. Pages on either side of a fold or a merge are [another bug](pages_across_a_merge.md).
 
+The later [sieve](../sieve.md#pages) has a part in the standing too, and brought back [a dependence on the cache](pages_across_warming.md).
+
 ## Cost
 
 A warm query at top 10 without a filter took a node 5.5 ms of CPU where it took 3.4, on 100,000 rows of 768 dimensions, and 2.3 where it took 1.2, on 130,000 of 128. Under a filter of 10% it took no more.
