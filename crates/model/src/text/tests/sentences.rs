@@ -94,14 +94,22 @@ fn no_fragment_ends_inside_a_word_that_a_hyphen_divides() {
             assert_eq!(count(LEGAL, word), 1, "{word}");
         }
         assert_eq!(count(LEGAL, "de\u{301}-\ncret"), 1);
-        assert_eq!(count(LEGAL, "list -\nof 1-\n2"), 3);
+        let parts = if fragmenting == Fragmenting::Paragraph { 3 } else { 1 };
+        assert_eq!(count(LEGAL, "list -\nof 1-\n2"), parts);
         assert_eq!(count("true", "agree-\nment"), 2);
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug wrapped_line_ends_sentence")]
 fn a_sentence_goes_on_across_a_wrapped_line() {
-    let sentences = legal_sentences("He gave notice to the\nTenant of the default.");
-    assert!(sentences == 1, "known bug wrapped_line_ends_sentence");
+    for (text, sentences) in [
+        ("He gave notice to the\nTenant of the default.", 1),
+        ("He gave notice (in writing) \r\n  under 42 U.S.C.\r\n§ 1983.", 1),
+        ("He gave notice.\nThe tenant left.", 2),
+        ("He said \"Go!\"\nThe tenant left.", 2),
+        ("Notices\n \n\nThe tenant left.", 2),
+        ("Notices\u{2029}The tenant left.", 2),
+    ] {
+        assert_eq!(legal_sentences(text), sentences, "{text:?}");
+    }
 }
