@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 337: 15 open, 22 partly fixed, 299 fixed, 1 refuted.
+There are 337: 14 open, 22 partly fixed, 300 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -22,7 +22,6 @@ There are 337: 15 open, 22 partly fixed, 299 fixed, 1 refuted.
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | open | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [wrapped_line_ends_sentence](wrapped_line_ends_sentence.md) | open | wrong answer | A line break ends a sentence, though the line was only wrapped |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
@@ -161,6 +160,7 @@ There are 337: 15 open, 22 partly fixed, 299 fixed, 1 refuted.
 | [versus_joined_to_initials](versus_joined_to_initials.md) | fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
+| [wrapped_line_ends_sentence](wrapped_line_ends_sentence.md) | fixed | wrong answer | A line break ends a sentence, though the line was only wrapped |
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |

@@ -1,6 +1,6 @@
 # A line break ends a sentence, though the line was only wrapped
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
 - **Test:** `a_sentence_goes_on_across_a_wrapped_line`
 
@@ -12,11 +12,9 @@ It was found beside [hyphenated_word_in_no_fragment](hyphenated_word_in_no_fragm
 
 Unicode's rules end a sentence at every line break, and expect wrapped lines to have been joined.
 
-## Options
+## Fix
 
-Neither was built.
+Under `legal`, a sentence goes on unless its line ends with a stop, or a blank line follows. That is the tokenizer's rule elsewhere too: it ends a sentence only where that is certain.
+The price is that a heading or a list with no stops joins the sentence after it, which can so span what `paragraph` counts as several. The default tokenizer keeps Unicode's rules.
 
-| Option | Why not yet |
-|---|---|
-| Go on if the next line starts with a small letter | It still cuts before every name and defined term, such as `Tenant` |
-| Go on unless the line ends with a stop, or a blank line follows | Headings, lists and tables become one sentence. A sentence would then span paragraphs, so the documented meaning of a paragraph must change with it, for texts that are served rightly today |
+Going on only before a small letter would still have cut before every name and defined term, such as `Tenant`.

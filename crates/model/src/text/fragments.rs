@@ -13,6 +13,10 @@ const DIVIDED_BYTE_NANOS: u64 = 5;
 
 const LINE_BREAKS: [char; 7] = ['\n', '\u{b}', '\u{c}', '\r', '\u{85}', '\u{2028}', '\u{2029}'];
 
+const PARAGRAPH_SEPARATOR: char = '\u{2029}';
+const STOPS: [char; 6] = ['.', '!', '?', '。', '！', '？'];
+const CLOSING_MARKS: [char; 7] = ['"', '\'', '”', '’', '»', ')', ']'];
+
 /// What a text is divided into.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -86,6 +90,19 @@ impl Fragmenting {
 /// Whether the sentence that seems to end with `text` may go on with `rest`.
 fn may_go_on(text: &str, rest: &str) -> bool {
     let is_space = |it: char| it.is_whitespace() && !LINE_BREAKS.contains(&it);
-    let before = text.trim_end_matches(is_space).strip_suffix('.');
-    before.is_some_and(|before| may_be_abbreviation(before, rest))
+    // Only the last boundary in a run of white space is judged, so that the run is read once.
+    if rest.trim_start_matches(is_space).starts_with(LINE_BREAKS) {
+        return true;
+    }
+    let (words, gap) = text.split_at(text.trim_end().len());
+    let line_breaks = gap.matches(LINE_BREAKS).count() - gap.matches("\r\n").count();
+    if line_breaks > 1 || gap.contains(PARAGRAPH_SEPARATOR) {
+        return false;
+    }
+    match words.strip_suffix('.') {
+        Some(_) if line_breaks == 1 && rest.trim_start().starts_with(char::is_uppercase) => false,
+        Some(before) => may_be_abbreviation(before, rest),
+        // Text from a PDF has a break after each printed line.
+        None => line_breaks == 1 && !words.trim_end_matches(CLOSING_MARKS).ends_with(STOPS),
+    }
 }
