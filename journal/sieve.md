@@ -45,7 +45,7 @@ and so was chosen too seldom. Each line below adds to the last. They took turns 
 | 3.1 deviations | 273 | 8,508 | 5,114 | 0.9997 |
 | Depths priced rightly | 262 | 5,485 | 7,400 | 0.9997 |
 
-On 100,000 real passages, the best of three runs took from 4% less to 10% more than with no standing, by filter. Top 100 was not timed.
+On 100,000 real passages, the best of three runs took from 4% less to 10% more than with no standing, by filter. At top 100 the mix takes 446 µs for 432.
 Allowing only four or six depths, at 3.0 deviations, failed as few rows and was no faster.
 
 A search that lacks the sieve lacks its floors too, which is [an open bug](bugs/pages_across_warming.md). The figures below are from before this section's changes.
