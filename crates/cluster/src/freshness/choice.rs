@@ -34,6 +34,8 @@ pub(super) struct Wishes {
     last_join: Instant,
     /// How often this process has rejoined.
     evictions: u32,
+    /// Whether it has ever had `QUORUM` sponsors. If it has fewer now, the cluster has shrunk.
+    has_had_enough: bool,
     /// The sum of the revisions of the records that name us as a sponsor, and when that last changed.
     served: (u64, Instant),
 }
@@ -46,6 +48,7 @@ impl Wishes {
             newest: None,
             last_join: now,
             evictions: 0,
+            has_had_enough: false,
             served: (0, now),
         }
     }
@@ -53,6 +56,8 @@ impl Wishes {
     pub(super) fn on_view(&mut self, view: &View, now: Instant) {
         let roster = &view.roster;
         self.evictions = view.own_incarnations.len().saturating_sub(1) as u32;
+        let record = view.me.and_then(|me| roster.sponsorship(me));
+        self.has_had_enough |= record.is_some_and(|it| it.sponsors.len() >= QUORUM);
         let revisions = served(view).fold(0, |sum, (_, it)| it.revision.wrapping_add(sum));
         if revisions != self.served.0 {
             self.served = (revisions, now);
@@ -96,7 +101,10 @@ impl Wishes {
         let can_wait = match record {
             Some(it) => {
                 let mut members = it.sponsors.iter().filter_map(|it| view.member(*it));
-                members.clone().count() >= QUORUM && members.all(|it| it.weight > 0)
+                // A second sponsor raises the quorum. In a cluster that has shrunk, a newcomer may be
+                // from the other side of a split, and roll calls would fail until it was evicted again.
+                let enough = if self.has_had_enough { it.quorum } else { QUORUM };
+                members.clone().count() >= enough && members.all(|it| it.weight > 0)
             }
             // One that has been evicted may well be again.
             None => self.evictions > 0,

@@ -112,6 +112,24 @@ fn no_query_waits_for_the_bucket_when_one_sponsor_is_paused_killed_or_stopped() 
     }
 }
 
+/// The other two keep joining, and being evicted.
+#[test]
+fn two_nodes_that_won_a_split_keep_each_other_as_sponsors() {
+    tell(
+        |plan| without_lease(plan, 3, 3),
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            create(client).await;
+            await_sponsors(fleet).await;
+            let _split = [2, INDEXER].map(|it| world.sever(Place::Process(it), Place::Processes));
+            let is_paired = |node: usize| world.sponsors_of(node) == Some((vec![1 - node], 1));
+            let are_paired = || is_paired(0) && is_paired(1);
+            world.wait_for(ms(30_000), are_paired).await.unwrap();
+            assert_eq!(world.wait_for(ms(60_000), || !are_paired()).await, None);
+        },
+    );
+}
+
 #[test]
 fn an_owner_answers_while_its_handovers_swap_is_in_flight() {
     tell(with_sponsors, async |client| {
