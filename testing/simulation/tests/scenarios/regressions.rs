@@ -211,6 +211,7 @@ fn an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage() {
             let segment = world.storage.read(&key);
             world.storage.overwrite(&key, None);
             fleet.replace_all().await;
+            fleet.await_fences().await;
             world.wait_for(ms(10_000), || !fleet.holders(NAME).is_empty()).await.unwrap();
             sleep(ms(3_000)).await;
             let outage = world.sever(Place::Processes, Place::Bucket);
@@ -462,7 +463,11 @@ fn a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage() {
     let counters = freshet_simulation::Counters::default();
     let _recording = metrics::set_default_local_recorder(&counters);
     tell(
-        |plan| (plan.indexers, plan.weather) = (0, Weather::fair(1..=5)),
+        |plan| {
+            (plan.indexers, plan.weather) = (0, Weather::fair(1..=5));
+            // The claimant is paused together with any sponsor, so no true evidence could fence it.
+            plan.presumes_death = true;
+        },
         async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);
             let (owner, other) = create(client).await;

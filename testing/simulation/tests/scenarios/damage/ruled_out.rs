@@ -525,6 +525,7 @@ fn an_owner_that_believes_an_old_head_deletes_nothing_that_the_true_head_needs()
             // Two owners later, so that the wrong owner's own log meets nothing.
             for id in [None, Some(4)] {
                 rig.restart_node().await;
+                rig.fleet.await_fences().await;
                 rig.rows(NAME).await.unwrap();
                 rig.append(NAME, id.map_or(0..0, |id| id..id + 1)).await;
             }
