@@ -124,6 +124,9 @@ fn nobody_is_evicted_when_the_bucket_turns_slow_for_them_all() {
             let storage = &client.fleet.world.storage;
             let version = storage.roster().unwrap().version;
             for _ in 0..30 {
+                // An idle node would change the roster, to give its sponsors up.
+                let processes = client.fleet.addresses().filter_map(|it| client.fleet.cluster(it));
+                processes.filter(|it| it.has_sponsors()).for_each(|it| _ = it.draw_ticket());
                 for latency_ms in [500..=1_200, 100..=200] {
                     storage.set_weather(Weather::fair(latency_ms));
                     sleep(ms(10_000)).await;
@@ -252,6 +255,10 @@ fn nobody_gives_way_when_the_whole_network_drops_large_packets() {
         |plan| plan.nodes = 5,
         async |client| {
             let (fleet, _) = (&client.fleet, create(client).await);
+            if fleet.plan.sponsors > 0 {
+                // Those that joined first choose their sponsors again.
+                sleep(ms(5_000)).await;
+            }
             let version = fleet.world.storage.roster().unwrap().version;
             fleet.addresses().for_each(|it| fleet.world.network.drop_large_packets(it));
             sleep(ms(60_000)).await;
