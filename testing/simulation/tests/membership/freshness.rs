@@ -36,6 +36,7 @@ impl Members {
 #[test]
 fn a_proof_never_waits_and_costs_five_reads_a_second() {
     tell(5, async |members| {
+        members.lease = ms(1_000);
         members.start(0..1).await;
         members.roster_reads();
         for _ in 0..1_000 {
@@ -49,6 +50,7 @@ fn a_proof_never_waits_and_costs_five_reads_a_second() {
 #[test]
 fn the_lease_of_a_slow_clock_ends_before_the_quarantine_of_a_fast_one() {
     tell(100, async |members| {
+        members.lease = ms(1_000);
         members.world.storage.set_weather(Weather::fair(1..=2));
         members.temper.clock_rate = 0.9;
         members.start(0..1).await;
@@ -141,6 +143,7 @@ fn under_lease_zero_waiting_queries_share_reads() {
 #[test]
 fn a_longer_lease_than_the_rosters_is_waited_out_before_it_is_shed() {
     tell(3, async |members| {
+        members.lease = ms(1_000);
         members.start(0..1).await;
         members.lease = ms(60_000);
         members.start(1..2).await;

@@ -235,7 +235,8 @@ fn a_follower_without_a_lease_takes_no_confirmation_that_rests_on_the_owners() {
 
 #[test]
 fn a_rolling_restart_turns_the_lease_on_and_off_and_the_status_shows_it() {
-    tell(without_lease, async |client| {
+    let read_roster = |plan: &mut Plan| (plan.lease, plan.sponsors) = (Duration::ZERO, 0);
+    tell(read_roster, async |client| {
         let fleet = &client.fleet;
         create(client).await;
         for (lease, waits_for_bucket) in [(ms(3_000), false), (ms(0), true)] {

@@ -349,7 +349,11 @@ fn copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_p
 #[test]
 fn nor_do_they_keep_its_rows_among_the_destinations_objects() {
     tell(
-        |plan| (plan.settings.purge_within, plan.lease) = (ms(300_000), Duration::ZERO),
+        |plan| {
+            plan.settings.purge_within = ms(300_000);
+            // An attempt is too brief only if it must wait for the roster.
+            (plan.lease, plan.sponsors) = (Duration::ZERO, 0);
+        },
         async |client| {
             let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
             client.perform(NAME, Operation::Delete).await;

@@ -691,7 +691,8 @@ fn a_request_that_was_served_and_then_turns_deadly_kills_no_third_node() {
 #[test]
 fn a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket() {
     tell(
-        |plan| (plan.nodes, plan.lease) = (NODES, ms(0)),
+        // The read is held on its owner by having to wait for the roster.
+        |plan| (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 0),
         async |client| {
             client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
             let (fleet, nodes) = (&client.fleet, ranked(client));
