@@ -69,19 +69,29 @@ and maroon *everyone except* the fewest sponsors that can fence the owner.
 `FRESHET_SPONSORS=3` gives the staged tests sponsors in place of their lease. At first 24 of 437 failed, none by a wrong answer. Two showed that a partition cost up to 65 swaps of the roster where 40 are allowed,
 and one that nobody replaced a lost floor of the roster. Several started on the objects of another simulated world, whose processes had left no evidence, so simulated names became exclusive.
 
-At `295571dd`, 14 scenarios still failed with sponsors:
+At `295571dd`, 14 scenarios and three tests of membership still failed with sponsors. None showed a wrong answer or a lost write. These now pass:
 
-| Tests | Why |
-|---|---|
-| `pools::a_node_does_not_follow_an_indexer_back_into_a_split` | **A fault of the system:** 58 swaps of the roster, where 40 are allowed. |
-| `damage::ruled_out::an_owner_that_believes_an_old_head_…` | **Not explained.** An old head and floor that were put back were still served 20 s after listings worked again. |
-| `health::nobody_gives_way_when_…`, two of `followers::…_that_skipped_heads`, `late_owners::…_share_one_budget_…` | **Not explained.** One more swap, a 429, and 1,514 ms where 1,500 are allowed. |
-| `health::nobody_is_evicted_when_the_bucket_turns_slow_…` | It allows no swap for ten minutes, and by reading, idle nodes give up their sponsors in that time. |
-| `clocks::a_rolling_restart_…`, `deadly_requests::a_read_that_kills_its_node_counts_…`, `copy_sources::nor_do_they_keep_…` | They need a request to wait for the bucket. |
-| `regressions::a_node_that_is_deposed_while_…`, `regressions::an_owner_that_may_be_stale_…` | They need a takeover before evidence allows one. `scenarios/fencing.rs` shows the refusal and the recovery. |
-| `followers::…_through_a_takeover_…`, `traps::writers_at_the_backlog_limit_…`, `damage::ruled_out::a_deletion_through_…` | They fail without sponsors too, once the lease is taken away. |
+| Tests | Why they failed | What changed |
+|---|---|---|
+| `pools::a_node_does_not_follow_an_indexer_back_into_a_split` | [A fault of the system](bugs/sponsors_across_a_split.md). | The choice of sponsors. |
+| `damage::ruled_out::an_owner_that_believes_an_old_head_…` | It makes a new owner by a query, but until the old one is fenced, a query is answered without a claim. So the newer write was in the very slot that the test empties, and nothing was left to rule the old head out. | It waits for the fence. |
+| `regressions::an_owner_that_may_be_stale_…` | It took a node that was trying to claim for the owner. | Likewise. |
+| `regressions::a_node_that_is_deposed_while_it_opens_…` | It pauses a node together with its sponsor, so no true evidence allows the takeover. `scenarios/fencing.rs` shows the refusal and the recovery. | It presumes death. |
+| `health::nobody_gives_way_when_the_whole_network_…` | It allows no swap, and the first node chose better sponsors 4 s after the last had joined. | It begins after that. |
+| `health::nobody_is_evicted_when_the_bucket_turns_slow_…` | It allows no swap, and idle nodes gave their sponsors up after five minutes. | They draw tickets. |
+| `clocks::a_rolling_restart_…`, `deadly_requests::a_read_that_kills_its_node_counts_…`, `copy_sources::nor_do_they_keep_…` | They need a request to wait for the roster. | They take no sponsors. |
+| Three of `membership::freshness` | They are about the lease. | They take one. |
 
-Which tests fail also changes from build to build, since some depend on the timing of their seeds. Three tests of membership are about the lease itself.
+Five still fail, and are unchanged. Each also fails with neither sponsors nor a lease:
+
+| Tests | How | Failing seeds: lease | Neither | Sponsors |
+|---|---|--:|--:|--:|
+| Two of `followers::…_that_skipped_heads` | Writes in quick succession fill a backlog of 8 KiB before it is folded, and one gets a 429. The counts are for the deleted namespace. | 0 of 40 | 1 | 1 |
+| `late_owners::…_share_one_budget_…` | Without a lease, a probe takes two round trips. The slowest query takes 1.40-1.51 s in place of 1.23 s, and 1.5 s are allowed. | 0 of 24 | 4 | 2 |
+| `followers::…_through_a_takeover_…` | By reading, likewise. It takes up to 603 ms with sponsors and 855 ms with neither, and 500 ms are allowed. | 0 of 40 | 40 | 18 |
+| `traps::writers_at_the_backlog_limit_…` | A write to the evicted node itself gets a 503, where a 429 is expected. | 0 of 40 | 30 | 29 |
+
+Which tests fail can change from build to build, since some depend on the timing of their seeds.
 
 ## The models
 

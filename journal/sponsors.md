@@ -62,7 +62,9 @@ The two ways of pacing could not be told apart. The share on followers varied, a
 ## What failed
 
 - **One read of the roster for each new waiter, with no repeats.** We took the read every 10 ms for waste. It was a hedge: the quickest of several overlapping pairs of reads comes well before one pair does.
-  Four scenarios failed, three of them under most seeds. So the repeats stay, spaced by the size of the cluster. One of the four, a purge under steady overwrites, did not end in 120 s. Why slightly slower writes do that is not known.
+  Four scenarios failed, three of them under most seeds. So the repeats stay, spaced by the size of the cluster. One of the four, a purge under steady overwrites, did not end in 120 s.
+  That was probably no starvation. Holding the test's upload for 5.5 s in place of 4 s fails it in the same way: a fold times out, and its next attempt takes in later writes, whose receipts hold ids.
+  The purge then waits for those to expire, as the guide says, and ends after 306-310 s. Slower overwrites alone left it at 6-13 s.
 - **Recording every fact at once.** In a split network, each eviction and return cost a swap for every sponsor's strike, the node's end and every node's new choice: 45-65 swaps, where two scenarios allow 40.
   Strikes now wait 1.5 s, by when a live node has recorded its own end. Sponsors that work are kept until nobody has joined for 4 s.
 - **Never reading the roster's floor.** A roll call needs no clearance, so a lost floor was never replaced, though new sponsors rely on it. It is now read at a fixed rate.
