@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 337: 14 open, 22 partly fixed, 300 fixed, 1 refuted.
+There are 339: 14 open, 22 partly fixed, 302 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -197,6 +197,7 @@ There are 337: 14 open, 22 partly fixed, 300 fixed, 1 refuted.
 | [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
 | [pinned_blocks_fill_memory](pinned_blocks_fill_memory.md) | fixed | crash or hang | Cold vector searches killed a node with the blocks and records that they fetched |
+| [roster_writer_spins](roster_writer_spins.md) | fixed | crash or hang | A node kept proposing sponsors that the roster could not take, without a pause |
 | [scattered_ids_fill_memory](scattered_ids_fill_memory.md) | fixed | crash or hang | A small write with scattered ids killed the owner of a large namespace, after it was logged |
 | [scattered_reads_fill_memory](scattered_reads_fill_memory.md) | fixed | crash or hang | Several keys that read long vectors from the bucket killed a small node |
 | [schemas_fill_the_log](schemas_fill_the_log.md) | fixed | crash or hang | Tiny changes of a wide schema made a log that no node could replay |

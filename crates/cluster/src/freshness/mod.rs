@@ -336,8 +336,10 @@ impl Freshness {
     fn better_sponsorship(&self, view: &View, now: Instant) -> Option<Sponsorship> {
         let node = view.me.filter(|_| !self.has_ended)?;
         let present = view.roster.sponsorship(node);
-        let sponsors = self.wishes.sponsors(view, view.member(node)?, now);
+        let mut sponsors = self.wishes.sponsors(view, view.member(node)?, now);
         let is_change = sponsors != present.map_or(&[][..], |it| &it.sponsors);
+        // An evicted sponsor may stay in the present record, but the roster takes no new one with it.
+        sponsors.retain(|it| view.member(*it).is_some());
         (is_change || self.tally.needs_new_revision()).then(|| Sponsorship {
             node,
             revision: present.map_or(0, |it| it.revision).saturating_add(1),

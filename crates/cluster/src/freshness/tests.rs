@@ -169,6 +169,20 @@ fn a_choice_that_may_be_lost_is_superseded_and_cannot_land_afterwards() {
     assert!(node.view.roster.after(&delayed, 0, 0).is_none());
 }
 
+/// Otherwise the roster's writer would try again and again, without a pause.
+#[test]
+fn a_choice_that_is_renewed_just_after_a_sponsors_eviction_can_land() {
+    let mut node = Process::sponsored();
+    node.land(&weigh(1, 0));
+    node.propose();
+    node.land(&weigh(1, 1));
+    node.land(&[evict(2, 4)]);
+    let renewal = node.propose();
+    assert!(node.view.roster.after(&renewal, 0, 0).is_some());
+    node.land(&renewal);
+    assert!(node.propose().is_empty());
+}
+
 #[test]
 fn an_idle_node_gives_its_sponsors_up_and_then_needs_no_fence() {
     let mut node = Process::sponsored();
