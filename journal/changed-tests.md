@@ -105,3 +105,30 @@ These are the changes since `2dae3d4`.
 | expect the undone legal fixes to fail, and keep the cases that undid them | Tests that came with fixes which were then undone become expected failures, or lose cases | Not as strict, by an independent reader, but no test that `ae91e24a` had is changed. Each of the five open bugs keeps at least one case. Some cases have no test any more, such as captions in small letters, a wrapped `N. L. R. B.`, and possessives under other filters |
 | Resend one at a time the batches that a link was too narrow for (not marked as a change of a test) | The test of a slow link shares its relay with a new one | It keeps its assertion, by an independent reader |
 | Share the setups of two pairs of tests; File that the loser of a split still waits (not marked as changes of tests) | Three pairs of tests share their setups. One expected failure sends 250 queries for 100, and one test of routing has its setup in a function | Read only by the author. No step or assertion was meant to change |
+
+## Since `e61725e3`
+
+Someone who wrote none of these changes read every commit that removes or alters a line of a test, whether it was marked or not, and compared the lists of tests' names. The verdicts are by reading.
+No fault test's limit or timing was loosened. Two commits widen the simulation's workload, which gives every seed a new run.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `3185486a` Stop negotiating with running processes of older builds (not marked) | Three tests of waiting for an older member, and two of replies with no checksum, went with their mechanisms | Every flipped bit of a frame is still tried. **Weaker** about membership: no test shows that an older member that still runs is evicted |
+| `42b15802` Lint scripts, run tests by nextest; `4e6689f7` Count no test as skipped that another part runs (not marked) | Each test has a process of its own, and the test of upgrades a part of its own | As strict. Nothing is retried, ignored tests and documents' examples still run, and a group of two replaces the greedy tests' semaphore. A hang now fails |
+| `59b163f4` Move open bugs to the known issues (not marked) | An open bug needs a row in the manual, where it had one in the README | As strict |
+| `adeb042d` Bear the habits of real stores (not marked); `df97b886` wait until SeaweedFS can store an object through S3 | SeaweedFS is 4.18, where it was 4.48, and its start is awaited by a PUT | The same assertions and limits. Only a precondition waits longer. Release 4.48 is no longer tested |
+| `5c9f2ba3` take the second page across indexing by a cursor; `b040ec44` pages by offset must hold their recall | Pages by `offset` had to fit together exactly, and now need a recall of 0.99. The test of a cache that fills between two pages is gone. Pages by a cursor may repeat no row | **Weaker** for `offset`, on purpose: Q28 is withdrawn. The expected failure passes only for a client that changes to the cursor |
+| `733ae07c` give the vector fixtures the rotation that new segments get | They use a drawn rotation, where they used the fixed one | The same data and limits, but **weaker** in what they cover: no test of recall was left for the fixed rotation, which every segment of an upgraded cluster has |
+| `2dcfd946` Rule rows out by a sieve of signs (not marked) | One unit test went with its function, and two follow new signatures | As strict |
+| `852d3f7f` compare readings where tests compared guessed tokens; `d68f25eb` (not marked) | Spellings must find each other, where they had to give the same tokens. Five rows now expect matches that they forbade, and four periods no longer end a sentence. A rebuild is due at once. Two tests of charges have 125 pairs of initials for 2 | Stricter about what must be found: seven bugs' tests must now pass. **Weaker** about what must not be, on purpose, though a new test forbids nine false matches. The charges keep their limits |
+| `0f9991aa` expect a 400 from a query for an overlong word; `51e10e71` expect a first schema to hold or be refused; `608b3026` expect an empty array in the schema | Each expects the new answer | As strict: each allows one answer |
+| `1b29992b`, `cf31a03c` check groups that remain, and distinct values | The plain model checks more | Stricter |
+| `c5df7b5d` allow the overlap that two limited keys mean to have; `b91640a0` match failures by their new types; `7e1e5697` give the agenda's tasks a priority; `27a1b28a` Give receipts three plain kinds (not marked) | Flags, types and arguments | As strict |
+| `267e9835` delay a deafened follower's answers; `37aa04b2` feed health from the table; `aab7051a` cover the chart's zone and the new alert | A fault gains a delay, two expected failures must pass, and a metric must move | Stricter |
+| `abc6473a` run seeds and staged tests with sponsors too; `b60ae0cb` strike at changes of sponsors | Seeds draw sponsors, a theme and two faults. Staged tests change only under `FRESHET_SPONSORS` | No check or limit changed. Of the runs without a lease, only about three in eight now prove by the roster alone. Clocks never stand still in those that presume death |
+| `57388391` Spare the roster in a split (not marked) | The planted bug `sponsors-land-out-of-order` is gone. A new test's one limit on reads became one for the roster and another for its floor, and its queries come a fifth as often | **Weaker** than a few commits before, by a third in reads, but `e61725e3` had neither. Only the model now shows that choices out of order would be caught |
+| `cbca7b3f` Ask one question for each pair of nodes (not marked) | The model of replicas lets an answer leave a namespace out, and gains a planted bug | Stricter |
+| `38caa6ca` Probe the connection of a change that may be a late attempt (not marked) | Half of the simulation's SDK calls fetch a 202 and may copy a DELETE. Calls with no header get a late twin. A held attempt's socket is closed | The checker is the same, and the workload wider |
+| `dd14aea6` let the relays pass on the fetch of a deferred change | A late first attempt expects a 202 for a 503, and two expected failures must pass | As strict about data. **Weaker** for an SDK that fetches nothing: its deletions are still tested, but not the 503 and `retry-after-ms` of its late write |
+| `052e7b48` Let the table of recent changes grow with its use (not marked) | A new test of false matches at the reference rate went with the table's design | `e61725e3` did not have it. A table with room is now exact |
+| Several that record counted costs | Rows scored fell by up to 88%. A pinned follower's query makes nine more allocations, and a keyword query four | Only the figures changed |
