@@ -109,16 +109,16 @@ These are the changes since `2dae3d4`.
 ## Since `e61725e3`
 
 Someone who wrote none of these changes read every commit that removes or alters a line of a test, whether it was marked or not, and compared the lists of tests' names. The verdicts are by reading.
-No fault test's limit or timing was loosened. Two commits widen the simulation's workload, which gives every seed a new run.
+No fault test's limit was loosened. Several commits widen the simulation's workload, which gives every seed a new run. Two stories of damage have a new setup, and eleven tests are staged otherwise, or as before, when they are given sponsors.
 
 | Commit | What changed | Verdict |
 |---|---|---|
-| `3185486a` Stop negotiating with running processes of older builds (not marked) | Three tests of waiting for an older member, and two of replies with no checksum, went with their mechanisms | Every flipped bit of a frame is still tried. **Weaker** about membership: no test shows that an older member that still runs is evicted |
+| `3185486a` Stop negotiating with running processes of older builds (not marked) | Three tests of waiting for an older member, and two of replies with no checksum, went with their mechanisms | Every flipped bit of a frame is still tried. It left no test that an older member that still runs is evicted, which `ade3d35b` mends |
 | `42b15802` Lint scripts, run tests by nextest; `4e6689f7` Count no test as skipped that another part runs (not marked) | Each test has a process of its own, and the test of upgrades a part of its own | As strict. Nothing is retried, ignored tests and documents' examples still run, and a group of two replaces the greedy tests' semaphore. A hang now fails |
 | `59b163f4` Move open bugs to the known issues (not marked) | An open bug needs a row in the manual, where it had one in the README | As strict |
 | `adeb042d` Bear the habits of real stores (not marked); `df97b886` wait until SeaweedFS can store an object through S3 | SeaweedFS is 4.18, where it was 4.48, and its start is awaited by a PUT | The same assertions and limits. Only a precondition waits longer. Release 4.48 is no longer tested |
-| `5c9f2ba3` take the second page across indexing by a cursor; `b040ec44` pages by offset must hold their recall | Pages by `offset` had to fit together exactly, and now need a recall of 0.99. The test of a cache that fills between two pages is gone. Pages by a cursor may repeat no row | **Weaker** for `offset`, on purpose: Q28 is withdrawn. The expected failure passes only for a client that changes to the cursor |
-| `733ae07c` give the vector fixtures the rotation that new segments get | They use a drawn rotation, where they used the fixed one | The same data and limits, but **weaker** in what they cover: no test of recall was left for the fixed rotation, which every segment of an upgraded cluster has |
+| `5c9f2ba3` take the second page across indexing by a cursor; `b040ec44` pages by offset must hold their recall | Pages by `offset` had to fit together exactly, and now need a recall of 0.99. The test of a cache that fills between two pages is gone. Pages by a cursor may repeat no row | Weaker, until `92c32a24` put the three tests back as they were. The expected failure across indexing passes only for a client that changes to the cursor, and no test shows what `offset` does there |
+| `733ae07c` give the vector fixtures the rotation that new segments get | They use a drawn rotation, where they used the fixed one | The same data and limits, but no test of recall was left for the fixed rotation, which an upgraded cluster's segments have. `98af9ed0` mends that |
 | `2dcfd946` Rule rows out by a sieve of signs (not marked) | One unit test went with its function, and two follow new signatures | As strict |
 | `852d3f7f` compare readings where tests compared guessed tokens; `d68f25eb` (not marked) | Spellings must find each other, where they had to give the same tokens. Five rows now expect matches that they forbade, and four periods no longer end a sentence. A rebuild is due at once. Two tests of charges have 125 pairs of initials for 2 | Stricter about what must be found: seven bugs' tests must now pass. **Weaker** about what must not be, on purpose, though a new test forbids nine false matches. The charges keep their limits |
 | `0f9991aa` expect a 400 from a query for an overlong word; `51e10e71` expect a first schema to hold or be refused; `608b3026` expect an empty array in the schema | Each expects the new answer | As strict: each allows one answer |
@@ -129,6 +129,13 @@ No fault test's limit or timing was loosened. Two commits widen the simulation's
 | `57388391` Spare the roster in a split (not marked) | The planted bug `sponsors-land-out-of-order` is gone. A new test's one limit on reads became one for the roster and another for its floor, and its queries come a fifth as often | **Weaker** than a few commits before, by a third in reads, but `e61725e3` had neither. Only the model now shows that choices out of order would be caught |
 | `cbca7b3f` Ask one question for each pair of nodes (not marked) | The model of replicas lets an answer leave a namespace out, and gains a planted bug | Stricter |
 | `38caa6ca` Probe the connection of a change that may be a late attempt (not marked) | Half of the simulation's SDK calls fetch a 202 and may copy a DELETE. Calls with no header get a late twin. A held attempt's socket is closed | The checker is the same, and the workload wider |
-| `dd14aea6` let the relays pass on the fetch of a deferred change | A late first attempt expects a 202 for a 503, and two expected failures must pass | As strict about data. **Weaker** for an SDK that fetches nothing: its deletions are still tested, but not the 503 and `retry-after-ms` of its late write |
+| `dd14aea6` let the relays pass on the fetch of a deferred change | A late first attempt expects a 202 for a 503, and two expected failures must pass | As strict about data. It lost the 503 and `retry-after-ms` for an SDK that fetches nothing, which `e15e965c` mends |
 | `052e7b48` Let the table of recent changes grow with its use (not marked) | A new test of false matches at the reference rate went with the table's design | `e61725e3` did not have it. A table with room is now exact |
+| `3f3acc16` Test deferred changes and probes (not marked) | A story of lost receipts shares its setup | As strict: the same steps in the same order |
+| `41144907` set two stories of ruled-out heads up whatever the timing | One puts the older head's segment back with it. The other restarts its node until its roster is as new as the copy's | The same assertions, limits and seeds. The first removes a race in its staging. The second steers round a 503 that `e61725e3` also gives. Its entries must outlast every restart, but no sweep is awaited while that 503 holds |
+| `c5a365d0` aim two themes at the floor; `00b0f201` let two new unit tests wait for the delay before strikes | Themes gain a step. Two clocks advance | As strict |
+| `1ac324dc` expect a first schema to create its namespace; `81845244` expect a refusal for Not of a text with no tokens; `96d5c55e` a wrapped line ends no legal sentence | Each expects the new answer | As strict. The simulation's reference allows the new 400 only before a first upsert, and then requires it |
+| `471922cc` count an edge row that fails at any depth of the sieve | It counted only the worst depth | Stricter at its upper bound, which is the one that guards recall |
+| `aaab3915` Run four tests of memory at once (not marked) | Four for two | As strict: each keeps its limits, on a busier machine |
+| `07757009` pin the setting in six; `180c601f` keep choices of sponsors out of two; `a7e9284e` let three takeovers happen with sponsors too | Under `FRESHET_SPONSORS`, six tests run without sponsors, two avoid a swap that chooses them, two await a fence, and one presumes death | Their usual runs are the same. With sponsors they show less than they would have unchanged: the six show nothing, and one takeover's 10 s start at the fence |
 | Several that record counted costs | Rows scored fell by up to 88%. A pinned follower's query makes nine more allocations, and a keyword query four | Only the figures changed |

@@ -185,8 +185,39 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `a5ac34e6` | fourth | tight-lease0 | 339715 | 49 | 70,440 | 18,594 | 10,301 | 13,903 | 59 | W7, D2 | none |
 | `a5ac34e6` | fourth | storm | 806515 | 88 | 67,991 | 16,882 | 3,838 | 18,597 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
 | `a5ac34e6` | fourth | long | 950832 | 9 | 59,070 | 14,893 | 53,659 | 14,750 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `1063bd29` | fourth | default --sponsors 3 --seconds 240 | 245572 | 19 | 46,272 | 13,431 | 1,143 | 4,873 | 57 | L10, D1, D3, D4 | none |
+| `1063bd29` | fetching | storm --sponsors 3 --seconds 180 | 396569 | 32 | 33,190 | 8,214 | 3,447 | 7,364 | 53 | B11, B14, W7, L7, L9, L10, L11, D2 | none |
+| `1063bd29` | fourth | tight --sponsors 3 --seconds 300 | 659809 | 27 | 54,207 | 14,544 | 8,008 | 7,952 | 56 | B11, W7, L9, L11, D2 | none |
+| `b2ad7e0c` | fetching | default --seconds 150 | 821257 | 12 | 29,630 | 8,425 | 624 | 3,916 | 53 | B11, B14, L9, L10, L11, D1, D3, D4 | none |
+| `b2ad7e0c` | fourth | default --lease 1s --seconds 120 | 790180 | 14 | 21,995 | 5,650 | 1,620 | 4,876 | 52 | B11, B14, W7, L7, L9, L10, D1, D3, D4 | none |
+| `b2ad7e0c` | fetching | long --sponsors 3 --faults namesake,long_split,long_one_way,detour_fails,restarts_in_outage,kill_all --seconds 200 | 853104 | 8 | 28,817 | 6,757 | 24,561 | 14,127 | 55 | B11, B14, W7, L7, L9, D2 | none |
 
 <!-- end of runs -->
+
+## Sponsors, deferred changes and `format-5`
+
+The runs from `1063bd29` on are of optimised builds, one at a time beside other work, at a load of 30 to 200. Whoever started them had written none of the product.
+They are shorter than the usual 420 s, so no one run has every kind of fault. Seed 659809 is the one on which a prototype of sponsors broke B10, by answering up to 3 s into an outage of the bucket.
+All of the check's processes share one kernel and see one another's ids, so the end of a killed one is always known. It does not try other evidence, `freshet fence`, or an owner that alone is frozen together with its sponsors.
+
+The fourth version needed no change, since its clients never offer to fetch an answer. The *fetching* version differs in three ways, and in no limit, rate or fault:
+
+- A client that counts its attempts also sends `Prefer: respond-async` and `X-Stainless-Lang: python`.
+- After a 202, each further attempt of that call is a GET of its address, through any node. So is its late resend. A late first attempt's 202 is never fetched.
+- L2 allows a 202, but only for a count of 0.
+
+By a mistake in that version, the clients of run 396569 gave a call up at its 202. That run shows only that 253 changes that were never fetched did no harm.
+
+### Upgrades
+
+Each of these was run on `1063bd29` and on `b2ad7e0c`, except the last, which was run on the first.
+
+| What was done | Result |
+|---|---|
+| `2dae3d4` and `e61725e3` each stored vectors, three kinds of text and two branches, and were killed with a tail unindexed. The new build opened that | Every row and setting was the same, and recall was 1.0. Of 126 answers, 36 and 41 changed, all under the `legal` tokenizer, and none changed again with indexing |
+| Four nodes and two indexers of `e61725e3` were upgraded one at a time, with three rollbacks and three kills, under upserts, deletes, `ANN`, phrases and BM25 on four namespaces of up to 24,000 rows. Then `format-5` was turned on, and at last everything was killed and wiped | None of 48,963 answers was stale or wrong, and followers gave about half. Recall was 1.0. Every row was there, and `verify` passed. No request was refused, and one lost its connection to a kill |
+| The same, as to the feature | It was refused beside older members. No node had sponsors before it, and each had three within 2.4 s. The median query then took 9 and 4 ms, where it had taken 165 and 159. An older process exited at its start |
+| A new node was started beside two running nodes of `2dae3d4`, under load | They turned to refusing every request. No answer through any of the three lacked an acknowledged write |
 
 ## What broke since the corrections
 
