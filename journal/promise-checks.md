@@ -191,6 +191,7 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `b2ad7e0c` | fetching | default --seconds 150 | 821257 | 12 | 29,630 | 8,425 | 624 | 3,916 | 53 | B11, B14, L9, L10, L11, D1, D3, D4 | none |
 | `b2ad7e0c` | fourth | default --lease 1s --seconds 120 | 790180 | 14 | 21,995 | 5,650 | 1,620 | 4,876 | 52 | B11, B14, W7, L7, L9, L10, D1, D3, D4 | none |
 | `b2ad7e0c` | fetching | long --sponsors 3 --faults namesake,long_split,long_one_way,detour_fails,restarts_in_outage,kill_all --seconds 200 | 853104 | 8 | 28,817 | 6,757 | 24,561 | 14,127 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `98ac9fbb` | fetching | tight --sponsors 3 | 759030 | 45 | 74,606 | 19,313 | 9,785 | 12,772 | 58 | W7, D2 | W4 (1) |
 
 <!-- end of runs -->
 
@@ -208,15 +209,19 @@ The fourth version needed no change, since its clients never offer to fetch an a
 
 By a mistake in that version, the clients of run 396569 gave a call up at its 202. That run shows only that 253 changes that were never fetched did no harm.
 
+**Run 759030 broke W4 once,** and was not run or judged again. A deletion had been deferred, fetched and applied, and a late fetch came 270 s after its 202. That got a final 503, since an address expires after four minutes.
+The API documents that, and the namespace that had been created since was untouched. But the check knows no such reason for a final refusal, and other resends are answered for five minutes.
+Three more calls got that answer, which the rule for deadly requests happened to excuse. One was a timely fetch, while the nodes' times of day were each up to 800 s off. So a deferred change can fail by the time of day, which S9 rules out.
+
 ### Upgrades
 
-Each of these was run on `1063bd29` and on `b2ad7e0c`, except the last, which was run on the first.
+Each of these was run on `1063bd29`, `b2ad7e0c` and `98ac9fbb`, except the last, which was run on the first.
 
 | What was done | Result |
 |---|---|
 | `2dae3d4` and `e61725e3` each stored vectors, three kinds of text and two branches, and were killed with a tail unindexed. The new build opened that | Every row and setting was the same, and recall was 1.0. Of 126 answers, 36 and 41 changed, all under the `legal` tokenizer, and none changed again with indexing |
-| Four nodes and two indexers of `e61725e3` were upgraded one at a time, with three rollbacks and three kills, under upserts, deletes, `ANN`, phrases and BM25 on four namespaces of up to 24,000 rows. Then `format-5` was turned on, and at last everything was killed and wiped | None of 48,963 answers was stale or wrong, and followers gave about half. Recall was 1.0. Every row was there, and `verify` passed. No request was refused, and one lost its connection to a kill |
-| The same, as to the feature | It was refused beside older members. No node had sponsors before it, and each had three within 2.4 s. The median query then took 9 and 4 ms, where it had taken 165 and 159. An older process exited at its start |
+| Four nodes and two indexers of `e61725e3` were upgraded one at a time, with three rollbacks and three kills, under upserts, deletes, `ANN`, phrases and BM25 on four namespaces of up to 24,000 rows. Then `format-5` was turned on, and at last everything was killed and wiped | None of 74,384 answers was stale or wrong, and followers gave about half. Recall was 1.0. Every row was there, and `verify` passed. No request was refused, and three lost their connections to kills |
+| The same, as to the feature | It was refused beside older members. No node had sponsors before it, and each had three within 2.4 s. The median query then took 4 to 9 ms, where it had taken about 160. An older process exited at its start |
 | A new node was started beside two running nodes of `2dae3d4`, under load | They turned to refusing every request. No answer through any of the three lacked an acknowledged write |
 
 ## What broke since the corrections
