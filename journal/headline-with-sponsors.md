@@ -32,7 +32,18 @@ At a quarter of the load, `2b28a949` gave:
 | Sponsors | 1.54; 1.49; 1.42 | 5.06; 4.48; 3.87 | 0.914; 0.841; 0.854 |
 | `--lease 1s` | 0.98; 1.09; 1.04 | 3.58; 4.61; 4.48 | 0.644; 0.720; 0.696 |
 
+Last, `f84d5dc1` took turns with the first version on a third machine. It adds the rewritten AVX2 kernels and a row's standing. The first version has a lease, and stops searches early.
+
+| Build | p50 | p99 | Write p50 | Nodes' cores | Lowest recall | Waits |
+|---|--:|--:|--:|--:|--:|--:|
+| `db8f05e` | 2.1; 1.1; 1.2 | 25; 6.1; 8.1 | 195; 190; 186 | 13.5; 12.3; 13.0 | 0.952 | 64; 5; 3 |
+| `f84d5dc1` | 81; 59; 65 | 4,653; 1,950; 795 | 4,129; 1,671; 557 | 22.0; 23.5; 21.1 | 0.998 | 8; 26; 66 |
+| The same at 10,000 queries a second | 1.6; 2.0; 1.5 | 14; 21; 6.4 | 422 in each | 11.5; 12.0; 11.8 | 0.997 | |
+
+Every query was answered. In the first run of `f84d5dc1`, 1,513 writes were never sent. Its latencies are worse than those of `2b28a949` on the same cores. The two never ran on one machine, so we do not know whether that is a regression.
+
 ## Wrong guesses
+- **That faster kernels would show here.** Alone, with AVX2 forced, the mix of searches took a third of its old time. Yet a query still takes 1.04-1.18 ms of the nodes' CPU, at half the rate too. No profile of that build was taken.
 - **That the measuring machine had AVX-512,** as the one on which the sieve was tuned has. In the profile of `d22e23f7`, the AVX2 kernels for codes took 19% of the nodes' time and that for signs 11%. They were rewritten only then.
 - **That a roll call is nearly free.** At 1,250 queries a second on a node, few queries share one, and it costs 0.12-0.27 ms of CPU a query.
 

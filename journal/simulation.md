@@ -403,3 +403,8 @@ One such seed took 69 s of CPU, and met the limit for a hang on a busy machine.
 | `70ebca48`, with inquiries after a pause, detours, and the new rules for witnesses | 4,000, from 980000000 | None |
 | `806dc3bd` | 6,000, from 990000000 | None |
 | `a5ac34e6` | 2,000, from 1000000000 | None |
+
+## Fresh seeds with sponsors
+
+The first 9,000 seeds from 710000000 passed on the code of `2285420e`, in an optimised build. About a third of them have sponsors.
+Earlier, seed 7340169 hung, which showed that a node kept proposing an evicted sponsor. That commit fixes it.
