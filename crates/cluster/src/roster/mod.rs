@@ -31,6 +31,12 @@ pub const FORMAT_5: Feature = Feature {
     summary: "Allows sponsors, and the newer forms of indexes, receipts and messages.",
 };
 
+/// The same for a build whose newest feature is [`FORMAT_5`].
+pub const FORMAT_6: Feature = Feature {
+    name: "format-6",
+    summary: "Allows commits in one round trip, and the newer forms of heads and messages.",
+};
+
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
 
@@ -179,7 +185,7 @@ pub struct Roster {
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5];
+    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5, FORMAT_6];
 
     /// That keeps an older build's tools from rewriting the roster, and not only its members.
     fn required_features(&self) -> Vec<Feature> {
