@@ -57,10 +57,6 @@ def test_an_aggregate_that_cannot_be_worked_out_is_refused_by_name(plain):
         (["Sum", 1], "attribute"),
     ]:
         plain.try_query(aggregate_by={"x": aggregate}).refused(saying=saying)
-    for name in ["DateTrunc", "DatePart", "Add", "Sub", "Mul", "Div", "Least", "Greatest", "Cast"]:
-        expression, saying = [name, ["Add", "n", 1], "n"], f"`{name}` is not supported"
-        plain.try_query(aggregate_by={"x": ["Sum", expression]}).refused(400, saying=saying)
-        plain.try_query(aggregate_by={"x": ["Count"]}, group_by=[{"y": expression}]).refused(400, saying=saying)
 
 
 def test_a_percentile_takes_the_rank_that_its_decimal_share_names(namespace):

@@ -77,7 +77,8 @@ fn a_multi_query_keeps_its_order_and_its_options() {
         (request.0.len(), options),
         (2, ReplyOptions { base64_vectors: true, multi: true, fusion: None })
     );
-    let aggregates = vec![("z".into(), Aggregate::Count), ("a".into(), Aggregate::Sum(Field::Id))];
+    let aggregates =
+        vec![("z".into(), Aggregate::Count), ("a".into(), Aggregate::Sum(Field::Id.into()))];
     assert_eq!(output(body), Output::Aggregates(aggregates));
 }
 

@@ -260,7 +260,7 @@ impl Generator {
         let summed = self.field(|it| !it.array && numeric.contains(&it.element));
         let mut aggregates = vec![("count".into(), Aggregate::Count)];
         if summed != Field::Id || self.schema.id == ScalarType::Uint {
-            aggregates.push(("sum".into(), Aggregate::Sum(summed)));
+            aggregates.push(("sum".into(), Aggregate::Sum(summed.into())));
         }
         Output::Aggregates(aggregates)
     }

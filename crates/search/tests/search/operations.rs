@@ -231,7 +231,7 @@ fn every_subset_of_a_columns_outermost_values_selects_the_right_rows() {
         let chosen = outermost.iter().enumerate().filter(|(index, _)| subset >> index & 1 == 1);
         let filter = Filter::In(Field::Id, chosen.map(|(_, id)| id.clone()).collect());
         for filter in [filter.clone(), Filter::Not(Box::new(filter))] {
-            let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(Field::Id))]);
+            let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(Field::Id.into()))]);
             let query = Query { filter: Some(filter), output };
             oracle::check(&table.schema, &table.documents, &query, &table.query(&query));
         }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_model::{
-    Aggregate, Aggregated, Answer, Computation, Computed, Document, Grouping, Id, Measure, Metric,
-    Output, Projection, Query, Ranking, Row, Scalar, Schema, Vector, VectorId, Vectors,
+    Aggregate, Aggregated, Answer, Computation, Computed, Document, Field, Grouping, Id, Measure,
+    Metric, Output, Projection, Query, Ranking, Row, Scalar, Schema, Term, Vector, VectorId,
+    Vectors,
 };
 
 /// Checks `answer` to `query`. ANN is given few enough rows to find the nearest, but of many equal
@@ -116,8 +117,9 @@ fn group<'a>(
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for &document in matches {
         let mut keys = BTreeSet::from([Vec::new()]);
-        for (_, field) in &grouping.keys {
-            let values = document.field(*field).map(|values| values.iter().cloned().map(Some));
+        for (_, term) in &grouping.keys {
+            let values =
+                document.field(stored(term)).map(|values| values.iter().cloned().map(Some));
             let values = values.map_or(vec![None], Vec::from_iter);
             let longer = |key: &Vec<_>| {
                 Vec::from_iter(
@@ -142,23 +144,35 @@ fn check_numbers(
         assert_eq!(label, returned_label);
         let values = |field| matches.iter().filter_map(move |document| document.field(field));
         let distinct = |field| BTreeSet::from_iter(values(field).flatten().cloned());
-        let expected = match *aggregate {
+        let expected = match aggregate {
             Aggregate::Count => Aggregated::Integer(matches.len() as i128),
-            Aggregate::Present(field) => Aggregated::Integer(values(field).count() as i128),
-            Aggregate::Min(field) => Aggregated::Value(values(field).flatten().min().cloned()),
-            Aggregate::Max(field) => Aggregated::Value(values(field).flatten().max().cloned()),
-            Aggregate::Distinct(field) => Aggregated::Values(distinct(field).into_iter().collect()),
-            Aggregate::CountDistinct(field) => Aggregated::Integer(distinct(field).len() as i128),
+            Aggregate::Present(field) => Aggregated::Integer(values(*field).count() as i128),
+            Aggregate::Min(term) => {
+                Aggregated::Value(values(stored(term)).flatten().min().cloned())
+            }
+            Aggregate::Max(term) => {
+                Aggregated::Value(values(stored(term)).flatten().max().cloned())
+            }
+            Aggregate::Distinct(term) => {
+                Aggregated::Values(distinct(stored(term)).into_iter().collect())
+            }
+            Aggregate::CountDistinct(term) => {
+                Aggregated::Integer(distinct(stored(term)).len() as i128)
+            }
             Aggregate::Mean(_) | Aggregate::Percentile(..) => {
                 unreachable!("the conformance tests have a model of these")
             }
-            Aggregate::Sum(field) => {
-                check_sum(values(field).flatten(), number, query);
+            Aggregate::Sum(term) => {
+                check_sum(values(stored(term)).flatten(), number, query);
                 continue;
             }
         };
         assert_eq!(*number, expected, "{query:?}");
     }
+}
+
+fn stored(term: &Term) -> Field {
+    term.as_field().expect("the conformance tests have a model of expressions")
 }
 
 fn check_sum<'a>(values: impl Iterator<Item = &'a Scalar>, number: &Aggregated, query: &Query) {

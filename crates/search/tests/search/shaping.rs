@@ -40,14 +40,14 @@ fn aggregates(generator: &mut Generator) -> Vec<(String, Aggregate)> {
     let mut aggregates = vec![
         ("count".into(), Aggregate::Count),
         ("present".into(), Aggregate::Present(generator.field(|_| true))),
-        ("min".into(), Aggregate::Min(generator.field(|it| !it.array))),
-        ("max".into(), Aggregate::Max(generator.field(|it| !it.array))),
+        ("min".into(), Aggregate::Min(generator.field(|it| !it.array).into())),
+        ("max".into(), Aggregate::Max(generator.field(|it| !it.array).into())),
     ];
     let numeric = [ScalarType::Int, ScalarType::Uint, ScalarType::Float];
     let summed = generator.field(|it| !it.array && numeric.contains(&it.element));
-    aggregates.extend((summed != Field::Id).then(|| ("sum".into(), Aggregate::Sum(summed))));
-    aggregates.push(("distinct".into(), Aggregate::Distinct(summed)));
-    let other = aggregates[2].1.field().map(Aggregate::CountDistinct);
+    aggregates.extend((summed != Field::Id).then(|| ("sum".into(), Aggregate::Sum(summed.into()))));
+    aggregates.push(("distinct".into(), Aggregate::Distinct(summed.into())));
+    let other = aggregates[2].1.term().cloned().map(Aggregate::CountDistinct);
     aggregates.extend(other.map(|it| ("different".into(), it)));
     aggregates
 }
@@ -61,8 +61,8 @@ fn query(generator: &mut Generator) -> Query {
     let count = generator.pick(&[1, 1, 2, 3]);
     let fields = Vec::from_iter((0..count).map(|_| generator.field(|it| !it.array)));
     let Output::Rows { ranking, projection, .. } = &mut query.output else {
-        let mut keys = Vec::from_iter(fields.into_iter().map(|field| ("key".into(), field)));
-        keys[count / 2].1 = generator.field(|_| true);
+        let mut keys = Vec::from_iter(fields.into_iter().map(|field| ("key".into(), field.into())));
+        keys[count / 2].1 = generator.field(|_| true).into();
         let (aggregates, limit) = (aggregates(generator), generator.pick(&[0, 1, 5, 10_000]));
         query.output = match limit {
             0 => Output::Aggregates(aggregates),

@@ -75,6 +75,7 @@ impl Objects {
                 Ok(value) => return Ok((value, fetches)),
                 Err(ReadError::Damaged(damaged)) => return Err(damaged),
                 Err(ReadError::Unsupported(error)) => return Err(Damaged::new(error)),
+                Err(ReadError::Undefined(reason)) => panic!("{reason}"),
                 Err(ReadError::Missing) => {}
             }
             let (records, missing) = (reader.take_missing_records(), reader.take_missing());

@@ -198,7 +198,7 @@ fn a_sum_of_floats_is_rounded_only_once() {
 fn assert_sum(values: &[f64], expected: f64) {
     let attributes = vec![attribute(ScalarType::Float, false, true)];
     let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes));
-    let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(field(0)))]);
+    let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(field(0).into()))]);
     let sum = Query { filter: None, output };
     let expected = Answer::Aggregates(vec![("sum".into(), Aggregated::Float(expected))]);
 
