@@ -1,10 +1,12 @@
 //! `aggregate_by` and `group_by`.
 
-use freshet_model::request::limits::{MAX_AGGREGATES, MAX_KEYS, MAX_QUERY_ROWS};
-use freshet_model::request::{
-    AggregateRequest, GroupKey, GroupRequest, OutputRequest, excerpt, unsupported,
+use freshet_model::request::limits::{
+    MAX_AGGREGATES, MAX_KEYS, MAX_QUERY_ROWS, MAX_TERM_FUNCTIONS,
 };
-use freshet_model::{Error, refuse};
+use freshet_model::request::{
+    AggregateRequest, GroupKey, GroupRequest, Literal, OutputRequest, TermRequest, excerpt,
+};
+use freshet_model::{Error, ScalarType, Unary, refuse};
 use serde_json::value::RawValue;
 
 use crate::json::{Elements, Members, as_text, parse_part};
@@ -13,10 +15,6 @@ pub type AggregateBody<'a> = Members<Call<'a>, MAX_AGGREGATES>;
 
 /// A function's name, and then its operands.
 type Call<'a> = Elements<&'a RawValue, 3>;
-
-/// The operators that turbopuffer takes in place of an attribute. None is built.
-const OPERATORS: [&str; 9] =
-    ["DateTrunc", "DatePart", "Add", "Sub", "Mul", "Div", "Least", "Greatest", "Cast"];
 
 pub fn parse_aggregates(
     Members(entries): AggregateBody<'_>,
@@ -31,11 +29,12 @@ pub fn parse_aggregates(
     let Elements::<&RawValue, MAX_KEYS>(keys) = parse_part("group_by", raw)?;
     let keys: Vec<_> = keys.into_iter().map(parse_key).collect::<Result<_, _>>()?;
     // With more, one document could join as many groups as the product of its arrays' lengths.
-    if keys.is_empty() || keys.iter().filter(|key| key.by_element).count() > 1 {
+    let arrays = keys.iter().filter(|(_, key)| matches!(key, GroupKey::Elements(_)));
+    if keys.is_empty() || arrays.count() > 1 {
         refuse!("`group_by` must hold 1 to {MAX_KEYS} keys, with at most one `ForEachUnique`");
     }
     let mut labels = Vec::from_iter(aggregates.iter().map(|(label, _)| label));
-    for GroupKey { label, .. } in &keys {
+    for (label, _) in &keys {
         if labels.contains(&label) {
             refuse!("`group_by` repeats the label `{}`", excerpt(label));
         }
@@ -53,22 +52,27 @@ fn parse_aggregate(
     (label, Elements(parts)): (String, Call<'_>),
 ) -> Result<(String, AggregateRequest), Error> {
     let field = format!("aggregate_by.{}", excerpt(&label));
-    let attribute = |raw| parse_attribute(&field, raw);
+    let term = |raw| parse_term(&field, raw, &mut 0);
     let function = parts.first().and_then(|raw| as_text(raw)).unwrap_or_default();
     let aggregate = match (&*function, &parts[..]) {
         ("Count", [_]) => AggregateRequest::Count,
-        ("Count", [_, raw]) => match attribute(raw)? {
-            name if name == "id" => AggregateRequest::Count,
-            name => AggregateRequest::Present(name),
+        ("Count", [_, raw]) => match as_text(raw).as_deref() {
+            Some("id") => AggregateRequest::Count,
+            Some(name) => AggregateRequest::Present(name.into()),
+            None => {
+                return Err(Error::WrongShape(format!(
+                    "{field}: `Count` takes only the name of an attribute"
+                )));
+            }
         },
-        ("Sum", [_, raw]) => AggregateRequest::Sum(attribute(raw)?),
-        ("Min", [_, raw]) => AggregateRequest::Min(attribute(raw)?),
-        ("Max", [_, raw]) => AggregateRequest::Max(attribute(raw)?),
-        ("Avg", [_, raw]) => AggregateRequest::Mean(attribute(raw)?),
-        ("Distinct", [_, raw]) => AggregateRequest::Distinct(attribute(raw)?),
-        ("CountDistinct", [_, raw]) => AggregateRequest::CountDistinct(attribute(raw)?),
+        ("Sum", [_, raw]) => AggregateRequest::Sum(term(raw)?),
+        ("Min", [_, raw]) => AggregateRequest::Min(term(raw)?),
+        ("Max", [_, raw]) => AggregateRequest::Max(term(raw)?),
+        ("Avg", [_, raw]) => AggregateRequest::Mean(term(raw)?),
+        ("Distinct", [_, raw]) => AggregateRequest::Distinct(term(raw)?),
+        ("CountDistinct", [_, raw]) => AggregateRequest::CountDistinct(term(raw)?),
         ("ApproxPercentile", [_, raw, quantile]) => match parse_part(&field, quantile)? {
-            quantile @ 0.0..=1.0 => AggregateRequest::Percentile(attribute(raw)?, quantile),
+            quantile @ 0.0..=1.0 => AggregateRequest::Percentile(term(raw)?, quantile),
             _ => refuse!("{field}: a quantile must be from 0 to 1"),
         },
         _ => {
@@ -81,31 +85,56 @@ fn parse_aggregate(
     Ok((label, aggregate))
 }
 
-fn parse_key(raw: &RawValue) -> Result<GroupKey, Error> {
+fn parse_key(raw: &RawValue) -> Result<(String, GroupKey), Error> {
     if let Some(name) = as_text(raw) {
-        return Ok(GroupKey { label: name.clone().into(), name: name.into(), by_element: false });
+        return Ok((name.clone().into(), GroupKey::Value(TermRequest::Attribute(name.into()))));
     }
     let Members::<&RawValue, 1>(mut entry) = parse_part("group_by", raw)?;
     let Some((label, key)) = entry.pop() else {
         return Err(Error::WrongShape("group_by: an object must have a label".into()));
     };
     Ok(match parse_part::<(String, String)>("group_by", key) {
-        Ok((function, name)) if function == "ForEachUnique" => {
-            GroupKey { label, name, by_element: true }
-        }
-        _ => GroupKey { label, name: parse_attribute("group_by", key)?, by_element: false },
+        Ok((function, name)) if function == "ForEachUnique" => (label, GroupKey::Elements(name)),
+        _ => (label, GroupKey::Value(parse_term("group_by", key, &mut 0)?)),
     })
 }
 
-fn parse_attribute(field: &str, raw: &RawValue) -> Result<String, Error> {
+/// `functions` counts those read so far in the whole expression, and so bounds the recursion.
+fn parse_term(field: &str, raw: &RawValue, functions: &mut usize) -> Result<TermRequest, Error> {
     if let Some(name) = as_text(raw) {
-        return Ok(name.into());
+        return Ok(TermRequest::Attribute(name.into()));
     }
-    let call = parse_part::<Call<'_>>(field, raw).ok();
-    Err(match call.and_then(|Elements(parts)| as_text(parts.first()?)) {
-        Some(operator) if OPERATORS.contains(&&*operator) => {
-            unsupported(&format!("{field}: the expression `{operator}`"))
+    if raw.get().starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+        return Ok(TermRequest::Number(Literal::number(raw.get())));
+    }
+    *functions += 1;
+    if *functions > MAX_TERM_FUNCTIONS {
+        refuse!("{field}: an expression may have at most {MAX_TERM_FUNCTIONS} functions");
+    }
+    let wrong_shape = || {
+        Error::WrongShape(format!(
+            "{field}: expected the name of an attribute, [DateTrunc or DatePart, unit, operand], \
+             [Cast, \"int\" or \"uint\" or \"float\", operand], or \
+             [Add, Sub, Mul, Div, Least or Greatest, operand, operand]"
+        ))
+    };
+    let [name, first, second]: [&RawValue; 3] =
+        parse_part(field, raw).map_err(|_| wrong_shape())?;
+    let mut operand = |raw| parse_term(field, raw, functions);
+    let function = match (as_text(name).as_deref(), as_text(first).as_deref()) {
+        (Some("DateTrunc"), Some(_)) => Unary::DateTrunc(parse_part(field, first)?),
+        (Some("DatePart"), Some(_)) => Unary::DatePart(parse_part(field, first)?),
+        (Some("Cast"), Some("int")) => Unary::Cast(ScalarType::Int),
+        (Some("Cast"), Some("uint")) => Unary::Cast(ScalarType::Uint),
+        (Some("Cast"), Some("float")) => Unary::Cast(ScalarType::Float),
+        (Some(_), _) => {
+            let function = parse_part(field, name).map_err(|_| wrong_shape())?;
+            return Ok(TermRequest::Binary(
+                function,
+                Box::new([operand(first)?, operand(second)?]),
+            ));
         }
-        _ => Error::WrongShape(format!("{field}: expected the name of an attribute")),
-    })
+        (None, _) => return Err(wrong_shape()),
+    };
+    Ok(TermRequest::Unary(function, Box::new(operand(second)?)))
 }

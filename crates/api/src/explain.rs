@@ -53,7 +53,7 @@ impl Plan<'_> {
             }
             Output::Aggregates(all) => self.line(0, format!("work out {} aggregates", all.len())),
             Output::Groups(grouping) => {
-                let keys = self.names(grouping.keys.iter().map(|(_, field)| *field));
+                let keys = self.names(grouping.keys.iter().flat_map(|(_, term)| term.fields()));
                 self.line(0, format!("aggregate the first {} groups by {keys}", grouping.limit));
             }
         }

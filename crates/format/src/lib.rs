@@ -18,7 +18,7 @@ pub use block::{Block, BlockKey, BlockRef, BlockWriter, HEADER_BYTES, ObjectId};
 pub use encoding::{Kinds, Unknown, lossless, packed};
 pub use error::{Damaged, DecodeError, Unsupported};
 pub use feature::Feature;
-pub use reader::{BlockMap, BlockSource, ReadError, Reader, Tier};
+pub use reader::{BlockMap, BlockSource, ReadError, Reader, Tier, Undefined};
 pub use record::{Record, RecordRef};
 pub use round::Round;
 pub use rows::{FoundRow, RowLayout, RowRecord, RowTable, RowWriter};

@@ -89,7 +89,15 @@ pub enum ReadError {
     /// The segment is sound, but only another version can open it.
     #[error(transparent)]
     Unsupported(#[from] Unsupported),
+    /// The data is sound, but the query has no answer on it.
+    #[error(transparent)]
+    Undefined(#[from] Undefined),
 }
+
+/// Why a query has no answer on the rows that it met, such as a division by zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Undefined(pub &'static str);
 
 impl From<DecodeError> for ReadError {
     fn from(error: DecodeError) -> Self {

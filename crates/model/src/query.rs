@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use crate::{AttributeId, Computation, Document, Field, Filter, Id, Score, Vector, VectorId};
+use crate::{AttributeId, Computation, Document, Field, Filter, Id, Score, Term, Vector, VectorId};
 
 /// One query. A multi-query is several of these on one snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -50,12 +50,20 @@ pub enum Output {
 /// Aggregates of the documents that have the same values.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Grouping {
-    /// Labelled fields. At most one is an array, and a document counts under each of its elements.
-    pub keys: Vec<(String, Field)>,
+    /// Labelled values. At most one is an array, and a document counts under each of its elements.
+    pub keys: Vec<(String, Term)>,
     /// What to work out for each group.
     pub aggregates: Vec<(String, Aggregate)>,
     /// How many groups to return, of those with the lowest keys.
     pub limit: usize,
+}
+
+impl Grouping {
+    /// All that its keys and aggregates take the values of.
+    pub fn terms(&self) -> impl Iterator<Item = &Term> {
+        let aggregated = self.aggregates.iter().filter_map(|(_, aggregate)| aggregate.term());
+        self.keys.iter().map(|(_, term)| term).chain(aggregated)
+    }
 }
 
 /// An order of documents.
@@ -150,42 +158,51 @@ impl Projection {
 }
 
 /// A value computed over the matching documents.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Aggregate {
     /// How many there are.
     Count,
-    /// The sum of a numeric scalar field, skipping nulls.
-    Sum(Field),
+    /// The sum of numbers, skipping nulls.
+    Sum(Term),
     /// How many have a value for the field.
     Present(Field),
-    /// The least value of a scalar field, if there is any.
-    Min(Field),
+    /// The least of some scalars, if there is any.
+    Min(Term),
     /// The greatest.
-    Max(Field),
-    /// The mean of a numeric scalar field, if it has any value.
-    Mean(Field),
-    /// An estimate of its value at a quantile from 0 to 1, which is exact at both ends.
-    Percentile(Field, f64),
-    /// The different values of a scalar field, in order.
-    Distinct(Field),
+    Max(Term),
+    /// The mean of numbers, if there are any.
+    Mean(Term),
+    /// An estimate of their value at a quantile from 0 to 1, which is exact at both ends.
+    Percentile(Term, f64),
+    /// The different values of some scalars, in order.
+    Distinct(Term),
     /// How many those are.
-    CountDistinct(Field),
+    CountDistinct(Term),
 }
 
 impl Aggregate {
-    /// The field that it reads.
-    pub fn field(self) -> Option<Field> {
+    /// What it takes the values of. A count takes none.
+    pub fn term(&self) -> Option<&Term> {
         match self {
-            Self::Count => None,
-            Self::Sum(field)
-            | Self::Present(field)
-            | Self::Min(field)
-            | Self::Max(field)
-            | Self::Mean(field)
-            | Self::Percentile(field, _)
-            | Self::Distinct(field)
-            | Self::CountDistinct(field) => Some(field),
+            Self::Count | Self::Present(_) => None,
+            Self::Sum(term)
+            | Self::Min(term)
+            | Self::Max(term)
+            | Self::Mean(term)
+            | Self::Percentile(term, _)
+            | Self::Distinct(term)
+            | Self::CountDistinct(term) => Some(term),
         }
+    }
+
+    /// The field that it reads, if it reads one as it is stored.
+    pub fn field(&self) -> Option<Field> {
+        if let Self::Present(field) = self { Some(*field) } else { self.term()?.as_field() }
+    }
+
+    /// Whether its values must be worked out from a row's fields.
+    pub fn has_expression(&self) -> bool {
+        self.term().is_some_and(|term| term.as_field().is_none())
     }
 }
 

@@ -28,9 +28,11 @@ pub fn damaged(key: &str, reason: impl Display) -> Error {
 }
 
 /// The object at `key` could not be decoded: it is damaged, or else another version wrote it.
+/// Or a query has no answer on its rows, which is the client's to mend.
 pub fn unreadable(key: &str, error: impl Into<ReadError>) -> Error {
     match error.into() {
         ReadError::Unsupported(reason) => Error::Unsupported(format!("{key}: {reason}")),
+        ReadError::Undefined(reason) => Error::Invalid(reason.to_string()),
         error @ (ReadError::Damaged(_) | ReadError::Missing) => damaged(key, error),
     }
 }

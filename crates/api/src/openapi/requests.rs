@@ -30,6 +30,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("TextOptions", text_options()),
         ("Score", score()),
         ("Computation", computation()),
+        ("Expression", expression()),
         ("Row", row()),
         ("Columns", columns()),
         ("Batch", batch()),
@@ -267,13 +268,25 @@ fn sharding() -> Value {
     record([("num_shards", integer_up_to(MAX_SHARDS.into()), "A hint, which has no effect.")])
 }
 
+fn expression() -> Value {
+    let operand = || either(&[named("Expression"), number()]);
+    let unit = one_of(&["second", "minute", "hour", "day", "month", "year"]);
+    either(&[
+        string(),
+        tuple(&[one_of(&["DateTrunc", "DatePart"]), unit, named("Expression")]),
+        tuple(&[one_of(&["Cast"]), one_of(&["int", "uint", "float"]), named("Expression")]),
+        tuple(&[one_of(&["Add", "Sub", "Mul", "Div", "Least", "Greatest"]), operand(), operand()]),
+    ])
+}
+
 fn aggregate() -> Value {
-    let functions = ["Count", "Sum", "Avg", "Min", "Max", "Distinct", "CountDistinct"];
+    let functions = ["Sum", "Avg", "Min", "Max", "Distinct", "CountDistinct"];
     let quantile = with(with(number(), "minimum", 0), "maximum", 1);
     either(&[
         tuple(&[one_of(&["Count"])]),
-        tuple(&[one_of(&functions), string()]),
-        tuple(&[one_of(&["ApproxPercentile"]), string(), quantile]),
+        tuple(&[one_of(&["Count"]), string()]),
+        tuple(&[one_of(&functions), named("Expression")]),
+        tuple(&[one_of(&["ApproxPercentile"]), named("Expression"), quantile]),
     ])
 }
 
@@ -292,7 +305,7 @@ fn query_fields() -> [Property; 14] {
     let total = ("total", rows(), "The same as a bare number.");
     let limit = either(&[rows(), object(&["total"], [total, per])]);
     let elements = tuple(&[one_of(&["ForEachUnique"]), string()]);
-    let group_key = either(&[string(), map(either(&[string(), elements]))]);
+    let group_key = either(&[string(), map(either(&[named("Expression"), elements]))]);
     let aggregates = with(map(aggregate()), "maxProperties", MAX_AGGREGATES);
     let distance = ("$dist", with(number(), "minimum", 0), "As the reply gave it.");
     let cursor = record([distance, ("id", named("Id"), "It breaks ties.")]);

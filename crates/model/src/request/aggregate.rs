@@ -1,8 +1,10 @@
 //! Aggregates and groups as clients write them, and their binding.
 
 use super::binder::find_field;
-use super::excerpt;
-use crate::{Aggregate, Error, Field, Grouping, Output, ScalarType, Schema, ValueType, refuse};
+use super::{TermRequest, excerpt};
+use crate::{
+    Aggregate, Error, Field, Grouping, Output, ScalarType, Schema, Term, ValueType, refuse,
+};
 
 /// An [`Aggregate`] that names its attribute.
 #[derive(Clone, Debug)]
@@ -11,40 +13,38 @@ pub enum AggregateRequest {
     Count,
     /// How many of them have this attribute.
     Present(String),
-    /// The sum of this attribute.
-    Sum(String),
+    /// The sum of this attribute or expression.
+    Sum(TermRequest),
     /// Its least value.
-    Min(String),
+    Min(TermRequest),
     /// Its greatest.
-    Max(String),
+    Max(TermRequest),
     /// Its mean.
-    Mean(String),
+    Mean(TermRequest),
     /// Its value at a quantile from 0 to 1.
-    Percentile(String, f64),
+    Percentile(TermRequest, f64),
     /// Its different values.
-    Distinct(String),
+    Distinct(TermRequest),
     /// How many those are.
-    CountDistinct(String),
+    CountDistinct(TermRequest),
 }
 
 /// `group_by`, and the most groups to return.
 #[derive(Clone, Debug)]
 pub struct GroupRequest {
-    /// At least one.
-    pub keys: Vec<GroupKey>,
+    /// At least one, each with its label.
+    pub keys: Vec<(String, GroupKey)>,
     /// The most groups.
     pub limit: usize,
 }
 
 /// One entry of `group_by`.
 #[derive(Clone, Debug)]
-pub struct GroupKey {
-    /// What the reply calls it.
-    pub label: String,
-    /// The attribute.
-    pub name: String,
-    /// Whether it was given as `ForEachUnique`, which is for arrays.
-    pub by_element: bool,
+pub enum GroupKey {
+    /// A scalar attribute, or an expression.
+    Value(TermRequest),
+    /// `ForEachUnique` of an array attribute.
+    Elements(String),
 }
 
 pub(super) fn bind_aggregates(
@@ -57,9 +57,14 @@ pub(super) fn bind_aggregates(
     let Some(GroupRequest { keys, limit }) = groups else {
         return Ok(Output::Aggregates(aggregates));
     };
-    let bind = |key: &GroupKey| {
-        let field = comparable_field(schema, &key.name, key.by_element, "group by")?;
-        Ok((key.label.clone(), field))
+    let bind = |(label, key): &(String, GroupKey)| {
+        let term = match key {
+            GroupKey::Value(term) => term.bind(schema, "group by")?,
+            GroupKey::Elements(name) => {
+                Term::Field(comparable_field(schema, name, true, "group by")?)
+            }
+        };
+        Ok((label.clone(), term))
     };
     let keys = keys.iter().map(bind).collect::<Result<_, Error>>()?;
     Ok(Output::Groups(Grouping { keys, aggregates, limit: *limit }))
@@ -69,37 +74,24 @@ impl AggregateRequest {
     fn bind(&self, schema: &Schema) -> Result<Aggregate, Error> {
         match self {
             Self::Count => Ok(Aggregate::Count),
-            Self::Min(name) => {
-                comparable_field(schema, name, false, "take `Min` of").map(Aggregate::Min)
-            }
-            Self::Max(name) => {
-                comparable_field(schema, name, false, "take `Max` of").map(Aggregate::Max)
-            }
             Self::Present(name) => match find_field(schema, name) {
                 Ok((field, _)) => Ok(Aggregate::Present(field)),
                 Err(problem) => refuse!("cannot count `{}`: {problem}", excerpt(name)),
             },
-            Self::Distinct(name) => {
-                comparable_field(schema, name, false, "take `Distinct` of").map(Aggregate::Distinct)
+            Self::Min(term) => term.bind(schema, "take `Min` of").map(Aggregate::Min),
+            Self::Max(term) => term.bind(schema, "take `Max` of").map(Aggregate::Max),
+            Self::Distinct(term) => {
+                term.bind(schema, "take `Distinct` of").map(Aggregate::Distinct)
             }
-            Self::CountDistinct(name) => {
-                comparable_field(schema, name, false, "take `CountDistinct` of")
-                    .map(Aggregate::CountDistinct)
+            Self::CountDistinct(term) => {
+                term.bind(schema, "take `CountDistinct` of").map(Aggregate::CountDistinct)
             }
-            Self::Sum(name) => numeric_field(schema, name, "sum").map(Aggregate::Sum),
-            Self::Mean(name) => numeric_field(schema, name, "average").map(Aggregate::Mean),
-            Self::Percentile(name, quantile) => numeric_field(schema, name, "take a percentile of")
-                .map(|field| Aggregate::Percentile(field, *quantile)),
+            Self::Sum(term) => term.bind_number(schema, "sum").map(Aggregate::Sum),
+            Self::Mean(term) => term.bind_number(schema, "average").map(Aggregate::Mean),
+            Self::Percentile(term, quantile) => term
+                .bind_number(schema, "take a percentile of")
+                .map(|term| Aggregate::Percentile(term, *quantile)),
         }
-    }
-}
-
-fn numeric_field(schema: &Schema, name: &str, verb: &str) -> Result<Field, Error> {
-    use ScalarType::{Float, Int, Uint};
-    match find_field(schema, name) {
-        Ok((field, ValueType { element: Int | Uint | Float, array: false })) => Ok(field),
-        Ok((_, other)) => refuse!("cannot {verb} `{name}`: its type, {other}, is not a number"),
-        Err(problem) => refuse!("cannot {verb} `{}`: {problem}", excerpt(name)),
     }
 }
 

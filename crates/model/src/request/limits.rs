@@ -46,6 +46,8 @@ pub const MAX_FILTER_DEPTH: usize = 32;
 pub const MAX_FILTER_CLAUSES: usize = 16_384;
 /// The parts of a score expression, counting a filter as one.
 pub const MAX_SCORE_CLAUSES: usize = 256;
+/// The functions in one expression of an aggregate or a group, each of which is applied to every row.
+pub const MAX_TERM_FUNCTIONS: usize = 32;
 /// The attributes that a score expression reads, each of which takes eight bytes for every row.
 pub const MAX_SCORED_ATTRIBUTES: usize = 8;
 /// Highlights in a query, each of which may return a whole text again.

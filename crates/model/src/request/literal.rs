@@ -232,6 +232,11 @@ pub fn parse_datetime(text: &str) -> Option<i64> {
 
 /// Milliseconds since 1970 as the API writes them: `2024-03-02T00:00:00.000000000Z`.
 pub fn format_datetime(milliseconds: i64) -> impl fmt::Display {
-    let time = UNIX_EPOCH.saturating_add(SignedDuration::from_millis(milliseconds));
+    let time = civil_time(milliseconds);
     fmt::from_fn(move |formatter| write!(formatter, "{time:.9}Z"))
+}
+
+/// The date and time in UTC, that many milliseconds since 1970.
+pub(crate) fn civil_time(milliseconds: i64) -> DateTime {
+    UNIX_EPOCH.saturating_add(SignedDuration::from_millis(milliseconds))
 }

@@ -18,6 +18,7 @@ mod schema_change;
 mod score;
 mod settling;
 mod table;
+mod term;
 mod text;
 mod vector;
 mod write;
@@ -26,6 +27,7 @@ pub use aggregate::{AggregateRequest, GroupKey, GroupRequest};
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType};
 pub use expression::{Expression, Operand};
+pub(crate) use literal::civil_time;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
@@ -35,6 +37,7 @@ pub use query::{
 pub use row_text::check_row_text;
 pub use score::ScoreRequest;
 pub use table::{ColumnIndex, Table};
+pub use term::TermRequest;
 pub use text::{Keywords, NearPhrase, Reach, TokenRequest};
 pub use vector::{vector_from_base64, vector_from_numbers};
 pub use write::{ByFilter, Operations, WriteRequest};

@@ -63,8 +63,8 @@ pub(super) async fn answer(
         widened.as_ref().map_or(query, |widened| widened.query().clone())
     };
     let queries = queries.into_iter().zip(&widened).map(widen).collect();
-    let mut outcome =
-        replica.answer(probe, deadline, live.clone(), request, queries, false).await?;
+    let outcome = replica.answer(probe, deadline, live.clone(), request, queries, false).await;
+    let mut outcome = outcome.map_err(unless_in_doubt)?;
     let answers = std::mem::take(&mut outcome.answers);
     let judge = move || {
         let judge_one = |(widened, answer): (Option<Widened>, _)| match widened {
@@ -115,7 +115,8 @@ async fn check_in(
     // The last is the likeliest to differ.
     for live in states.iter().rev() {
         let queries = crate::replica::bind(replica.context(), request, &live.snapshot).await?;
-        let other = replica.answer(probe, deadline, live.clone(), request, queries, false).await?;
+        let other = replica.answer(probe, deadline, live.clone(), request, queries, false).await;
+        let other = other.map_err(unless_in_doubt)?;
         if !look_alike(answer, &other.answers[0], request.0[0].is_fused) {
             return Err(refusal("query").into());
         }
@@ -127,6 +128,15 @@ fn look_alike(one: &Answer, other: &Answer, is_fused: bool) -> bool {
     let shown = |Row { document, computed, .. }| (document, computed);
     let rows = |answer: &Answer| answer.clone().into_rows().into_iter().map(shown);
     if is_fused { rows(one).eq(rows(other)) } else { one == other }
+}
+
+/// A bound query is invalid only for a row that it meets, such as a divisor of zero. The true state
+/// may not have that row.
+fn unless_in_doubt(failure: Failure) -> Failure {
+    match failure {
+        Failure::Error(Error::Invalid(_)) => refusal("query").into(),
+        other => other,
+    }
 }
 
 fn refusal(reason: &'static str) -> Error {

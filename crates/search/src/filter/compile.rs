@@ -322,12 +322,12 @@ impl<'a> Compiler<'a> {
         match result {
             Ok(value) => Ok(Some(value)),
             Err(ReadError::Damaged(damaged)) => Err(damaged),
-            // Only opening a segment can find that it is unsupported.
-            Err(ReadError::Unsupported(error)) => Err(Damaged::new(error)),
             Err(ReadError::Missing) => {
                 self.guessed = true;
                 Ok(None)
             }
+            // No other error can come of reading an index.
+            Err(error) => Err(Damaged::new(error)),
         }
     }
 

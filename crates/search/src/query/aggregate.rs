@@ -1,4 +1,4 @@
-//! Aggregates over all the matching rows.
+//! Aggregates over all the matching rows, each of one field at most. A field is read as a stream.
 
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Aggregate, Answer};
@@ -30,7 +30,7 @@ impl Aggregates {
             let progress = |_| Progress {
                 values: ValueScan::default(),
                 presence: Presence::default(),
-                total: Total::new(aggregate, snapshot.schema()),
+                total: Total::new(&aggregate, snapshot.schema()),
                 is_done: false,
             };
             let segments = snapshot.live_segments().iter().map(progress).collect();
@@ -39,8 +39,8 @@ impl Aggregates {
         Self(aggregates.into_iter().map(accumulator).collect())
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Aggregate> {
-        self.0.iter().map(|accumulator| accumulator.aggregate)
+    pub fn iter(&self) -> impl Iterator<Item = &Aggregate> {
+        self.0.iter().map(|accumulator| &accumulator.aggregate)
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Answer, ReadError> {
@@ -56,7 +56,7 @@ impl Aggregates {
         let matches = tail.select(scope.filter.as_ref())?;
         let mut numbers = Vec::new();
         for Accumulator { label, aggregate, segments } in &self.0 {
-            let mut total = Total::new(*aggregate, scope.snapshot.schema());
+            let mut total = Total::new(aggregate, scope.snapshot.schema());
             segments.iter().for_each(|progress| total.absorb(&progress.total));
             match aggregate {
                 Aggregate::Count => total.add_rows(matches.count()),
@@ -70,21 +70,14 @@ impl Aggregates {
 
 impl Progress {
     fn advance(&mut self, scope: &mut SegmentScope<'_>) -> Result<(), ReadError> {
-        match self.total.aggregate() {
+        let aggregate = self.total.aggregate();
+        match (aggregate, aggregate.field()) {
             _ if self.is_done => {}
-            Aggregate::Count => self.total.add_rows(scope.matches()?.count()),
-            Aggregate::Present(field) => {
+            (_, None) => self.total.add_rows(scope.matches()?.count()),
+            (Aggregate::Present(_), Some(field)) => {
                 self.total.add_rows(bitmap::count(self.presence.run(field, scope)?));
             }
-            Aggregate::Sum(field)
-            | Aggregate::Min(field)
-            | Aggregate::Max(field)
-            | Aggregate::Mean(field)
-            | Aggregate::Percentile(field, _)
-            | Aggregate::Distinct(field)
-            | Aggregate::CountDistinct(field) => {
-                self.values.run(field, scope, |key, _| self.total.add(key))?;
-            }
+            (_, Some(field)) => self.values.run(field, scope, |key, _| self.total.add(key))?,
         }
         self.is_done = true;
         Ok(())

@@ -1,134 +1,76 @@
-//! Aggregates for each combination of some fields' values.
+//! Aggregates for each combination of some values.
 //!
-//! Columns go from values to rows, so each field that is needed is first turned back into the values
-//! of each matching row. Only the groups with the lowest keys are kept, as many as the answer has room for.
+//! Only the groups with the lowest keys are kept, as many as the answer has room for. With no keys,
+//! all rows make one group: that serves ungrouped aggregates which need a row's fields together.
 
 use std::collections::BTreeMap;
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
-use freshet_governor::{hold, release, spend};
-use freshet_model::{Aggregate, Aggregated, Answer, Document, Field, Grouping, Schema};
+use freshet_governor::{hold, spend};
+use freshet_model::{Aggregate, Aggregated, Answer, Field, Grouping, Schema, Term};
 
-use super::scope::{Scope, SegmentScope, type_of_field};
+use super::cells::{Need, RowValues, SegmentCells};
+use super::scope::{Scope, type_of_field};
 use super::total::Total;
-use super::values::{Presence, ValueScan};
-use crate::key::{Key, OwnedKey};
-use crate::{Snapshot, bitmap};
+use crate::Snapshot;
+use crate::key::Key;
 
-/// Roughly what it takes to find a row's group.
+/// Roughly what it takes to find a row's group, and to apply one function of an expression.
 const GROUP_NANOS: u64 = 100;
+const OPERATION_NANOS: u64 = 30;
 /// What a key or an aggregate of a group takes, in the table and in the answer, beside its texts.
 const LABELLED_BYTES: u64 = (size_of::<Total>() + size_of::<(String, Aggregated)>()) as u64;
 
 pub(super) struct Groups {
     grouping: Grouping,
-    /// For each segment, the cells of each key and then of each aggregate.
-    segments: Vec<Vec<Cells>>,
-}
-
-/// One field's values in the matching rows of one segment.
-#[derive(Default)]
-struct Cells {
-    scan: ValueScan,
-    presence: Presence,
-    values: Vec<OwnedKey>,
-    /// Rows, each with a place in `values`. They are sorted once all have been read.
-    cells: Vec<(u32, u32)>,
-    /// The rows that are not null, if that was asked for.
-    present: Vec<u64>,
-    charged_bytes: u64,
-}
-
-impl Cells {
-    fn read_values(&mut self, field: Field, scope: &mut SegmentScope<'_>) -> Result<(), ReadError> {
-        self.scan.run(field, scope, |key, row| {
-            // A column gives the rows of one value together.
-            let is_new = self.values.last().is_none_or(|last| last.as_key() != key);
-            let value_bytes =
-                if is_new { 2 * size_of::<OwnedKey>() as u64 + key.heap_bytes() } else { 0 };
-            let bytes = value_bytes + 2 * size_of::<(u32, u32)>() as u64;
-            hold(bytes);
-            self.charged_bytes += bytes;
-            self.values.extend(is_new.then(|| key.to_owned()));
-            self.cells.push((row, self.values.len() as u32 - 1));
-        })
-    }
-
-    fn read_presence(
-        &mut self,
-        field: Field,
-        scope: &mut SegmentScope<'_>,
-    ) -> Result<(), ReadError> {
-        if self.present.is_empty() {
-            self.present = self.presence.run(field, scope)?.to_vec();
-        }
-        Ok(())
-    }
-
-    /// The values of `row`. `next` is the first cell that no earlier row has taken.
-    fn take(&self, row: u32, next: &mut usize) -> impl Iterator<Item = Key<'_>> + use<'_> {
-        let count = self.cells[*next..].iter().take_while(|cell| cell.0 == row).count();
-        *next += count;
-        self.cells[*next - count..*next].iter().map(|cell| self.values[cell.1 as usize].as_key())
-    }
+    segments: Vec<SegmentCells>,
 }
 
 impl Groups {
     pub fn new(grouping: Grouping, snapshot: &Snapshot) -> Self {
-        let fields = grouping.keys.len() + grouping.aggregates.len();
-        let unread = |_| (0..fields).map(|_| Cells::default()).collect();
-        Self { segments: snapshot.live_segments().iter().map(unread).collect(), grouping }
+        let counted = grouping.aggregates.iter().filter_map(|(_, aggregate)| aggregate.field());
+        let mut needs = BTreeMap::from_iter(counted.map(|field| (field, Need::Presence)));
+        let read = grouping.terms().flat_map(Term::fields);
+        needs.extend(read.map(|field| (field, Need::values_of(field, snapshot.schema()))));
+        let segments = snapshot.live_segments().iter().map(|_| SegmentCells::new(&needs));
+        Self { segments: segments.collect(), grouping }
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Answer, ReadError> {
         let mut round = Round::default();
         for (index, cells) in self.segments.iter_mut().enumerate() {
-            round.attempt(read(&self.grouping, cells, &mut scope.segment(index, reader)))?;
+            round.attempt(cells.read(&mut scope.segment(index, reader)))?;
         }
         round.finish()?;
-        self.segments.iter_mut().flatten().for_each(|it| it.cells.sort_unstable());
 
-        let Scope { snapshot, filter, selections, .. } = scope;
-        let in_tail = snapshot.tail().select(filter.as_ref())?;
-        let mut table = Table::new(&self.grouping, snapshot.schema());
-        for ((cells, live), selection) in
-            self.segments.iter().zip(snapshot.live_segments()).zip(&*selections)
-        {
-            table.add_segment(cells, &selection.matches(live)?.to_bitmap());
-        }
-        in_tail.documents(snapshot.tail()).for_each(|document| table.add_document(document));
+        let tail = scope.snapshot.tail();
+        let in_tail = tail.select(scope.filter.as_ref())?;
+        let mut table = Table::new(&self.grouping, scope.snapshot.schema());
+        self.segments.iter().flat_map(SegmentCells::rows).try_for_each(|row| table.add(&row))?;
+        in_tail.documents(tail).try_for_each(|document| table.add(&document))?;
         let answer = table.finish()?;
-        release(self.segments.drain(..).flatten().map(|cells| cells.charged_bytes).sum());
+        self.segments.drain(..).for_each(SegmentCells::discard);
         Ok(answer)
     }
 }
 
-fn read(
-    grouping: &Grouping,
-    cells: &mut [Cells],
-    scope: &mut SegmentScope<'_>,
-) -> Result<(), ReadError> {
-    let mut round = Round::default();
-    round.attempt(scope.matches().map(drop))?;
-    let (keys, aggregates) = cells.split_at_mut(grouping.keys.len());
-    for ((_, field), cells) in grouping.keys.iter().zip(keys) {
-        round.attempt(cells.read_values(*field, scope))?;
-        if is_array(scope.schema, *field) {
-            round.attempt(cells.read_presence(*field, scope))?;
-        }
+/// The value of `term`, which is no array, in `row`.
+fn value_of<'a>(
+    term: &Term,
+    row: &impl RowValues<'a>,
+    schema: &Schema,
+) -> Result<Option<Key<'a>>, ReadError> {
+    if let Term::Field(field) = term {
+        return Ok(row.scalar(*field));
     }
-    for ((_, aggregate), cells) in grouping.aggregates.iter().zip(aggregates) {
-        match (aggregate, aggregate.field()) {
-            (Aggregate::Present(field), _) => round.attempt(cells.read_presence(*field, scope))?,
-            (_, Some(field)) => round.attempt(cells.read_values(field, scope))?,
-            (_, None) => None,
-        };
-    }
-    round.finish()
-}
-
-fn is_array(schema: &Schema, field: Field) -> bool {
-    field.attribute().is_some_and(|id| schema.attributes[usize::from(id.0)].array)
+    let read = |field: Field| -> Result<_, ReadError> {
+        let typed = row.scalar(field).zip(type_of_field(schema, field));
+        Ok(typed.map(|(key, scalar_type)| key.to_scalar(scalar_type)).transpose()?)
+    };
+    Ok(term.evaluate(&read)?.map(|value| match Key::of(&value) {
+        Key::Number(number) => Key::Number(number),
+        Key::Bytes(_) => unreachable!("every function gives a number or a time"),
+    }))
 }
 
 /// The lowest groups so far.
@@ -138,58 +80,65 @@ struct Table<'a> {
     groups: BTreeMap<Vec<Option<Key<'a>>>, Vec<Total>>,
     /// Whether there are others.
     more: bool,
+    evaluation_nanos: u64,
     /// For the row in hand, the values of each key. There is one, except for an array.
     choices: Vec<Vec<Option<Key<'a>>>>,
     key: Vec<Option<Key<'a>>>,
+    /// And what it gives each aggregate.
+    values: Vec<Option<Key<'a>>>,
 }
 
 impl<'a> Table<'a> {
     fn new(grouping: &'a Grouping, schema: &'a Schema) -> Self {
-        let choices = vec![Vec::new(); grouping.keys.len()];
-        Self { grouping, schema, groups: BTreeMap::new(), more: false, choices, key: Vec::new() }
+        let mut table = Self {
+            grouping,
+            schema,
+            groups: BTreeMap::new(),
+            more: false,
+            evaluation_nanos: grouping.terms().map(Term::operations).sum::<u64>() * OPERATION_NANOS,
+            choices: vec![Vec::new(); grouping.keys.len()],
+            key: Vec::new(),
+            values: vec![None; grouping.aggregates.len()],
+        };
+        // The group of all rows exists even if there are none.
+        if grouping.keys.is_empty() {
+            table.join_groups();
+        }
+        table
     }
 
-    fn add_segment(&mut self, cells: &'a [Cells], matches: &[u64]) {
-        let (keys, aggregates) = cells.split_at(self.choices.len());
-        let mut next_of_keys = vec![0; keys.len()];
-        let mut next_of_aggregates = vec![0; aggregates.len()];
-        let mut values = Vec::new();
-        for row in bitmap::ones(matches) {
-            for ((choices, cells), next) in self.choices.iter_mut().zip(keys).zip(&mut next_of_keys)
-            {
-                choices.clear();
-                choices.extend(cells.take(row, next).map(Some));
+    /// Every expression is worked out first, so that whether one fails does not depend on which
+    /// groups are kept, and so on the order of the rows.
+    fn add(&mut self, row: &impl RowValues<'a>) -> Result<(), ReadError> {
+        spend(self.evaluation_nanos);
+        for (choices, (_, term)) in self.choices.iter_mut().zip(&self.grouping.keys) {
+            choices.clear();
+            let is_array = |field: &Field| Need::values_of(*field, self.schema) == Need::Elements;
+            match term.as_field().filter(is_array) {
+                None => choices.push(value_of(term, row, self.schema)?),
                 // A null makes a group, and an empty array joins none.
-                if choices.is_empty() && !bitmap::contains(&cells.present, row) {
-                    choices.push(None);
+                Some(array) if row.is_null(array) => choices.push(None),
+                Some(array) => {
+                    choices.extend(row.elements(array).map(Some));
+                    choices.sort_unstable();
+                    choices.dedup();
                 }
             }
-            let unread = aggregates.iter().zip(&mut next_of_aggregates);
-            values.clear();
-            values.extend(unread.map(|(cells, next)| cells.take(row, next).next()));
-            self.add_row(|index, total| match (total.aggregate(), values[index]) {
-                (_, Some(value)) => total.add(value),
-                (Aggregate::Count, _) => total.add_rows(1),
-                _ => total.add_rows(bitmap::contains(&aggregates[index].present, row).into()),
-            });
         }
+        for (value, (_, aggregate)) in self.values.iter_mut().zip(&self.grouping.aggregates) {
+            *value = match (aggregate, aggregate.term()) {
+                (_, Some(term)) => value_of(term, row, self.schema)?,
+                (Aggregate::Present(field), _) if row.is_null(*field) => None,
+                // A count does not look at its values.
+                _ => Some(Key::Number(0)),
+            };
+        }
+        self.join_groups();
+        Ok(())
     }
 
-    fn add_document(&mut self, document: &'a Document) {
-        for (choices, (_, field)) in self.choices.iter_mut().zip(&self.grouping.keys) {
-            choices.clear();
-            match document.field(*field) {
-                Some(elements) => choices.extend(elements.iter().map(Key::of).map(Some)),
-                None => choices.push(None),
-            }
-            choices.sort_unstable();
-            choices.dedup();
-        }
-        self.add_row(|_, total| total.add_document(document));
-    }
-
-    /// Calls `add` with each total, and its index, of each group that the row in hand joins.
-    fn add_row(&mut self, add: impl Fn(usize, &mut Total)) {
+    /// Adds the row in hand to each of its groups.
+    fn join_groups(&mut self) {
         // At most one key has other than one choice.
         for choice in 0..self.choices.iter().map(Vec::len).product() {
             self.key.clear();
@@ -197,7 +146,9 @@ impl<'a> Table<'a> {
             // Equal keys are compared to their ends.
             spend(GROUP_NANOS + self.key.iter().flatten().map(|it| it.heap_bytes()).sum::<u64>());
             let add_to_all = |totals: &mut Vec<Total>| {
-                totals.iter_mut().enumerate().for_each(|(index, total)| add(index, total));
+                for (total, value) in totals.iter_mut().zip(&self.values) {
+                    value.iter().for_each(|value| total.add(*value));
+                }
             };
             if let Some(totals) = self.groups.get_mut(&self.key) {
                 add_to_all(totals);
@@ -213,8 +164,7 @@ impl<'a> Table<'a> {
                     _ => continue,
                 }
             }
-            let totals =
-                self.grouping.aggregates.iter().map(|(_, it)| Total::new(*it, self.schema));
+            let totals = self.grouping.aggregates.iter().map(|(_, it)| Total::new(it, self.schema));
             add_to_all(self.groups.entry(self.key.clone()).or_insert(totals.collect()));
         }
     }
@@ -228,16 +178,17 @@ impl<'a> Table<'a> {
             hold(bytes.chain(key.iter().flatten().map(|key| key.heap_bytes())).sum());
             hold(totals.iter().map(Total::fixed_bytes).sum());
             let mut group = Vec::new();
-            for ((label, field), key) in self.grouping.keys.iter().zip(key) {
-                let typed = key.zip(type_of_field(self.schema, *field));
-                let value =
-                    typed.map(|(key, scalar_type)| key.to_scalar(scalar_type)).transpose()?;
-                group.push((label.clone(), Aggregated::Value(value)));
+            for ((label, term), key) in self.grouping.keys.iter().zip(key) {
+                let value = key.map(|key| key.to_scalar(term.scalar_type(self.schema)));
+                group.push((label.clone(), Aggregated::Value(value.transpose()?)));
             }
             for ((label, _), total) in self.grouping.aggregates.iter().zip(totals) {
                 group.push((label.clone(), total.finish()?));
             }
             groups.push(group);
+        }
+        if self.grouping.keys.is_empty() {
+            return Ok(Answer::Aggregates(groups.pop().expect("the group of all rows")));
         }
         Ok(Answer::Groups { groups, more: self.more })
     }

@@ -4,6 +4,7 @@
 //! does not grow with the number of segments.
 
 mod aggregate;
+mod cells;
 mod computed;
 mod cursor;
 mod groups;
@@ -23,7 +24,7 @@ use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
 use freshet_model::{
-    Answer, Document, Field, Filter, Output, Projection, Query, Ranking, Row, Vectors,
+    Answer, Document, Field, Filter, Grouping, Output, Projection, Query, Ranking, Row, Vectors,
 };
 
 use self::aggregate::Aggregates;
@@ -98,6 +99,10 @@ impl Search {
         // Work that makes searches of its own takes the filter for those.
         let mut filter = query.filter;
         let work = match query.output {
+            Output::Aggregates(aggregates) if aggregates.iter().any(|it| it.1.has_expression()) => {
+                let all = Grouping { keys: Vec::new(), aggregates, limit: 1 };
+                Work::Groups(Box::new(Groups::new(all, &snapshot)))
+            }
             Output::Aggregates(aggregates) => {
                 Work::Aggregates(Aggregates::new(aggregates, &snapshot))
             }

@@ -8,7 +8,6 @@ use freshet_model::{Aggregate, Aggregated, Document, ScalarType, Schema};
 use smallvec::SmallVec;
 
 use super::histogram::Histogram;
-use super::scope::type_of_field;
 use crate::key::{Key, OwnedKey, float_of, signed_of};
 
 /// Floats from here up are summed apart and scaled down, so that no partial sum overflows. It is
@@ -42,10 +41,10 @@ pub(super) struct Total {
 }
 
 impl Total {
-    pub fn new(aggregate: Aggregate, schema: &Schema) -> Self {
+    pub fn new(aggregate: &Aggregate, schema: &Schema) -> Self {
         Self {
-            aggregate,
-            scalar_type: aggregate.field().and_then(|field| type_of_field(schema, field)),
+            aggregate: aggregate.clone(),
+            scalar_type: aggregate.term().map(|term| term.scalar_type(schema)),
             integer: 0,
             ordinary: FloatSum::default(),
             huge: FloatSum::default(),
@@ -57,18 +56,18 @@ impl Total {
         }
     }
 
-    pub fn aggregate(&self) -> Aggregate {
-        self.aggregate
+    pub fn aggregate(&self) -> &Aggregate {
+        &self.aggregate
     }
 
     /// The time that each value takes, where that is more than a few instructions.
-    pub fn value_nanos(aggregate: Aggregate) -> u64 {
+    pub fn value_nanos(aggregate: &Aggregate) -> u64 {
         if has_tree(aggregate) { LOOKUP_NANOS } else { 0 }
     }
 
     /// The memory that it takes beside what its values are charged.
     pub fn fixed_bytes(&self) -> u64 {
-        if has_tree(self.aggregate) { FIRST_NODE_BYTES } else { 0 }
+        if has_tree(&self.aggregate) { FIRST_NODE_BYTES } else { 0 }
     }
 
     /// Gives back the memory that it was charged, as far as this computation may use it again.
@@ -84,7 +83,7 @@ impl Total {
     /// Takes in one row's value.
     pub fn add(&mut self, key: Key<'_>) {
         let extreme = self.extreme.as_ref().map(OwnedKey::as_key);
-        match (self.aggregate, key) {
+        match (&self.aggregate, key) {
             (Aggregate::Count | Aggregate::Present(_), _) => self.integer += 1,
             (Aggregate::Min(_), _) if extreme.is_some_and(|least| least <= key) => {}
             (Aggregate::Max(_), _) if extreme.is_some_and(|greatest| greatest >= key) => {}
@@ -129,6 +128,7 @@ impl Total {
         }
     }
 
+    /// Not for an aggregate that has an expression.
     pub fn add_document(&mut self, document: &Document) {
         match self.aggregate.field().map(|field| document.field(field)) {
             Some(None) => {}
@@ -174,9 +174,11 @@ impl Total {
     pub fn finish(&self) -> Result<Aggregated, Damaged> {
         let or_null =
             |number: Option<f64>| number.map_or(Aggregated::Value(None), Aggregated::Float);
-        Ok(match (self.aggregate, self.scalar_type) {
+        Ok(match (&self.aggregate, self.scalar_type) {
             (Aggregate::Mean(_), _) => or_null(self.mean()),
-            (Aggregate::Percentile(_, quantile), _) => or_null(self.histogram.percentile(quantile)),
+            (Aggregate::Percentile(_, quantile), _) => {
+                or_null(self.histogram.percentile(*quantile))
+            }
             (Aggregate::CountDistinct(_), _) => Aggregated::Integer(self.distinct.len() as i128),
             (Aggregate::Distinct(_), Some(scalar_type)) => {
                 let values = self.distinct.iter().map(|key| key.as_key().to_scalar(scalar_type));
@@ -192,7 +194,7 @@ impl Total {
     }
 }
 
-fn has_tree(aggregate: Aggregate) -> bool {
+fn has_tree(aggregate: &Aggregate) -> bool {
     matches!(
         aggregate,
         Aggregate::Percentile(..) | Aggregate::Distinct(_) | Aggregate::CountDistinct(_)
