@@ -1,7 +1,9 @@
 //! `compute_attributes`: scores, distances and highlights.
 
 use freshet_model::request::ComputeRequest;
-use freshet_model::request::limits::{MAX_COMPUTED, MAX_FRAGMENTS, MAX_HIGHLIGHTS};
+use freshet_model::request::limits::{
+    MAX_COMPUTED, MAX_FRAGMENTS, MAX_HIGHLIGHTS, MAX_ROW_TEXT_BYTES,
+};
 use freshet_model::text::Fragmenting;
 use freshet_model::{Error, HighlightOptions, OffsetUnit, refuse};
 use serde::Deserialize;
@@ -20,6 +22,7 @@ const DEFAULT_FRAGMENTS: u64 = 3;
 struct HighlightBody<'a> {
     fragment_by: Option<Fragmenting>,
     fragment_limit: Option<u64>,
+    max_chars: Option<u64>,
     #[serde(borrow)]
     rank_fragments_by: Option<&'a RawValue>,
     include_offsets: Option<OffsetUnit>,
@@ -56,9 +59,11 @@ fn parse_computation(raw: &RawValue) -> Result<ComputeRequest, Error> {
 
 fn highlight(name: &str, body: HighlightBody<'_>) -> Result<ComputeRequest, Error> {
     let limit = body.fragment_limit.unwrap_or(DEFAULT_FRAGMENTS);
+    let max_chars = body.max_chars.map(|chars| count("max_chars", chars, MAX_ROW_TEXT_BYTES));
     let options = HighlightOptions {
         fragmenting: body.fragment_by.unwrap_or(Fragmenting::Sentence),
         limit: count("fragment_limit", limit, MAX_FRAGMENTS)?,
+        max_chars: max_chars.transpose()?,
         offsets: body.include_offsets,
     };
     let rank_by = body.rank_fragments_by.map(parse_score).transpose()?;

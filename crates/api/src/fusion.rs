@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use freshet_model::request::limits::MAX_SUBQUERIES;
-use freshet_model::request::{OutputRequest, Subquery};
-use freshet_model::{Answer, Error, Measure, Row, refuse};
+use freshet_model::request::{ComputeRequest, OutputRequest, PerGroup, Subquery};
+use freshet_model::{Answer, Computed, Error, Measure, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -20,6 +20,8 @@ const MAX_RANK_CONSTANT: u64 = 1_000_000_000;
 const WEIGHTS: RangeInclusive<f64> = 1e-300..=1e300;
 /// The share by which two equal sums can differ as floats, since their terms or their orders do.
 const ROUNDING: f64 = 2.0 * MAX_SUBQUERIES as f64 * f64::EPSILON;
+/// Each query computes its rows' groups under this name, which no client can use.
+const GROUP: &str = "$group";
 
 /// How the rows of a request's queries are fused, and which of them are returned.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,6 +30,8 @@ pub struct Fusion {
     weights: [f64; MAX_SUBQUERIES],
     offset: usize,
     limit: usize,
+    /// The most rows of one group.
+    group_limit: usize,
 }
 
 #[derive(Default, Deserialize)]
@@ -38,12 +42,12 @@ struct Options {
 }
 
 impl Fusion {
-    /// Reads `rerank_by`, beside which stood `offset` and `limit`.
+    /// Reads `rerank_by`, beside which stood `offset` and `limit`, and prepares the `queries` for it.
     pub(crate) fn parse(
         raw: &RawValue,
-        queries: &[Subquery],
+        queries: &mut [Subquery],
         offset: Option<u64>,
-        limit: Option<usize>,
+        (limit, per): (Option<usize>, Option<PerGroup>),
     ) -> Result<Self, Error> {
         let Elements::<&RawValue, 2>(parts) = parse_part("rerank_by", raw)?;
         if parts.first().and_then(|method| as_text(method)).as_deref() != Some("RRF") {
@@ -68,6 +72,7 @@ impl Fusion {
             weights: [1.0; MAX_SUBQUERIES],
             offset: usize::try_from(offset.unwrap_or(0)).unwrap_or(usize::MAX),
             limit: limit.unwrap_or(usize::MAX),
+            group_limit: per.as_ref().map_or(usize::MAX, |per| per.limit),
         };
         if let Some(Elements(weights)) = weights {
             if weights.len() != queries.len() || weights.iter().any(|it| !WEIGHTS.contains(it)) {
@@ -76,6 +81,12 @@ impl Fusion {
                 );
             }
             fusion.weights[..weights.len()].copy_from_slice(&weights);
+        }
+        for query in queries {
+            query.is_fused = true;
+            if let (OutputRequest::Rows { computed, .. }, Some(per)) = (&mut query.output, &per) {
+                computed.push((GROUP.into(), ComputeRequest::Group(per.clone())));
+            }
         }
         Ok(fusion)
     }
@@ -97,6 +108,12 @@ impl Fusion {
             tied.iter_mut().for_each(|it| it.1 = score);
             tied.sort_by(|left, right| left.0.document.id.cmp(&right.0.document.id));
         }
+        let mut counts = BTreeMap::new();
+        scored.retain_mut(|(row, _)| {
+            let group = row.computed.extract_if(.., |(name, _)| **name == *GROUP).next();
+            let Some((_, Computed::Group(group))) = group else { return true };
+            *counts.entry(group).and_modify(|count| *count += 1).or_insert(1) <= self.group_limit
+        });
         let page = scored.into_iter().skip(self.offset).take(self.limit);
         Answer::Rows(
             page.map(|(row, score)| Row { distance: Some(Measure::Double(score)), ..row })

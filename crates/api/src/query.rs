@@ -143,10 +143,7 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     };
     let mut fusing = None;
     if let Some(raw) = query.rerank_by {
-        let (limit, None) = query.row_limit()? else {
-            refuse!("`limit.per` cannot stand beside `rerank_by`: put it in each query");
-        };
-        fusing = Some((raw, query.offset.take(), limit));
+        fusing = Some((raw, query.offset.take(), query.row_limit()?));
         (query.top_k, query.limit) = (None, None);
     }
     if let Some(field) = query.first_field() {
@@ -157,8 +154,7 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     }
     let parse = |raw| parse_part::<Object<QueryBody>>("queries", raw)?.0.into_subquery();
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
-    queries.iter_mut().for_each(|query| query.is_fused = fusing.is_some());
-    let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &queries, offset, limit));
+    let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &mut queries, offset, limit));
     Ok((QueryRequest(queries), ReplyOptions { fusion: fusion.transpose()?, ..options }))
 }
 

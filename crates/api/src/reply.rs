@@ -331,7 +331,7 @@ impl Buffer {
     fn computed(&mut self, computed: &Computed) {
         match computed {
             Computed::Number(number) => self.measure(*number),
-            Computed::Null => self.json(&()),
+            Computed::Null | Computed::Group(_) => self.json(&()),
             Computed::Bool(value) => self.json(value),
             Computed::Fragments(fragments) => self.array(fragments, Self::fragment),
         }

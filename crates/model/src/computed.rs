@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Deserialize;
 
 use crate::text::{Analysis, Fragmenting};
-use crate::{AttributeId, Field, Filter, Score, Vector, VectorId};
+use crate::{AttributeId, Field, Filter, Scalar, Score, Vector, VectorId};
 
 /// How one attribute is worked out.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,6 +18,8 @@ pub enum Computation {
     Distance(VectorId, Vector),
     /// The best fragments of a text.
     Highlight(Highlight),
+    /// The values of these scalar fields, by which a fusion limits its rows.
+    Group(Vec<Field>),
 }
 
 impl Computation {
@@ -25,7 +27,7 @@ impl Computation {
     pub fn score(&self) -> Option<&Score> {
         match self {
             Self::Score(score) | Self::Highlight(Highlight { score, .. }) => Some(score),
-            Self::Filter(_) | Self::Distance(..) => None,
+            Self::Filter(_) | Self::Distance(..) | Self::Group(_) => None,
         }
     }
 
@@ -35,6 +37,7 @@ impl Computation {
             Self::Score(score) => score.fields(),
             Self::Filter(filter) => filter.fields(),
             Self::Distance(..) => Vec::new(),
+            Self::Group(fields) => fields.clone(),
             Self::Highlight(highlight) => vec![Field::Attribute(highlight.attribute)],
         }
     }
@@ -60,6 +63,8 @@ pub struct HighlightOptions {
     pub fragmenting: Fragmenting,
     /// The most to return.
     pub limit: usize,
+    /// The most code points of each.
+    pub max_chars: Option<usize>,
     /// What offsets count, if any are wanted.
     pub offsets: Option<OffsetUnit>,
 }
@@ -124,6 +129,8 @@ pub enum Computed {
     Bool(bool),
     /// Best first, and then in the order of the text.
     Fragments(Vec<Fragment>),
+    /// The row's group under a fusion's `limit.per`. The fusion takes it out again.
+    Group(Vec<Option<Scalar>>),
 }
 
 /// A piece of a text that matches.

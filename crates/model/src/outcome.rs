@@ -57,6 +57,7 @@ impl Row {
     pub fn logical_bytes(&self) -> u64 {
         let bytes = |(_, computed): &(_, Computed)| match computed {
             Computed::Fragments(fragments) => fragments.iter().map(|it| it.text.len() as u64).sum(),
+            Computed::Group(_) => 0,
             Computed::Null | Computed::Number(_) | Computed::Bool(_) => size_of::<f32>() as u64,
         };
         self.document.logical_bytes() + self.computed.iter().map(bytes).sum::<u64>()

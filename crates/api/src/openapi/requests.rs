@@ -2,7 +2,7 @@
 
 use freshet_model::request::limits::{
     MAX_AGGREGATES, MAX_DIMENSIONS, MAX_FRAGMENTS, MAX_ID_BYTES, MAX_QUERY_ROWS,
-    MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
+    MAX_RECALL_SAMPLES, MAX_ROW_TEXT_BYTES, MAX_SUBQUERIES,
 };
 use freshet_model::{Metric, Operator, ScalarType};
 use serde_json::{Value, json};
@@ -184,6 +184,7 @@ fn computation() -> Value {
     let options = object(&[], [
         ("fragment_by", one_of(&["word", "sentence", "paragraph", "none"]), "`sentence` by default."),
         ("fragment_limit", integer_up_to(MAX_FRAGMENTS), "3 by default."),
+        ("max_chars", integer_up_to(MAX_ROW_TEXT_BYTES), "Cuts each fragment to so many code points, around its matches."),
         ("rank_fragments_by", named("Score"), "It searches `$fragment`. By default, `rank_by`."),
         ("include_offsets", one_of(&["utf-8", "utf-16", "codepoints"]), "What offsets count."),
     ]);

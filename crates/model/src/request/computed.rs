@@ -4,7 +4,7 @@ use freshet_governor::hold;
 
 use super::binder::Binder;
 use super::text::TextField;
-use super::{ScoreRequest, excerpt};
+use super::{PerGroup, ScoreRequest, excerpt};
 use crate::text::{Analysis, TextOptions};
 use crate::{
     AttributeId, Computation, Error, Highlight, HighlightOptions, Ranking, Score, Vector, refuse,
@@ -22,6 +22,8 @@ pub enum ComputeRequest {
     Distance(String, Vector),
     /// `["Highlight", attribute, options]`, with its `rank_fragments_by` if it has one.
     Highlight(String, HighlightOptions, Option<ScoreRequest>),
+    /// The row's group under the `limit.per` of the fusion that it goes into.
+    Group(PerGroup),
 }
 
 impl ComputeRequest {
@@ -32,6 +34,7 @@ impl ComputeRequest {
                 filter.bind(binder).map(Computation::Filter)
             }
             Self::Score(score) => score.bind(binder).map(Computation::Score),
+            Self::Group(per) => per.fields(binder.schema).map(Computation::Group),
             Self::Distance(name, vector) => {
                 let Some(attribute) = binder.schema.vector_for(name, vector)? else {
                     refuse!("`VectorDist` needs a vector, but `{}` is not one", excerpt(name));

@@ -173,6 +173,9 @@ impl Subquery {
                 }
                 let mut projection = attributes.bind(schema)?;
                 for (name, request) in computed {
+                    if !matches!(request, ComputeRequest::Group(_)) {
+                        super::check_attribute_name(name)?;
+                    }
                     check_computed_name(name, &projection, schema)?;
                     projection
                         .computed
@@ -250,9 +253,13 @@ impl CursorRequest {
 
 impl PerGroup {
     fn bind(&self, ranking: Ranking, schema: &Schema) -> Result<Ranking, Error> {
+        let (fields, limit) = (self.fields(schema)?, self.limit);
+        Ok(Ranking::PerGroup { ranking: Box::new(ranking), fields, limit })
+    }
+
+    pub(super) fn fields(&self, schema: &Schema) -> Result<Vec<Field>, Error> {
         let field = |name: &String| comparable_field(schema, name, false, "limit rows per");
-        let fields = self.attributes.iter().map(field).collect::<Result<_, _>>()?;
-        Ok(Ranking::PerGroup { ranking: Box::new(ranking), fields, limit: self.limit })
+        self.attributes.iter().map(field).collect()
     }
 }
 
@@ -269,7 +276,6 @@ fn check_fused_names(queries: &[Query], schema: &Schema) -> Result<(), Error> {
 }
 
 fn check_computed_name(name: &str, projection: &Projection, schema: &Schema) -> Result<(), Error> {
-    super::check_attribute_name(name)?;
     let is_returned = name == "id"
         || schema.attribute(name).is_some_and(|(id, _)| projection.attributes.contains(&id))
         || schema.vector_named(name).is_some_and(|(id, _)| projection.vectors.contains(&id));

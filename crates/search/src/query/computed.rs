@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_format::{ReadError, Reader, Round};
 use freshet_governor::{hold, spend};
 use freshet_model::{
-    Computation, Computed, Measure, Metric, Projection, Row, Schema, Vector, VectorId,
+    Computation, Computed, Measure, Metric, Projection, Row, Scalar, Schema, Vector, VectorId,
 };
 
 use super::highlight::highlight;
@@ -68,6 +68,10 @@ impl Computing {
                         )))
                     };
                     document.vectors.get(*attribute).map_or(Computed::Null, distance)
+                }
+                Computation::Group(fields) => {
+                    hold(document_bytes + (fields.len() * size_of::<Scalar>()) as u64);
+                    Computed::Group(fields.iter().map(|it| document.scalar(*it).cloned()).collect())
                 }
                 Computation::Highlight(it) => {
                     hold(document_bytes);

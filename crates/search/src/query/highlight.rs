@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_governor::{Scratch, hold, spend};
-use freshet_model::{Document, Fragment, Highlight, OffsetUnit, Scalar, Score, Value, Vectors};
+use freshet_model::{
+    Document, Fragment, Highlight, HighlightOptions, OffsetUnit, Scalar, Score, Value, Vectors,
+};
 
 use super::scored::DocumentScorer;
+use super::snippet::snippet;
 
 /// What the two ends of a match take in the map that converts them.
 const RECOUNTED_MATCH_BYTES: u64 = 256;
@@ -47,12 +50,18 @@ pub(super) fn highlight(
 
     let describe = |Found { element, bytes, .. }: &Found| {
         let text = &texts[*element][bytes.clone()];
-        let shift = |it: Range<usize>| bytes.start + it.start..bytes.start + it.end;
-        let offsets = request.options.offsets.map(|_| {
-            (bytes.clone(), matches(&request.score, text).into_iter().map(shift).collect())
-        });
+        let HighlightOptions { offsets, max_chars, .. } = request.options;
+        let needs_matches = offsets.is_some() || max_chars.is_some_and(|most| text.len() > most);
+        let mut found = if needs_matches { matches(&request.score, text) } else { Vec::new() };
+        let kept = max_chars.map_or(0..text.len(), |most| snippet(text, &found, most));
+        found.retain(|it| it.start < kept.end && kept.start < it.end);
+        let place = |it: Range<usize>| {
+            bytes.start + it.start.max(kept.start)..bytes.start + it.end.min(kept.end)
+        };
+        let offsets =
+            offsets.map(|_| (place(kept.clone()), found.into_iter().map(place).collect()));
         let array_index = matches!(value, Value::Array(_)).then_some(*element);
-        Fragment { text: text.into(), array_index, offsets }
+        Fragment { text: text[kept].into(), array_index, offsets }
     };
     let mut fragments = Vec::from_iter(found.iter().map(describe));
     match request.options.offsets {

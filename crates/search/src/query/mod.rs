@@ -16,6 +16,7 @@ mod ordered;
 mod rows;
 mod scope;
 mod scored;
+mod snippet;
 mod staged;
 mod total;
 mod values;
