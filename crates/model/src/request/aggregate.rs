@@ -1,10 +1,8 @@
 //! Aggregates and groups as clients write them, and their binding.
 
-use super::binder::find_field;
+use super::binder::{comparable_field, find_field};
 use super::{TermRequest, excerpt};
-use crate::{
-    Aggregate, Error, Field, Grouping, Output, ScalarType, Schema, Term, ValueType, refuse,
-};
+use crate::{Aggregate, Error, Field, Grouping, Output, Ranking, Schema, Term, refuse};
 
 /// An [`Aggregate`] that names its attribute.
 #[derive(Clone, Debug)]
@@ -95,19 +93,23 @@ impl AggregateRequest {
     }
 }
 
-/// A field whose values can be compared, and which is an `array` or is not. `verb` says what for.
-pub(super) fn comparable_field(
-    schema: &Schema,
-    name: &str,
-    array: bool,
-    verb: &str,
-) -> Result<Field, Error> {
-    let problem = match find_field(schema, name) {
-        Ok((_, ValueType { element: ScalarType::Bytes, .. })) => "bytes cannot be compared",
-        Ok((field, found)) if found.array == array => return Ok(field),
-        Ok(_) if array => "`ForEachUnique` needs an array",
-        Ok(_) => "it is an array",
-        Err(problem) => problem,
-    };
-    refuse!("cannot {verb} `{}`: {problem}", excerpt(name))
+/// `limit.per`
+#[derive(Clone, Debug)]
+pub struct PerGroup {
+    /// The attributes whose values make a group.
+    pub attributes: Vec<String>,
+    /// The most rows for each.
+    pub limit: usize,
+}
+
+impl PerGroup {
+    pub(super) fn bind(&self, ranking: Ranking, schema: &Schema) -> Result<Ranking, Error> {
+        let (fields, limit) = (self.fields(schema)?, self.limit);
+        Ok(Ranking::PerGroup { ranking: Box::new(ranking), fields, limit })
+    }
+
+    pub(super) fn fields(&self, schema: &Schema) -> Result<Vec<Field>, Error> {
+        let field = |name: &String| comparable_field(schema, name, false, "limit rows per");
+        self.attributes.iter().map(field).collect()
+    }
 }

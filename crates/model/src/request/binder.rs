@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use super::excerpt;
 use super::limits::MAX_PATTERNS;
-use crate::{AttributeId, Error, Field, Schema, ValueType, refuse};
+use crate::{AttributeId, Error, Field, ScalarType, Schema, ValueType, refuse};
 
 /// What a filter selects rows for. One that changes them is held to stricter rules.
 #[derive(Clone, Copy, PartialEq)]
@@ -95,4 +95,21 @@ pub(super) fn filterable_field(
 /// The refusal of a filter on the attribute `name`.
 pub(super) fn in_key(name: &str, problem: impl Display) -> Error {
     Error::Invalid(format!("filter error in key `{}`: {problem}", excerpt(name)))
+}
+
+/// A field whose values can be compared, and which is an `array` or is not. `verb` says what for.
+pub(super) fn comparable_field(
+    schema: &Schema,
+    name: &str,
+    array: bool,
+    verb: &str,
+) -> Result<Field, Error> {
+    let problem = match find_field(schema, name) {
+        Ok((_, ValueType { element: ScalarType::Bytes, .. })) => "bytes cannot be compared",
+        Ok((field, found)) if found.array == array => return Ok(field),
+        Ok(_) if array => "`ForEachUnique` needs an array",
+        Ok(_) => "it is an array",
+        Err(problem) => problem,
+    };
+    refuse!("cannot {verb} `{}`: {problem}", excerpt(name))
 }

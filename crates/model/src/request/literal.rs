@@ -9,18 +9,16 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_governor::spend;
-use jiff::SignedDuration;
-use jiff::civil::DateTime;
 use jiff::fmt::temporal::Pieces;
 
 use super::excerpt;
 use super::limits::{MAX_BYTES_VALUE, MAX_NUMBER_CHARS};
+use crate::value::{UNIX_EPOCH, civil_time};
 use crate::{Float, Scalar, ScalarType, Value, ValueType, Vector};
 
 /// Roughly what one value takes to convert, and to sort if it is in a list.
 const CONVERSION_NANOS: u64 = 50;
 
-const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 /// The years 0000 to 9999 in UTC, which are those that the reply's format can hold.
 pub const DATETIME_RANGE_MS: std::ops::Range<i64> = -62_167_219_200_000..253_402_300_800_000;
 
@@ -234,9 +232,4 @@ pub fn parse_datetime(text: &str) -> Option<i64> {
 pub fn format_datetime(milliseconds: i64) -> impl fmt::Display {
     let time = civil_time(milliseconds);
     fmt::from_fn(move |formatter| write!(formatter, "{time:.9}Z"))
-}
-
-/// The date and time in UTC, that many milliseconds since 1970.
-pub(crate) fn civil_time(milliseconds: i64) -> DateTime {
-    UNIX_EPOCH.saturating_add(SignedDuration::from_millis(milliseconds))
 }

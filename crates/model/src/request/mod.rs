@@ -23,16 +23,14 @@ mod text;
 mod vector;
 mod write;
 
-pub use aggregate::{AggregateRequest, GroupKey, GroupRequest};
+pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType};
 pub use expression::{Expression, Operand};
-pub(crate) use literal::civil_time;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
-    Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
-    Subquery,
+    Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
 };
 pub use row_text::check_row_text;
 pub use score::ScoreRequest;

@@ -1,9 +1,10 @@
 //! Queries as clients send them, and their binding.
 
-use super::aggregate::{bind_aggregates, comparable_field};
+use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
 use super::{
-    AggregateRequest, ComputeRequest, Expression, GroupRequest, Literal, ScoreRequest, excerpt,
+    AggregateRequest, ComputeRequest, Expression, GroupRequest, Literal, PerGroup, ScoreRequest,
+    excerpt,
 };
 use crate::{
     Cursor, Error, Field, Id, Metric, Output, Projection, Query, Ranking, RecallQuery,
@@ -85,15 +86,6 @@ pub enum Attributes {
     Only(Vec<String>),
     /// All but these, which need not be.
     Except(Vec<String>),
-}
-
-/// `limit.per`
-#[derive(Clone, Debug)]
-pub struct PerGroup {
-    /// The attributes whose values make a group.
-    pub attributes: Vec<String>,
-    /// The most rows for each.
-    pub limit: usize,
 }
 
 /// A [`Cursor`] whose id has no type yet.
@@ -248,18 +240,6 @@ impl CursorRequest {
         };
         *after = Some(Box::new(Cursor { distance: self.distance, id }));
         Ok(())
-    }
-}
-
-impl PerGroup {
-    fn bind(&self, ranking: Ranking, schema: &Schema) -> Result<Ranking, Error> {
-        let (fields, limit) = (self.fields(schema)?, self.limit);
-        Ok(Ranking::PerGroup { ranking: Box::new(ranking), fields, limit })
-    }
-
-    pub(super) fn fields(&self, schema: &Schema) -> Result<Vec<Field>, Error> {
-        let field = |name: &String| comparable_field(schema, name, false, "limit rows per");
-        self.attributes.iter().map(field).collect()
     }
 }
 

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use super::Literal;
-use super::aggregate::comparable_field;
-use super::binder::find_field;
+use super::binder::{comparable_field, find_field};
 use crate::ScalarType::{Datetime, Float, Int, Uint};
 use crate::term::cast;
 use crate::{Binary, Error, Scalar, ScalarType, Schema, Term, Unary, refuse};
