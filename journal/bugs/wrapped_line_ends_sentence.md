@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_sentence_goes_on_across_a_wrapped_line`
+- **Test:** `a_sentence_goes_on_across_a_wrapped_line` and `sentences_are_the_same_wherever_a_line_is_wrapped`
 
 ## How it showed
 
@@ -14,7 +14,10 @@ Unicode's rules end a sentence at every line break, and expect wrapped lines to 
 
 ## Fix
 
-Under `legal`, a sentence goes on unless its line ends with a stop, or a blank line follows. That is the tokenizer's rule elsewhere too: it ends a sentence only where that is certain.
+Under `legal`, a lone line break is turned into a space before sentences are found, so wrapping changes none. That is the tokenizer's rule elsewhere too: it ends a sentence only where that is certain.
 The price is that a heading or a list with no stops joins the sentence after it, which can so span what `paragraph` counts as several. The default tokenizer keeps Unicode's rules.
 
 Going on only before a small letter would still have cut before every name and defined term, such as `Tenant`.
+
+The first fix judged each break apart, and ended a sentence between a period and a capital. An independent tester found that `Roe v.`, `Mr.`, `U.S.`, `J.` and `Inc.)` at a line's end then still cut theirs, and that a delete by `Not` of such a filter took the row.
+One case of `a_sentence_ends_only_where_that_is_certain` had asked for that cut after `sold to DEF.` It now has a blank line there.

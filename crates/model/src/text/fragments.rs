@@ -1,5 +1,6 @@
 //! Divides a text into words, sentences or paragraphs, for highlights and for proximity.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use alyze::uax29;
@@ -14,8 +15,8 @@ const DIVIDED_BYTE_NANOS: u64 = 5;
 const LINE_BREAKS: [char; 7] = ['\n', '\u{b}', '\u{c}', '\r', '\u{85}', '\u{2028}', '\u{2029}'];
 
 const PARAGRAPH_SEPARATOR: char = '\u{2029}';
-const STOPS: [char; 6] = ['.', '!', '?', '。', '！', '？'];
-const CLOSING_MARKS: [char; 7] = ['"', '\'', '”', '’', '»', ')', ']'];
+/// They can close an aside that ends with an abbreviation, as in `(Acme Inc.) Board`.
+const CLOSING_BRACKETS: [char; 2] = [')', ']'];
 
 /// What a text is divided into.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -63,13 +64,16 @@ impl Fragmenting {
                 fragments.dedup_by(|next, kept| next.start < kept.end);
                 return fragments;
             }
-            Self::Sentence => uax29::sentence::tokenize(text, Default::default(), |end| {
-                if analysis.tokenizer != Tokenizer::Legal || !may_go_on(&text[..end], &text[end..])
-                {
-                    cut_at(end);
-                }
-                true
-            }),
+            Self::Sentence => {
+                let is_legal = analysis.tokenizer == Tokenizer::Legal;
+                let text = if is_legal { unwrapped(text) } else { text.into() };
+                uax29::sentence::tokenize(&text, Default::default(), |end| {
+                    if !is_legal || !may_go_on(&text[..end], &text[end..]) {
+                        cut_at(end);
+                    }
+                    true
+                });
+            }
             Self::Paragraph => text.match_indices(LINE_BREAKS).for_each(|(end, _)| cut_at(end)),
             Self::None => {}
         }
@@ -87,22 +91,25 @@ impl Fragmenting {
     }
 }
 
+/// `text` with spaces in place of each lone line break, byte for byte. Text from a PDF has such a break
+/// after each printed line, wherever that happens to end.
+fn unwrapped(text: &str) -> Cow<'_, str> {
+    let (mut joined, mut end) = (Cow::from(text), 0);
+    while let Some(offset) = text[end..].find(LINE_BREAKS) {
+        let start = end + offset;
+        end = text.len() - text[start..].trim_start().len();
+        let gap = &text[start..end];
+        let line_breaks = gap.matches(LINE_BREAKS).count() - gap.matches("\r\n").count();
+        if line_breaks == 1 && !gap.contains(PARAGRAPH_SEPARATOR) {
+            joined.to_mut().replace_range(start..end, &" ".repeat(gap.len()));
+        }
+    }
+    joined
+}
+
 /// Whether the sentence that seems to end with `text` may go on with `rest`.
 fn may_go_on(text: &str, rest: &str) -> bool {
-    let is_space = |it: char| it.is_whitespace() && !LINE_BREAKS.contains(&it);
-    // Only the last boundary in a run of white space is judged, so that the run is read once.
-    if rest.trim_start_matches(is_space).starts_with(LINE_BREAKS) {
-        return true;
-    }
-    let (words, gap) = text.split_at(text.trim_end().len());
-    let line_breaks = gap.matches(LINE_BREAKS).count() - gap.matches("\r\n").count();
-    if line_breaks > 1 || gap.contains(PARAGRAPH_SEPARATOR) {
-        return false;
-    }
-    match words.strip_suffix('.') {
-        Some(_) if line_breaks == 1 && rest.trim_start().starts_with(char::is_uppercase) => false,
-        Some(before) => may_be_abbreviation(before, rest),
-        // Text from a PDF has a break after each printed line.
-        None => line_breaks == 1 && !words.trim_end_matches(CLOSING_MARKS).ends_with(STOPS),
-    }
+    let words = text.trim_end_matches(|it: char| it.is_whitespace() && !LINE_BREAKS.contains(&it));
+    let before = words.trim_end_matches(CLOSING_BRACKETS).strip_suffix('.');
+    before.is_some_and(|before| may_be_abbreviation(before, rest))
 }

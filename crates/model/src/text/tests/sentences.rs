@@ -32,7 +32,7 @@ fn a_sentence_ends_only_where_that_is_certain() {
         assert_eq!(legal_sentences(&format!("ABC {end}Smith left.")), 1, "{end}");
     }
     for end in
-        ["sold it. ", "sold to Jones. ", "sold to DEF! ", "sold to DEF.\n", "paid in 1990.\t"]
+        ["sold it. ", "sold to Jones. ", "sold to DEF! ", "sold to DEF.\n\n", "paid in 1990.\t"]
     {
         assert_eq!(legal_sentences(&format!("ABC {end}Smith left.")), 2, "{end}");
     }
@@ -111,5 +111,19 @@ fn a_sentence_goes_on_across_a_wrapped_line() {
         ("Notices\u{2029}The tenant left.", 2),
     ] {
         assert_eq!(legal_sentences(text), sentences, "{text:?}");
+    }
+}
+
+#[test]
+fn sentences_are_the_same_wherever_a_line_is_wrapped() {
+    let text = "In Roe v. Wade, Mr. Smith of J. P. Morgan cited the U.S. Code twice. The seller \
+                (Acme Inc.) needs the (Del. Ch.) Order, i.e. its consent. He said \"Go!\" She left.";
+    assert_eq!(legal_sentences(text), 4);
+    for line_break in ["\n", "\r\n", " \n   ", "\u{c}", "\u{2028}"] {
+        assert_eq!(legal_sentences(&text.replace(' ', line_break)), 4);
+        for (space, _) in text.match_indices(' ') {
+            let wrapped = [&text[..space], &text[space + 1..]].join(line_break);
+            assert_eq!(legal_sentences(&wrapped), 4, "{wrapped:?}");
+        }
     }
 }
