@@ -19,7 +19,8 @@ It locks and reads the file, and refuses a prefix within or around that of anoth
 A node at first only warned of a file that was made in another way, which left the leak. To refuse such keys would lock tenants out at an upgrade. So the longest prefix now decides between tenants, unless either entry has `allow_overlap`.
 Either, because a firm must not lose its own namespaces when one of its teams gets a key. An older node refuses an entry with that line, so the upgrade step is to give the firm the longer prefix too, which both builds read.
 
-A spoiled entry still closes its prefixes, since a node remembers them until the file is sound. One that is deleted cannot: the file is the only record of who has which names.
+A spoiled entry still closes its prefixes. A node at first remembered them only until the file was sound again, but a file that is cut between two entries, as by a save that is read half written, looks sound. A tester so reached `acme-labs-` with `acme-`.
+A node now remembers them for as long as it runs, which `between_tenants_the_longest_prefix_decides_unless_an_entry_allows_the_overlap` tries at every cut. A node that starts on such a file cannot know that a tenant is missing, and gives each key just what its entry says.
 
 ## Attempts to break it
 

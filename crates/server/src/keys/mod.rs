@@ -38,7 +38,8 @@ pub struct Keys {
     /// The keys that were given as settings, which outlast every key file.
     fixed: Arc<Table>,
     table: Arc<ArcSwap<Table>>,
-    /// Of the keys in the last sound key file, and in any since.
+    /// Of every key file so far. An entry that is spoiled, cut off or revoked must not open its
+    /// namespaces to a shorter prefix.
     prefixes: Arc<Mutex<Prefixes>>,
 }
 
@@ -96,13 +97,13 @@ impl Keys {
         table.retain(|word, _| !repeated.contains(word));
         table.extend(Table::clone(&self.fixed));
         let mut prefixes = self.prefixes.lock();
-        // A mistake in a tenant's entry must not open its namespaces to a shorter prefix.
-        if problems.is_empty() && table.len() > self.fixed.len() {
-            *prefixes = Prefixes::default();
+        if problems.is_empty() {
+            table.values().for_each(|(_, grant)| prefixes.forget(grant));
         }
         table.values().for_each(|(_, grant)| prefixes.add(grant));
+        let current = Prefixes::of(table.values().map(|(_, grant)| &**grant));
         for (_, grant) in table.values_mut() {
-            Arc::make_mut(grant).exceptions = prefixes.exceptions_to(grant);
+            Arc::make_mut(grant).exceptions = prefixes.exceptions_to(grant, &current);
         }
         self.table.store(Arc::new(table));
         problems

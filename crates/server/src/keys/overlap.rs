@@ -20,7 +20,7 @@ struct Holder {
 }
 
 impl Prefixes {
-    fn of<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> Self {
+    pub fn of<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> Self {
         let mut prefixes = Self::default();
         grants.into_iter().for_each(|grant| prefixes.add(grant));
         prefixes
@@ -33,14 +33,25 @@ impl Prefixes {
         }
     }
 
-    /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`.
-    pub fn exceptions_to(&self, outer: &Grant) -> BTreeMap<String, bool> {
+    /// Forgets on what terms the tenant of `grant` has had its prefixes.
+    pub fn forget(&mut self, grant: &Grant) {
+        for prefix in grant.prefixes.iter().chain(&grant.inner_prefixes) {
+            if let Some(holders) = self.0.get_mut(prefix) {
+                holders.retain(|holder| holder.name != grant.name);
+            }
+        }
+    }
+
+    /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`. Only those that
+    /// are `current` can open names.
+    pub fn exceptions_to(&self, outer: &Grant, current: &Self) -> BTreeMap<String, bool> {
         let mut exceptions = BTreeMap::new();
         for short in outer.prefixes.iter().filter(|it| !it.is_empty() && !outer.allow_overlap) {
             let later = self.0.range::<String, _>((Bound::Excluded(short), Bound::Unbounded));
             for (long, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
-                let is_own = holders.iter().any(|holder| holder.name == outer.name);
-                if is_own || holders.iter().any(|holder| !holder.allow_overlap) {
+                let is_own =
+                    current.0.get(long).into_iter().flatten().any(|it| it.name == outer.name);
+                if is_own || holders.iter().any(|it| it.name != outer.name && !it.allow_overlap) {
                     exceptions.insert(long.clone(), is_own);
                 }
             }

@@ -146,7 +146,11 @@ fn between_tenants_the_longest_prefix_decides_unless_an_entry_allows_the_overlap
     keys.load("");
     assert_eq!(keys.load(&format!("{outer}{inner}oops")).len(), 1);
     assert_eq!(reach("a"), [1, 0, 0]);
-    keys.load(&outer);
+    for cut in 0..inner.len() {
+        keys.load(&format!("{outer}{}", &inner[..cut]));
+        assert!(grant(&keys, "Bearer a").is_none() || reach("a") == [1, 0, 0], "cut at {cut}");
+    }
+    keys.load(&entry("a", &["a-", "a-b-"], false));
     assert_eq!(reach("a"), [1, 1, 1]);
 }
 
