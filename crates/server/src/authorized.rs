@@ -55,6 +55,7 @@ impl Authorized {
             is_key_random: identity::is_key_random(&head.headers),
             retry_count: identity::retry_count(&head.headers),
             was_deferred: false,
+            is_token_old: false,
             may_be_copied: false,
             probes: None,
             gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),

@@ -30,6 +30,9 @@ pub(crate) struct Request {
     /// Whether that key is a node's, which [deferred](crate::deferral) the change.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) was_deferred: bool,
+    /// Whether that was so long ago that the key's receipt may have ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_token_old: bool,
     pub(crate) retry_count: Option<u8>,
     /// Whether its client's transport may send it twice, with the same count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

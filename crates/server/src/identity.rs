@@ -94,7 +94,10 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             request: hash().await,
             retry_count,
             origin: if request.was_deferred {
-                KeyOrigin::Deferral { may_be_copied: request.may_be_copied }
+                KeyOrigin::Deferral {
+                    may_be_copied: request.may_be_copied,
+                    is_old: request.is_token_old,
+                }
             } else {
                 KeyOrigin::Client
             },

@@ -157,16 +157,26 @@ async fn check_not_paused(
         (state.peers.clocks.as_ref().and_then(|clocks| clocks.best_for(callee, now)), now)
     };
     if let Some(peer) = peer {
-        let ping = Request::Ping(shared.view.load().roster.version);
-        // By the time that it is given up, this peer's reading is too old to be chosen again.
-        let reply = Box::pin(ask(shared, peer, &ping, MAX_READING_AGE)).await;
-        let Some(Reply::Pong { uptime: Some(uptime), .. }) = reply else {
+        let Some(uptime) = uptime_of(shared, peer).await else {
             return Err(CallError::NotDelivered("no peer's clock could be read".into()));
         };
         compare_clocks(shared, peer, uptime, asked);
     }
     let unheld = shared.lock().0.stalls.last_pause.check_change_held_since(since);
     unheld.map_err(|error| CallError::NotDelivered(error.to_string()))
+}
+
+/// Reads the monotonic clock of a member.
+pub(super) async fn uptime_of(shared: &Shared, member: Incarnation) -> Option<Duration> {
+    if shared.view.load().own_incarnations.contains(&member) {
+        return Some(shared.host.now() - Instant::default());
+    }
+    let ping = Request::Ping(shared.view.load().roster.version);
+    // By the time that it is given up, this peer's reading is too old to be chosen again.
+    match Box::pin(ask(shared, member, &ping, MAX_READING_AGE)).await? {
+        Reply::Pong { uptime, .. } => uptime,
+        _ => None,
+    }
 }
 
 /// Counts it as a pause if the clock of `peer`, which we `asked` for then, has run on without ours.

@@ -49,11 +49,18 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             match judge_key(table, key, request, now)? {
                 // It needs no room, and no gap can hide it.
                 repeat @ Verdict::Repeat(_) => return Ok(repeat),
+                Verdict::Apply if matches!(origin, KeyOrigin::Deferral { is_old: true, .. }) => {
+                    Verdict::Ambiguous(Effect::UNKNOWN)
+                }
                 // Its copy may have been applied just before the cluster began to give keys.
-                Verdict::Apply if origin == KeyOrigin::Deferral { may_be_copied: true } => table
-                    .numbered(request, now)
-                    .find_map(|(count, effect)| effect.filter(|_| count == 0))
-                    .map_or(Verdict::Apply, Verdict::Ambiguous),
+                Verdict::Apply
+                    if matches!(origin, KeyOrigin::Deferral { may_be_copied: true, .. }) =>
+                {
+                    table
+                        .numbered(request, now)
+                        .find_map(|(count, effect)| effect.filter(|_| count == 0))
+                        .map_or(Verdict::Apply, Verdict::Ambiguous)
+                }
                 verdict => verdict,
             }
         }

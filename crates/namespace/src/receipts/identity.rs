@@ -45,6 +45,8 @@ pub enum KeyOrigin {
     Deferral {
         /// Whether the client's transport may have sent that attempt twice.
         may_be_copied: bool,
+        /// Whether that was so long ago that the key's receipt may have ended.
+        is_old: bool,
     },
 }
 

@@ -16,9 +16,9 @@
 mod held;
 mod token;
 
-use freshet_cluster::{Cluster, FORMAT_5, Service, Standing, Wire};
+use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, Service, Standing, Wire};
 use freshet_governor::{Governor, Tenant};
-use freshet_host::Host;
+use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
 use freshet_storage::receipts::RequestHash;
 use http::HeaderMap;
@@ -76,6 +76,7 @@ impl Deferrals {
             key: RequestHash(u128::from(self.host.random()) << 64 | u128::from(self.host.random())),
             operation: request.operation,
             issued_ms: self.host.wall_time(),
+            issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
             gzipped: request.gzipped,
             body,
         };
@@ -92,15 +93,15 @@ impl Deferrals {
     /// Reads a token that was issued for `name` to the same `tenant`.
     pub(crate) fn open(&self, token: &str, name: &Name, tenant: Tenant) -> Result<Token, Reply> {
         let token = Token::open(token, &self.cluster.view().roster.secret, (name, tenant));
-        let token = token.ok_or_else(|| Error::Invalid("there is no such operation".into()))?;
-        if token.has_expired(self.host.wall_time()) {
-            return Err(given_up("its address has expired"));
-        }
-        Ok(token)
+        token.ok_or_else(|| Error::Invalid("there is no such operation".into()).into())
     }
 
     /// Makes `fetch` the change that its `token` stands for.
     pub(crate) async fn take_up(&self, fetch: &mut Request, token: &Token) -> Result<(), Reply> {
+        fetch.is_token_old = token.is_old(&self.host, &self.cluster).await;
+        if fetch.is_token_old && !self.cluster.view().roster.all_have(FORMAT_6) {
+            return Err(given_up("its address has expired"));
+        }
         fetch.body = match &token.body {
             Body::Carried(body) => body.clone(),
             Body::Held { node, id } => {

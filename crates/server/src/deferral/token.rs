@@ -4,11 +4,13 @@
 //! can read it, a proxy's log shows no rows, and nobody can make a GET change anything unless they
 //! have first sent the change itself.
 
+use std::time::Duration;
+
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
-use freshet_cluster::{Incarnation, Secret};
+use freshet_cluster::{Cluster, Incarnation, Secret};
 use freshet_format::encoding;
 use freshet_governor::Tenant;
 use freshet_host::Host;
@@ -19,9 +21,9 @@ use sha2::{Digest, Sha256};
 
 use crate::endpoint::Operation;
 
-/// A token ends a minute before the receipt of its key can, so that someone who finds its address in a
-/// log, and fetches it, does not repeat the change. A wrong clock can only weaken this, or refuse a call.
-const LIFETIME_MS: i64 = 240_000;
+/// A token is old from a minute before the receipt of its key can end. It then gets the answer that it
+/// had, if that is remembered, but applies nothing. So no late fetch repeats the change.
+const OLD_AFTER: Duration = Duration::from_secs(240);
 
 /// A change that waits to be fetched.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub(crate) struct Token {
     pub(crate) operation: Operation,
     /// Since 1970.
     pub(super) issued_ms: i64,
+    /// The node that issued it, and that node's uptime then.
+    #[serde(default)]
+    pub(super) issuer: Option<(Incarnation, Duration)>,
     pub(super) gzipped: bool,
     pub(super) body: Body,
 }
@@ -67,8 +72,14 @@ impl Token {
         encoding::read(plain, &[]).ok()
     }
 
-    pub(super) fn has_expired(&self, now_ms: i64) -> bool {
-        now_ms.saturating_sub(self.issued_ms) > LIFETIME_MS
+    /// Judged by its issuer's own monotonic clock. Only if that cannot be read do times of day count.
+    pub(super) async fn is_old(&self, host: &Host, cluster: &Cluster) -> bool {
+        if let Some((node, issued)) = self.issuer
+            && let Some(uptime) = cluster.uptime_of(node).await
+        {
+            return uptime > issued + OLD_AFTER;
+        }
+        host.wall_time().saturating_sub(self.issued_ms) > OLD_AFTER.as_millis() as i64
     }
 }
 

@@ -136,6 +136,27 @@ fn a_deletions_token_takes_no_later_namespace_however_late_it_is_fetched() {
 }
 
 #[test]
+fn a_token_is_answered_for_five_minutes_and_applied_once_whatever_the_time_of_day() {
+    for error_ms in [800_000, -800_000] {
+        tell(
+            |_| {},
+            async |client| {
+                client.fleet.computer(1).unwrap().set_wall_error(error_ms);
+                change(client, upsert(client, [1], 0)).await;
+                let location = location(delete(client, "python", 0).await);
+                assert_eq!((fetch(client, 1, &location).await, ids(client).await), (200, None));
+                change(client, upsert(client, [2], 0)).await;
+                for status in [200, 503] {
+                    sleep(ms(265_000)).await;
+                    assert_eq!(fetch(client, 1, &location).await, status);
+                    assert_eq!(ids(client).await, Some(vec![2]));
+                }
+            },
+        );
+    }
+}
+
+#[test]
 fn a_token_that_is_altered_or_moved_to_another_namespace_does_nothing() {
     tell(
         |_| {},
