@@ -97,6 +97,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 
 ## Operating it
 - [Damaged key files, and who else is on loopback](access.md)
+- [Listing, revoking and limiting keys](key-lifecycle.md)
 - [Alerts that can fire](monitoring.md)
 - [Other stores, and how to tell a safe one](stores.md)
 - [What a start checks of the store](checks-at-start.md)

@@ -12,7 +12,7 @@ mod doctor;
 mod emulator;
 mod features;
 mod fence;
-mod key;
+mod keys;
 mod process;
 mod serve;
 mod units;
@@ -48,7 +48,9 @@ enum Command {
     /// Build and merge segments for the nodes.
     Indexer(serve::IndexerArguments),
     /// Make an API key.
-    Key(key::Arguments),
+    Key(keys::make::Arguments),
+    /// List or revoke API keys.
+    Keys(keys::Arguments),
     /// Load a file into a namespace: NDJSON, Parquet, CSV or .npy.
     Import(freshet_tools::import::Arguments),
     /// Write a namespace to standard output, as NDJSON that `import` reads back exactly.
@@ -96,7 +98,8 @@ fn main() -> anyhow::Result<()> {
         Command::Doctor(arguments) => doctor::run(arguments),
         Command::Adopt(arguments) => adopt::run(arguments),
         Command::Features(arguments) => features::run(arguments),
-        Command::Key(arguments) => key::run(arguments),
+        Command::Key(arguments) => keys::make::run(arguments),
+        Command::Keys(arguments) => keys::run(arguments),
     }
 }
 

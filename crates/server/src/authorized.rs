@@ -49,8 +49,11 @@ impl Authorized {
             name: name.clone(),
             operation,
             tenant: self.tenant(),
-            grant: matches!(operation, Operation::Write | Operation::UpdateMetadata)
-                .then(|| self.grant.clone()),
+            grant: matches!(
+                operation,
+                Operation::Write | Operation::UpdateSchema | Operation::UpdateMetadata
+            )
+            .then(|| self.grant.clone()),
             idempotency_key: identity::idempotency_key(&head.headers),
             is_key_random: identity::is_key_random(&head.headers),
             retry_count: identity::retry_count(&head.headers),

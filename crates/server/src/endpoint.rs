@@ -98,7 +98,7 @@ impl Endpoint {
             // It changes no data, but it slows every reader down.
             Self::Namespace(_, Operation::PurgeCache) => Access::Write,
             Self::Namespace(..) | Self::List => Access::Read,
-            Self::Status => Access::Admin,
+            Self::Status => Access::Monitor,
         }
     }
 

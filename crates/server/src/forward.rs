@@ -46,6 +46,12 @@ pub(crate) struct Request {
     pub(crate) body: Bytes,
 }
 
+impl Request {
+    pub(crate) fn may_delete(&self) -> bool {
+        self.grant.as_ref().is_none_or(|grant| !grant.no_delete)
+    }
+}
+
 /// What differs from one attempt at a request to the next. Nodes share no clock, so times are spans.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Attempt {

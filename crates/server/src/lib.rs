@@ -35,7 +35,7 @@ mod status;
 
 pub use arriving::limit_arriving_messages;
 pub use indexer::IndexerNode;
-pub use keys::{Access, Grant, KeyError, Keys, Quotas, Scope};
+pub use keys::{Access, Grant, KeyError, KeySummary, Keys, Quotas, Scope, list_keys, revoke_key};
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};
 pub use sender::{Probe, Sender};

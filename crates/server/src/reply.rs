@@ -100,6 +100,11 @@ impl Reply {
         Self::refusal(StatusCode::FORBIDDEN, "this API key does not allow that")
     }
 
+    pub(crate) fn may_not_delete() -> Self {
+        let rule = "this API key may not delete a namespace, a row or an attribute";
+        Self::refusal(StatusCode::FORBIDDEN, rule)
+    }
+
     pub(crate) fn into_response(self) -> Response<Bytes> {
         let mut response = Response::new(self.body);
         let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::BAD_GATEWAY);

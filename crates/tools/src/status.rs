@@ -25,7 +25,7 @@ pub struct Arguments {
 }
 
 /// A heading, and how to fill the cell under it.
-type Column = (&'static str, fn(&Value) -> String);
+pub type Column = (&'static str, fn(&Value) -> String);
 
 const NODE_COLUMNS: &[Column] = &[
     ("NODE", |node| text(&node["name"])),
@@ -101,7 +101,8 @@ fn advice(unfenced: &str) -> String {
     )
 }
 
-fn table(columns: &[Column], lines: &[&Value]) -> String {
+/// Aligned text with a heading, and a row for each of `lines`.
+pub fn table(columns: &[Column], lines: &[&Value]) -> String {
     let mut rows = vec![String::new(); lines.len() + 1];
     for (heading, cell) in columns {
         let cells: Vec<_> =

@@ -15,6 +15,9 @@ const SECONDS_BUCKETS: [f64; 17] = [
 /// Recording a sample only appends it to a list. This often, the lists are folded into histograms.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A line for each metric: its name, and what it measures.
+const HELP: &str = include_str!("metrics.txt");
+
 /// Prometheus sees no increase in a series that is born above zero. So the counters of rare events,
 /// whose first is the one to alert on, are exported from the start.
 const RARE_EVENTS: &[(&str, &[(&str, &str)])] = &[
@@ -73,6 +76,10 @@ pub fn start_metrics() -> Result<Box<dyn Fn() -> String + Send + Sync>> {
     let recorder = PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS_BUCKETS)?
         .install_recorder()?;
+    for (name, help) in HELP.lines().filter_map(|line| line.split_once(' ')) {
+        // The exporter keeps descriptions by name, whatever a metric's kind.
+        metrics::describe_counter!(name, help);
+    }
     for (name, labels) in RARE_EVENTS {
         metrics::counter!(*name, *labels).increment(0);
     }
@@ -84,4 +91,37 @@ pub fn start_metrics() -> Result<Box<dyn Fn() -> String + Send + Sync>> {
         }
     })?;
     Ok(Box::new(move || recorder.render()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::path::Path;
+
+    fn find_metrics(path: &Path, names: &mut BTreeSet<String>) {
+        if let Ok(entries) = path.read_dir() {
+            entries.for_each(|entry| find_metrics(&entry.unwrap().path(), names));
+        } else if path.extension().is_some_and(|it| it == "rs") {
+            let source = std::fs::read_to_string(path).unwrap();
+            let arguments = source.split("!(").filter_map(|it| it.trim_start().strip_prefix('"'));
+            let literals = arguments.filter_map(|it| it.split('"').next());
+            names.extend(
+                literals
+                    .filter(|it| it.starts_with("freshet_") && !it.contains('{'))
+                    .map(Into::into),
+            );
+        }
+    }
+
+    #[test]
+    fn every_metric_has_its_help() {
+        let mut recorded = BTreeSet::new();
+        for package in Path::new("..").read_dir().unwrap() {
+            find_metrics(&package.unwrap().path().join("src"), &mut recorded);
+        }
+        let described =
+            super::HELP.lines().map(|it| it.split_once(' ').unwrap().0.into()).collect();
+        let differences = Vec::from_iter(recorded.symmetric_difference(&described));
+        assert!(differences.is_empty(), "mend metrics.txt for {differences:?}");
+    }
 }

@@ -16,7 +16,7 @@ const ROWS: &str =
 const QUERY: &str = r#"{"rank_by":["vector","ANN",[1,2]],"top_k":1}"#;
 
 /// Every endpoint of a namespace: the method, the path, a body, and whether a reader may call it.
-const ENDPOINTS: [(&str, &str, &str, bool); 9] = [
+pub const ENDPOINTS: [(&str, &str, &str, bool); 9] = [
     ("POST", "/v2/namespaces/{}", ROWS, false),
     ("POST", "/v2/namespaces/{}/query", QUERY, true),
     ("GET", "/v1/namespaces/{}/metadata", "", true),
@@ -66,7 +66,7 @@ impl Tenants {
         self.folder.0.path().join("keys.toml")
     }
 
-    fn client(&self, node: usize, key: &str) -> Client {
+    pub fn client(&self, node: usize, key: &str) -> Client {
         Client::new(&self.cluster.urls()[node])
             .with_header("authorization", &format!("Bearer {key}"))
     }
@@ -81,7 +81,7 @@ impl Tenants {
     }
 }
 
-async fn send(client: &Client, method: &str, path: &str, body: &str) -> Reply {
+pub async fn send(client: &Client, method: &str, path: &str, body: &str) -> Reply {
     let reply = settled(async || client.send(method, path, body.to_owned()).await).await;
     if reply.status != 200 {
         assert_eq!(serde_json::from_slice::<Value>(&reply.body).unwrap()["status"], "error");

@@ -23,6 +23,7 @@ mod greedy;
 mod import_export;
 mod import_ordinary;
 mod import_refusals;
+mod key_lifecycle;
 mod large_rows;
 mod location;
 mod monitoring;

@@ -53,7 +53,7 @@ impl Port {
 }
 
 /// A node's flags for TLS, and a client that trusts it.
-fn secure(folder: &Folder) -> ([String; 2], TlsConnector) {
+pub fn secure(folder: &Folder) -> ([String; 2], TlsConnector) {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let files = [("certificate", made.cert.pem()), ("key", made.signing_key.serialize_pem())];
     let flags = files.map(|(name, pem)| format!("--tls-{name}={}", save(folder, name, pem)));

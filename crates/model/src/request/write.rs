@@ -97,6 +97,13 @@ impl WriteRequest {
         upserts.iter().chain(patches).any(|table| table.rows() > 0) || patch_by_filter.is_some()
     }
 
+    /// Whether it asks to delete rows, or to drop an attribute.
+    pub fn removes(&self) -> bool {
+        self.0.deletes.as_ref().is_some_and(|table| table.rows() > 0)
+            || self.0.delete_by_filter.is_some()
+            || self.0.declarations().any(|declaration| declaration.drop)
+    }
+
     /// Whether it would create a namespace that does not exist.
     pub fn creates(&self) -> bool {
         self.0.create_namespace.unwrap_or_else(|| self.0.has_upserts() || self.0.declares())

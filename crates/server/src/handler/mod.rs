@@ -246,6 +246,9 @@ impl Owner {
         {
             return Ok(Reply::forbidden());
         }
+        if !work.request.may_delete() && matches!(&write, api::Write::Batch(it) if it.removes()) {
+            return Ok(Reply::may_not_delete());
+        }
         let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
         let refusal = self.check_quotas(work, &write).await?;
@@ -312,6 +315,9 @@ impl Owner {
             }
             Operation::UpdateSchema => {
                 let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
+                if !work.request.may_delete() && update.removes() {
+                    return Ok(Reply::may_not_delete());
+                }
                 self.check_writable(work)?;
                 let identity = self.identity(work).await;
                 let schema = namespaces.update_schema(call, Arc::new(update), identity).await?;

@@ -19,8 +19,9 @@ use super::quotas::Quotas;
 /// The checksum guards against accidents only: whoever can write the file can add any key.
 const CHECKSUM_BYTES: usize = 8;
 
-const EXPECTED: &str = "expected [[key]] tables of `name`, `sha256`, `access` (read, write, admin \
-                        or metrics), `prefixes` or `all_namespaces`, and perhaps limits above zero";
+const EXPECTED: &str = "expected [[key]] tables of `name`, `sha256`, `access` (read, write, admin, \
+                        metrics, monitor or none), `prefixes` or `all_namespaces`, and perhaps limits \
+                        above zero";
 
 /// TOML has no block comments, but someone may try these to take entries out.
 const BLOCK_COMMENTS: [(&str, &str); 4] =
@@ -37,6 +38,10 @@ struct Entry {
     checksum: Option<String>,
     name: String,
     sha256: String,
+    // These come before `access`, so that an entry which is cut short cannot lose only them.
+    expires: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    no_delete: bool,
     access: Access,
     prefixes: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -56,6 +61,13 @@ impl Entry {
         let rights = (name, sha256, access, prefixes, all_namespaces);
         // An entry without options keeps the checksum that it had before there were any.
         let values = match self.quotas() {
+            quotas if self.expires.is_some() || self.no_delete => serde_json::to_vec(&(
+                rights,
+                quotas,
+                self.allow_overlap,
+                &self.expires,
+                self.no_delete,
+            )),
             quotas if self.allow_overlap => serde_json::to_vec(&(rights, quotas, true)),
             quotas if quotas.is_unlimited() => serde_json::to_vec(&rights),
             quotas => serde_json::to_vec(&(rights, quotas)),
@@ -84,6 +96,9 @@ impl Entry {
         if hex::decode_to_slice(&self.sha256, &mut digest).is_err() {
             return refuse("sha256 must be 64 hex digits");
         }
+        let Ok(expires) = self.expires.as_deref().map(str::parse).transpose() else {
+            return refuse("`expires` must be a time such as \"2030-01-31T17:00:00Z\"");
+        };
         let quotas = self.quotas();
         let scope = match (self.prefixes, self.all_namespaces) {
             (Some(_), true) => return refuse("it has both `prefixes` and `all_namespaces`"),
@@ -92,6 +107,7 @@ impl Entry {
             (None, false) => Scope::Unstated,
         };
         let grant = Grant::new(&self.name, self.access, scope)?;
+        let grant = grant.until(expires).forbidding_deletes(self.no_delete);
         Ok((digest, grant.limited_to(quotas).allowing_overlap(self.allow_overlap)))
     }
 }
@@ -118,7 +134,7 @@ pub(super) fn parse(text: &str) -> Vec<ParsedEntry> {
 
 /// Cuts an unsound file before each line that is, or was meant to be, `[[key]]`. Any other stray line
 /// stays in its entry and spoils it. No cut takes an entry's limits off, or frees one from a comment.
-fn pieces(text: &str) -> Vec<&str> {
+pub(super) fn pieces(text: &str) -> Vec<&str> {
     let (mut cuts, mut start, mut comment_end) = (Vec::new(), 0, 0);
     for line in text.split_inclusive('\n') {
         if start >= comment_end && line.trim_start().starts_with('[') && line.contains("key") {
@@ -153,7 +169,9 @@ fn field_of(line: &str) -> &str {
 /// off from the entry above.
 fn are_loose_limits<'a>(fields: impl Iterator<Item = &'a str>) -> bool {
     let fields = Vec::from_iter(fields);
-    fields.iter().any(|field| field.starts_with("max_"))
+    fields
+        .iter()
+        .any(|field| field.starts_with("max_") || matches!(*field, "expires" | "no_delete"))
         && !fields.iter().any(|field| matches!(*field, "name" | "sha256"))
 }
 
@@ -192,11 +210,14 @@ impl Grant {
     /// The entry of a key file that gives `key` this grant.
     pub fn entry_for(&self, key: &str) -> String {
         let all_namespaces = self.prefixes == [""];
-        let has_prefixes = !all_namespaces && self.access != Access::Metrics;
+        let has_prefixes =
+            !all_namespaces && !matches!(self.access, Access::Metrics | Access::Monitor);
         let mut entry = Entry {
             checksum: None,
             name: self.name.clone(),
             sha256: hex::encode(digest(key.as_bytes())),
+            expires: self.expires.map(|it| it.to_string()),
+            no_delete: self.no_delete,
             access: self.access,
             prefixes: has_prefixes.then(|| [&self.prefixes[..], &self.inner_prefixes].concat()),
             all_namespaces,

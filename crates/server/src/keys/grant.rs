@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_governor::Tenant;
 use freshet_model::Name;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -22,19 +23,27 @@ pub enum Access {
     Admin,
     /// Read the metrics, which name no namespace, and nothing else.
     Metrics,
+    /// Read the metrics and the cluster's status, but no rows.
+    Monitor,
+    /// Nothing: the key is revoked.
+    None,
 }
 
 impl Access {
     /// Whether a key with this access may do something that takes `needed`.
     pub(crate) fn includes(self, needed: Self) -> bool {
-        self == needed || matches!((self, needed), (Self::Admin, _) | (Self::Write, Self::Read))
+        self == needed
+            || matches!(
+                (self, needed),
+                (Self::Admin, _) | (Self::Write, Self::Read) | (Self::Monitor, Self::Metrics)
+            )
     }
 }
 
 /// The namespaces that a key reaches.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Scope {
-    /// Nothing was said. That suits admin and metrics keys, whose access settles what they reach.
+    /// Nothing was said. That suits keys whose access settles what they reach.
     Unstated,
     /// Those whose names start with one of these.
     Prefixes(Vec<String>),
@@ -61,6 +70,11 @@ pub struct Grant {
     pub(crate) allow_overlap: bool,
     #[serde(default, skip_serializing_if = "Quotas::is_unlimited")]
     pub(crate) quotas: Quotas,
+    /// Whether it may not delete a namespace, a row or an attribute.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) no_delete: bool,
+    #[serde(skip)]
+    pub(crate) expires: Option<Timestamp>,
 }
 
 /// A key or a key file breaks a rule. The message never quotes the file.
@@ -74,8 +88,9 @@ impl Grant {
     pub fn new(name: &str, access: Access, scope: Scope) -> Result<Self, KeyError> {
         let refuse = |reason| Err(KeyError(format!("key `{name}`: {reason}")));
         let mut prefixes = match (access, scope) {
-            (Access::Metrics, Scope::Unstated) => Vec::new(),
+            (Access::Metrics | Access::Monitor | Access::None, Scope::Unstated) => Vec::new(),
             (Access::Metrics, _) => return refuse("a metrics key reaches no namespace"),
+            (Access::Monitor, _) => return refuse("a monitor key reaches no namespace"),
             (Access::Admin, Scope::Prefixes(_)) => {
                 return refuse("an admin key cannot have prefixes");
             }
@@ -106,6 +121,8 @@ impl Grant {
             exceptions: BTreeMap::new(),
             allow_overlap: false,
             quotas: Quotas::default(),
+            no_delete: false,
+            expires: None,
         })
     }
 
@@ -117,6 +134,20 @@ impl Grant {
     /// The same, saying whether its overlaps with other tenants' prefixes are meant.
     pub fn allowing_overlap(self, allow_overlap: bool) -> Self {
         Self { allow_overlap, ..self }
+    }
+
+    /// The same, until the time at which it `expires`.
+    pub fn until(self, expires: Option<Timestamp>) -> Self {
+        Self { expires, ..self }
+    }
+
+    /// The same, saying whether it may not delete.
+    pub fn forbidding_deletes(self, no_delete: bool) -> Self {
+        Self { no_delete, ..self }
+    }
+
+    pub(super) fn has_expired(&self, wall_time_ms: impl FnOnce() -> i64) -> bool {
+        self.expires.is_some_and(|end| end.as_millisecond() <= wall_time_ms())
     }
 
     pub(super) fn built_in(name: &str, access: Access) -> Arc<Self> {

@@ -4,6 +4,7 @@
 
 mod file;
 mod grant;
+mod inventory;
 mod overlap;
 pub(crate) mod quotas;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use subtle::ConstantTimeEq;
 
 pub use self::grant::{Access, Grant, KeyError, Scope};
 use self::grant::{KeyDigest, digest, first_word};
+pub use self::inventory::{KeySummary, list_keys, revoke_key};
 use self::overlap::Prefixes;
 pub use self::quotas::Quotas;
 use crate::reply::Reply;
@@ -110,9 +112,18 @@ impl Keys {
     }
 
     /// What the request may do, or its refusal.
-    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Grant>, Reply> {
+    pub(crate) fn authenticate(
+        &self,
+        headers: &HeaderMap,
+        wall_time_ms: impl FnOnce() -> i64,
+    ) -> Result<Arc<Grant>, Reply> {
         match &self.anyone {
-            None => self.find(headers).ok_or_else(Reply::unauthorized),
+            None => match self.find(headers).filter(|grant| grant.access != Access::None) {
+                Some(grant) if grant.has_expired(wall_time_ms) => {
+                    Err(Reply::refusal(StatusCode::UNAUTHORIZED, "the API key has expired"))
+                }
+                grant => grant.ok_or_else(Reply::unauthorized),
+            },
             Some(_) if web_page::is_foreign(headers) => Err(Reply::refusal(
                 StatusCode::FORBIDDEN,
                 "a process without keys answers only to a loopback name, and not to other sites",

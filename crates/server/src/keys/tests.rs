@@ -7,7 +7,7 @@ fn prefixes(prefixes: &[&str]) -> Scope {
 }
 
 fn grant(keys: &Keys, header: &str) -> Option<Arc<Grant>> {
-    keys.authenticate(&HeaderMap::from_iter([(AUTHORIZATION, header.parse().unwrap())])).ok()
+    keys.authenticate(&HeaderMap::from_iter([(AUTHORIZATION, header.parse().unwrap())]), || 0).ok()
 }
 
 fn access(keys: &Keys, header: &str) -> Option<Access> {

@@ -147,7 +147,8 @@ impl Site {
     }
 
     fn metrics(&self, head: &Head) -> Result<Response<Bytes>, Reply> {
-        if !self.settings.keys.authenticate(&head.headers)?.access.includes(Access::Metrics) {
+        let grant = self.settings.keys.authenticate(&head.headers, || self.host.wall_time())?;
+        if !grant.access.includes(Access::Metrics) {
             return Err(Reply::forbidden());
         }
         self.process

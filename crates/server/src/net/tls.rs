@@ -9,6 +9,7 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
 };
@@ -22,9 +23,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{Binding, Io, Stream};
 
-/// A certificate and its private key.
+/// A certificate and its private key. Clones share them.
 #[derive(Clone)]
-pub struct Tls(TlsAcceptor);
+pub struct Tls(Arc<ArcSwap<ServerConfig>>);
 
 /// The certificate or its key cannot be used. The message never quotes the key.
 #[derive(Debug, thiserror::Error)]
@@ -43,11 +44,16 @@ impl Tls {
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|error| TlsError(format!("unusable certificate or key: {error}")))?;
-        Ok(Self(TlsAcceptor::from(Arc::new(config))))
+        Ok(Self(Arc::new(ArcSwap::from_pointee(config))))
+    }
+
+    /// Uses the certificate and key of `newer` for every connection from now on.
+    pub fn replace(&self, newer: &Self) {
+        self.0.store(newer.0.load_full());
     }
 
     pub(super) async fn accept(&self, socket: Box<dyn Io>) -> io::Result<Stream> {
-        let session = self.0.accept(socket).await?;
+        let session = TlsAcceptor::from(self.0.load_full()).accept(socket).await?;
         Ok(Stream { binding: binding(session.get_ref().1)?, io: Box::new(session) })
     }
 }

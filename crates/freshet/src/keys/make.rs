@@ -1,14 +1,15 @@
 //! `freshet key`: makes an API key. The key is shown once; only its hash is stored.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::num::{NonZeroU32, NonZeroU64};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freshet_server::{Access, Grant, Quotas, Scope};
+use jiff::{Timestamp, Unit};
 
+use super::locked_file::LockedFile;
 use crate::units;
 
 /// The flags of `freshet key`.
@@ -16,12 +17,12 @@ use crate::units;
 pub struct Arguments {
     /// Whose key it is. Logs show this name, and keys that share it share one part of a busy node.
     name: String,
-    /// The key file to add it to, which is created if need be. To revoke a key, delete its entry.
+    /// The key file to add it to, which is created if need be.
     #[arg(long, env = "FRESHET_KEYS_FILE", value_name = "FILE")]
     keys_file: PathBuf,
     /// What it may do. `write` includes `read`; `admin` may do everything; `metrics` may only
-    /// read /metrics.
-    #[arg(long, value_parser = PossibleValuesParser::new(["read", "write", "admin", "metrics"]).map(access))]
+    /// read /metrics, and `monitor` also the cluster's status.
+    #[arg(long, value_parser = PossibleValuesParser::new(["read", "write", "admin", "metrics", "monitor"]).map(access))]
     access: Access,
     /// Limits it to the namespaces whose names start with this. May be repeated.
     #[arg(long)]
@@ -38,6 +39,15 @@ pub struct Arguments {
     // silently reach `acme-labs-`. Turn it on when that is meant. See journal/bugs/nested_prefixes.md.
     #[arg(long)]
     allow_overlap: bool,
+    /// When it stops working: after a span such as 90d, at the start of a date in UTC, or at a time
+    /// such as 2030-01-31T17:00:00Z [default: never].
+    #[arg(long, value_name = "WHEN", value_parser = expiry)]
+    expires: Option<Timestamp>,
+    /// Keeps a key that writes from deleting namespaces, rows or attributes.
+    // A loader with such a key cannot wipe a matter by mistake. It is off because most applications
+    // delete. Turn it on for programs that only add and update. See journal/key-lifecycle.md.
+    #[arg(long)]
+    no_delete: bool,
     /// The most connections to each node [default: half of the node's; for an admin key, all].
     #[arg(long, value_name = "N")]
     max_connections: Option<NonZeroU32>,
@@ -62,7 +72,20 @@ fn access(level: String) -> Access {
         "admin" => Access::Admin,
         "write" => Access::Write,
         "metrics" => Access::Metrics,
+        "monitor" => Access::Monitor,
         _ => Access::Read,
+    }
+}
+
+fn expiry(text: &str) -> Result<Timestamp, &'static str> {
+    let now = Timestamp::now();
+    let date = || format!("{text}T00:00:00Z").parse().ok();
+    let span =
+        || now.checked_add(humantime::parse_duration(text).ok()?).ok()?.round(Unit::Second).ok();
+    match text.parse().ok().or_else(date).or_else(span) {
+        Some(time) if time > now => Ok(time),
+        Some(_) => Err("that time has passed"),
+        None => Err("give a span such as 90d, a date such as 2030-01-31, or 2030-01-31T17:00:00Z"),
     }
 }
 
@@ -77,6 +100,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let Arguments { name, keys_file, access, prefix, all_namespaces, allow_overlap, .. } =
         arguments;
+    if arguments.no_delete && access != Access::Write {
+        bail!("--no-delete goes with --access write");
+    }
     let scope = match (all_namespaces, prefix.is_empty()) {
         (true, _) => Scope::AllNamespaces,
         (false, false) => Scope::Prefixes(prefix),
@@ -84,6 +110,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let grant =
         Grant::new(&name, access, scope)?.limited_to(quotas).allowing_overlap(allow_overlap);
+    let grant = grant.until(arguments.expires).forbidding_deletes(arguments.no_delete);
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
     add_entry(&keys_file, &grant, &key, allow_overlap)
         .with_context(|| format!("cannot add the key to {}", keys_file.display()))?;
@@ -93,18 +120,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn add_entry(keys_file: &Path, grant: &Grant, key: &str, allow_overlap: bool) -> Result<()> {
-    let mut options = std::fs::OpenOptions::new();
-    let mut file = options.read(true).append(true).create(true).mode(0o600).open(keys_file)?;
-    // A pipe or a terminal has no entries to read.
-    if !allow_overlap && file.metadata()?.is_file() {
-        // Otherwise two of these commands could each miss the other's entry.
-        file.lock()?;
-        let mut entries = Vec::new();
-        file.read_to_end(&mut entries)?;
-        if let Err(overlap) = grant.check_apart_from(&String::from_utf8_lossy(&entries)) {
-            bail!("{overlap}: choose another prefix, or pass --allow-overlap if that is meant");
-        }
+    let mut file = LockedFile::open(keys_file)?;
+    if !allow_overlap && let Err(overlap) = grant.check_apart_from(&file.read()?) {
+        bail!("{overlap}: choose another prefix, or pass --allow-overlap if that is meant");
     }
-    // One write, so that a node never finds half an entry.
-    Ok(file.write_all(format!("\n{}", grant.entry_for(key)).as_bytes())?)
+    Ok(file.append(&format!("\n{}", grant.entry_for(key)))?)
 }

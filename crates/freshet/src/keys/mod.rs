@@ -1,0 +1,79 @@
+//! `freshet keys`: lists and revokes the keys of a key file. [`make`] adds one.
+
+mod locked_file;
+pub mod make;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use freshet_server::{list_keys, revoke_key};
+use freshet_tools::status::{Column, table};
+use jiff::Timestamp;
+use serde_json::Value;
+
+use self::locked_file::LockedFile;
+
+const COLUMNS: &[Column] = &[
+    ("ID", |key| text(&key["id"])),
+    ("NAME", |key| text(&key["name"])),
+    ("ACCESS", |key| text(&key["access"])),
+    ("NAMESPACES", |key| text(&key["namespaces"])),
+    ("EXPIRES", |key| text(&key["expires"])),
+    ("STATE", |key| text(&key["state"])),
+];
+
+/// The flags of `freshet keys`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    /// The key file.
+    #[arg(long, env = "FRESHET_KEYS_FILE", value_name = "FILE", global = true)]
+    keys_file: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show each key's id and rights, oldest first.
+    List,
+    /// Make a key stop working. Its entry stays, so that its prefixes stay closed to other tenants.
+    Revoke {
+        /// As `freshet keys list` shows it.
+        id: String,
+    },
+}
+
+/// Lists the file's keys, or revokes one.
+pub fn run(Arguments { action, keys_file }: Arguments) -> Result<()> {
+    let path = keys_file.context("name the key file with --keys-file")?;
+    let done = match action {
+        Action::List => list(&path),
+        Action::Revoke { id } => revoke(&path, &id),
+    };
+    done.with_context(|| format!("in the key file {}", path.display()))
+}
+
+fn list(path: &Path) -> Result<()> {
+    let (mut keys, mut problems) = (Vec::new(), Vec::new());
+    for entry in list_keys(&String::from_utf8_lossy(&std::fs::read(path)?), Timestamp::now()) {
+        match entry {
+            Ok(key) => keys.push(serde_json::to_value(key)?),
+            Err(problem) => problems.push(problem.to_string()),
+        }
+    }
+    write!(std::io::stdout(), "{}", table(COLUMNS, &Vec::from_iter(&keys)))?;
+    ensure!(problems.is_empty(), "{}", problems.join("\n"));
+    Ok(())
+}
+
+fn revoke(path: &Path, id: &str) -> Result<()> {
+    // A symbolic link must go on leading to the file.
+    let mut file = LockedFile::open(&path.canonicalize()?)?;
+    let text = revoke_key(&file.read()?, id)?;
+    Ok(file.replace(&text)?)
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or("-").escape_debug().to_string()
+}

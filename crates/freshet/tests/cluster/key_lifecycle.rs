@@ -1,0 +1,136 @@
+//! Keys are listed, limited, revoked and expire, and certificates are renewed, while nodes serve.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::access::{ENDPOINTS, Tenants, send};
+use crate::fixture::{BINARY, Cluster, Folder, until_true};
+use crate::probes::secure;
+
+/// The output of a command about the key `file`, or its complaint.
+fn run(file: &Path, line: &str) -> Result<String, String> {
+    let mut command = Command::new(BINARY);
+    let output = command.args(line.split(' ')).arg("--keys-file").arg(file).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(text) } else { Err(text) }
+}
+
+fn ids(listing: &str) -> Vec<String> {
+    listing.lines().filter(|it| it.contains(" active")).map(|it| it[..12].into()).collect()
+}
+
+#[tokio::test]
+async fn revoking_one_of_a_tenants_keys_spares_the_other_and_the_rest_of_the_file() {
+    let tenants = Tenants::start().await;
+    let file = &tenants.file();
+    std::fs::write(file, "# Ask Ann first.\n").unwrap();
+    let old = tenants.mint("acme --access write --prefix acme-").await;
+    let new = tenants.mint("acme --access write --prefix acme- --expires 2099-01-31").await;
+    let text = std::fs::read_to_string(file).unwrap();
+    std::fs::write(file, text + "\n[[key]]\nname = oops\n").unwrap();
+    let listing = run(file, "keys list").unwrap_err();
+    assert!(listing.contains("acme-*      2099-01-31T00:00:00Z  active"), "{listing}");
+    assert!(!run(file, &format!("keys revoke {old}")).unwrap_err().contains(&old));
+    run(file, &format!("keys revoke {}", ids(&listing)[0])).unwrap();
+    tenants.until_status(&old, 401).await;
+    tenants.until_status(&new, 404).await;
+    let text = std::fs::read_to_string(file).unwrap();
+    assert!(text.starts_with("# Ask Ann first.") && text.ends_with("name = oops\n"), "{text}");
+}
+
+#[test]
+fn commands_that_change_a_key_file_together_lose_no_change() {
+    let folder = Folder::new();
+    let file = &folder.0.path().join("keys.toml");
+    for access in ["admin", "metrics", "monitor", "read --all-namespaces"].repeat(3) {
+        run(file, &format!("key old --access {access}")).unwrap();
+    }
+    std::thread::scope(|scope| {
+        for id in ids(&run(file, "keys list").unwrap()) {
+            scope.spawn(move || run(file, &format!("keys revoke {id}")).unwrap());
+            scope.spawn(|| run(file, "key new --access monitor").unwrap());
+        }
+    });
+    let listing = run(file, "keys list").unwrap();
+    assert_eq!((listing.matches("revoked").count(), ids(&listing).len()), (12, 12), "{listing}");
+}
+
+#[tokio::test]
+async fn a_key_stops_working_when_it_expires() {
+    let tenants = Tenants::start().await;
+    let make = |when| run(&tenants.file(), &format!("key brief --access admin --expires {when}"));
+    for wrong in ["2001-01-01", "90", "soon", "2099-01-31T17:00"] {
+        assert!(make(wrong).unwrap_err().contains("--expires"), "{wrong}");
+    }
+    let brief = tenants.client(0, make("2s").unwrap().trim());
+    tenants.mint("lasting --access admin --expires 90d").await;
+    for path in ["/v1/namespaces", "/metrics"] {
+        until_true("the key has expired", async || {
+            let reply = brief.get(path).await.unwrap();
+            reply.status == 401 && String::from_utf8_lossy(&reply.body).contains("expired")
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_key_with_no_delete_writes_but_removes_nothing() {
+    const ROWS: &str = "/v2/namespaces/a-1";
+    const SCHEMA: &str = "/v1/namespaces/a-1/schema";
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("loader --access write --prefix a- --no-delete").await;
+    for client in [0, 1].map(|node| tenants.client(node, &key)) {
+        for (method, path, body, status) in [
+            ("POST", ROWS, r#"{"upsert_rows":[{"id":1,"n":1}],"deletes":[]}"#, 200),
+            ("POST", ROWS, r#"{"patch_rows":[{"id":1,"n":2}]}"#, 200),
+            ("POST", SCHEMA, r#"{"title":"string"}"#, 200),
+            ("POST", ROWS, r#"{"upsert_rows":[{"id":2}],"deletes":[1]}"#, 403),
+            ("POST", ROWS, r#"{"delete_by_filter":["n","Eq",2]}"#, 403),
+            ("POST", ROWS, r#"{"schema":{"n":{"drop":true}}}"#, 403),
+            ("POST", SCHEMA, r#"{"n":{"drop":true}}"#, 403),
+            ("DELETE", ROWS, "", 403),
+        ] {
+            assert_eq!(send(&client, method, path, body).await.status, status, "{method} {body}");
+        }
+        let all = r#"{"top_k":9,"include_attributes":["n"]}"#;
+        let found = send(&client, "POST", &format!("{ROWS}/query"), all).await.ok().unwrap();
+        assert_eq!(found["rows"], serde_json::json!([{"id": 1, "n": 2}]));
+    }
+}
+
+#[tokio::test]
+async fn a_monitor_key_sees_the_status_and_described_metrics_but_no_rows() {
+    let tenants = Tenants::start().await;
+    tenants.create(&["a-1"]).await;
+    let client = tenants.client(0, &tenants.mint("on-call --access monitor").await);
+    assert!(send(&client, "GET", "/admin/status", "").await.ok().unwrap()["nodes"].is_array());
+    let metrics = String::from_utf8(client.get("/metrics").await.unwrap().body.into()).unwrap();
+    assert!(metrics.contains("# HELP freshet_ready 1 while"));
+    assert_eq!(metrics.matches("# HELP").count(), metrics.matches("# TYPE").count());
+    for (method, path, body, _) in ENDPOINTS {
+        assert_eq!(send(&client, method, &path.replace("{}", "a-1"), body).await.status, 403);
+    }
+    assert_eq!(send(&client, "GET", "/v1/namespaces", "").await.status, 403);
+}
+
+#[tokio::test]
+async fn a_renewed_certificate_is_used_without_a_restart_and_a_broken_one_is_not() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let (flags, first) = secure(&folder);
+    let node = cluster.define_node(&[&flags[0], &flags[1]]).unwrap();
+    node.spawn().unwrap();
+    let is_trusted_by = async |client: &tokio_rustls::TlsConnector| {
+        let socket = tokio::net::TcpStream::connect(node.url().replace("http://", "")).await;
+        let Ok(socket) = socket else { return false };
+        client.connect("localhost".try_into().unwrap(), socket).await.is_ok()
+    };
+    until_true("it has the first certificate", async || is_trusted_by(&first).await).await;
+    std::fs::write(flags[1].split_once('=').unwrap().1, "half a key").unwrap();
+    until_true("it has read that", async || {
+        std::fs::read_to_string(node.log()).unwrap().contains("stays in use")
+    })
+    .await;
+    assert!(is_trusted_by(&first).await);
+    let (_, second) = secure(&folder);
+    until_true("it has the second", async || is_trusted_by(&second).await).await;
+}
