@@ -20,6 +20,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Fencing](fencing.md)
 - [Freshness: one roster read vouches for a whole node](freshness.md)
 - [Sponsors: a fresh answer in one hop, trusting no clock](sponsors.md)
+- [A commit in one round trip: two keys for each slot](two-keys.md)
 - [Evidence that a lost node has ended](evidence.md)
 - [Failure detection and roster changes](failure-detection.md)
 - [Handover, failover and outages under load](handover.md)

@@ -2,8 +2,8 @@
 
 - **Status:** open
 - **Harm:** lost service
-- **Test:** `pages_with_a_body_in_place_of_a_log_are_not_damage` in `crates/freshet/tests/cluster/gateway.rs`
-- **Left:** If a proxy answers reads of a log with a page of its own that has status 200, a strong tag, a body, and the type `application/octet-stream`, a node that opens the namespace takes it for damaged. It answers 500 and raises the alert, and still did 10 s after the proxy was mended. No data is lost. `pages_with_a_body_in_place_of_a_log_are_not_damage` is expected to fail.
+- **Test:** `nor_are_they_in_place_of_a_head` in `crates/freshet/tests/cluster/gateway.rs`
+- **Left:** If a proxy answers reads of a head, or of a log without [mirrors](../two-keys.md), with a page of its own that has status 200, a strong tag, a body, and the type `application/octet-stream`, a node that opens the namespace takes it for damaged. It answers 500 and raises the alert, and for a log still did 10 s after the proxy was mended. No data is lost. `nor_are_they_in_place_of_a_head` is expected to fail.
 
 ## How it showed
 

@@ -35,6 +35,6 @@ pub use health::Health;
 pub use link::read_cost;
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;
-pub use settle::{Created, Swapped};
+pub use settle::{Created, FirstAttempt, Swapped};
 pub use store::{Listed, Object, Precondition, Progress, Store, StoreError, Tag};
 pub use upload_note::parse_upload_note;

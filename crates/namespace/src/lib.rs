@@ -40,6 +40,7 @@ pub use owner::copy::outgoing::{Asker, MAX_RESEND_WAIT};
 pub use owner::description::Description;
 pub use owner::ending::Ending;
 pub use owner::fence::AskSuccessor;
+pub use owner::fence::floor_keeper::FirstFloor;
 pub use owner::leaving::Leaving;
 pub use owner::tenure::Tenure;
 pub use owner::write::FirstBinding;

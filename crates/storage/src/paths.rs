@@ -20,6 +20,8 @@ pub const NAMES: &str = "names/";
 pub const NAMESPACES: &str = "namespaces/";
 /// Holds every marker.
 pub const MARKERS: &str = "chores/";
+/// Within a log, holds the second key of each slot.
+const MIRROR: &str = "mirror/";
 /// Precedes the time in a reminder's key.
 const DUE: &str = ".due-";
 
@@ -83,10 +85,50 @@ pub fn namespace_of(key: &str) -> Option<Name> {
     Name::new(key.strip_prefix(NAMESPACES)?.split_once('/')?.0).ok()
 }
 
+/// One of the two keys of a log slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    /// The key that every slot has.
+    Primary,
+    /// The key that a [mirrored](crate::head::mirroring) slot has besides.
+    Mirror,
+}
+
+impl Side {
+    /// In the order of a listing.
+    pub const BOTH: [Self; 2] = [Self::Primary, Self::Mirror];
+
+    /// The keys that a slot has.
+    pub fn of_slot(is_mirrored: bool) -> &'static [Self] {
+        if is_mirrored { &Self::BOTH } else { &[Self::Primary] }
+    }
+
+    /// The slot's other key.
+    pub fn other(self) -> Self {
+        if self == Self::Primary { Self::Mirror } else { Self::Primary }
+    }
+
+    /// Where it is in the bucket.
+    pub fn key(self, name: &Name, slot: Position) -> String {
+        let folder = if self == Self::Mirror { MIRROR } else { "" };
+        format!("{NAMESPACES}{name}/log/{folder}{:010}/{:012}", slot.epoch.0, slot.slot.0)
+    }
+
+    /// The inverse of [`Self::key`].
+    pub fn parse(name: &Name, key: &str) -> Option<(Self, Position)> {
+        let place = key.strip_prefix(&prefix(name))?.strip_prefix("log/")?;
+        let (side, place) =
+            place.strip_prefix(MIRROR).map_or((Self::Primary, place), |it| (Self::Mirror, it));
+        let (epoch, slot) = place.split_once('/')?;
+        let slot = Position { epoch: Epoch(epoch.parse().ok()?), slot: Slot(slot.parse().ok()?) };
+        (side.key(name, slot) == key).then_some((side, slot))
+    }
+}
+
 /// An immutable object of a namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Part {
-    /// An entry or a seal.
+    /// An entry or a seal, under either key of its slot.
     Log(Position),
     /// A segment.
     Segment(ObjectId),
@@ -109,21 +151,25 @@ impl Part {
     pub fn key(self, name: &Name) -> String {
         let prefix = prefix(name);
         match self {
-            Self::Log(at) => format!("{prefix}log/{:010}/{:012}", at.epoch.0, at.slot.0),
+            Self::Log(at) => Side::Primary.key(name, at),
             Self::Segment(id) => format!("{prefix}segments/{}", file_name(id)),
             Self::Receipts(id) => format!("{prefix}receipts/{}", file_name(id)),
             Self::Checkpoint(id) => format!("{prefix}checkpoints/{}", file_name(id)),
         }
     }
 
-    /// The inverse of [`Self::key`].
+    /// Every key that may hold it, all of which must go when it is deleted.
+    pub fn keys(self, name: &Name) -> Vec<String> {
+        match self {
+            Self::Log(at) => Side::BOTH.map(|side| side.key(name, at)).into(),
+            _ => vec![self.key(name)],
+        }
+    }
+
+    /// The inverse of [`Self::keys`].
     pub fn parse(name: &Name, key: &str) -> Option<Self> {
         let part = match key.strip_prefix(&prefix(name))?.split_once('/')? {
-            ("log", place) => {
-                let (epoch, slot) = place.split_once('/')?;
-                let (epoch, slot) = (Epoch(epoch.parse().ok()?), Slot(slot.parse().ok()?));
-                Some(Self::Log(Position { epoch, slot }))
-            }
+            ("log", _) => return Side::parse(name, key).map(|(_, slot)| Self::Log(slot)),
             ("segments", file) => parse_file_name(file).map(Self::Segment),
             ("receipts", file) => parse_file_name(file).map(Self::Receipts),
             ("checkpoints", file) => parse_file_name(file).map(Self::Checkpoint),

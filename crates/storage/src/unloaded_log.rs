@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use crate::head::Head;
 use crate::lineage::floor::Floor;
 use crate::list::list_all;
-use crate::log::{Record, Room, SEAL_BYTES, read_record_within};
+use crate::log::{Record, Room, SEAL_BYTES, Slots};
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position};
 use crate::receipts::{Gap, Receipt};
@@ -53,13 +53,9 @@ pub async fn read_unloaded_receipts(
     let has_run_out = AtomicBool::new(false);
     let read = async |position| {
         let room = Room::new(host, memory);
-        let record = read_record_within(host, bucket, name, position, &room).await;
-        match record {
-            Ok(Some(Record::Entry(entry)))
-                if entry.check_claim(name, &head.claims, &head.old_entries).is_ok() =>
-            {
-                Ok(Some((position, entry.receipts)))
-            }
+        let lineage = Some((&head.claims, &head.old_entries));
+        match (Slots { host, bucket, name, room: &room, lineage }).read(position).await {
+            Ok(Some(Record::Entry(entry))) => Ok(Some((position, entry.receipts))),
             Ok(_) | Err(Error::Damaged(_)) => Ok(None),
             Err(_) if room.has_run_out() => {
                 has_run_out.store(true, Relaxed);
@@ -122,13 +118,20 @@ async fn list_in_batches(
 ) -> Result<(Vec<Vec<Position>>, Seals), Error> {
     let listed = list_all(bucket, &paths::prefix(name)).await?;
     let (mut batches, mut batch_bytes, mut seals) = (Vec::<Vec<_>>::new(), 0, Seals::new());
-    // Keys sort as the log does.
-    for Listed { key, bytes, .. } in listed {
+    // An entry counts even beside a seal.
+    let (mut sizes, ends) = (BTreeMap::new(), head.recorded_ends());
+    for Listed { key, bytes } in listed {
         let Some(Part::Log(position)) = Part::parse(name, &key) else { continue };
+        let size = sizes.entry(position).or_insert(bytes);
+        if *size == SEAL_BYTES {
+            *size = bytes;
+        }
+    }
+    for (position, bytes) in sizes {
         if !(head.position..head.epoch.start()).contains(&position) {
             continue;
         }
-        if bytes == SEAL_BYTES {
+        if bytes == SEAL_BYTES || ends.is_end(position) {
             seals.entry(position.epoch).or_insert(position);
         }
         if seals.contains_key(&position.epoch) {

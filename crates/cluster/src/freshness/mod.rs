@@ -242,6 +242,11 @@ impl Freshness {
         self.me == Some(me) && is_cleared && covers(self.shown)
     }
 
+    /// When the latest read was sent that showed `me`.
+    pub(crate) fn last_shown(&self, me: Incarnation) -> Option<Instant> {
+        self.shown.filter(|_| self.me == Some(me))
+    }
+
     /// Our answer to a roll call by `node`. We need not know that we are its sponsor.
     pub(crate) fn says_yes(&self, view: &View, node: Incarnation, now: Instant) -> bool {
         if planted("sponsor-always-says-yes") {

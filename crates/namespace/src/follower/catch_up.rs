@@ -148,9 +148,11 @@ async fn fetch_entries(
     let is_fed =
         |slot: &Position| entries.binary_search_by_key(slot, |it| it.entry.position).is_ok();
     let lacking = slots.filter(|slot| !is_fed(slot)).collect();
+    let head = knowledge.heard.borrow().head.clone();
+    let lineage = head.as_ref().map(|head| (&head.claims, &head.old_entries));
     let (mut read, current) = futures::try_join!(
         read_sealed_epochs(knowledge, from, unvouched_end),
-        read_entries(&context.host, &context.bucket, name, lacking),
+        read_entries(&context.host, &context.bucket, name, lacking, lineage),
     )?;
     read.extend(current);
     for entry in &read {
@@ -180,8 +182,8 @@ async fn read_sealed_epochs(
     }
     let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
     let expected = knowledge.waiting.borrow().range(from.end..end).count();
-    let (host, bucket) = (&context.host, &context.bucket);
-    let log = read_onward(host, bucket, name, from.end, end, expected).await?;
+    let (host, bucket, ends) = (&context.host, &context.bucket, knowledge.recorded_ends());
+    let log = read_onward(host, bucket, name, (from.end, &ends), end, expected).await?;
     if log.end < end {
         return Err(unavailable("the log has been collected"));
     }
@@ -191,6 +193,14 @@ async fn read_sealed_epochs(
         let head = knowledge.read_head().await?;
         if head.generation != from.generation || head.position > from.end {
             return Err(unavailable("the head has moved on"));
+        }
+        let found = Vec::from_iter(log.entries.iter().map(|entry| entry.position));
+        let mut agrees = head.recorded_ends().agree_with(from.end, &found, end);
+        if planted("follower-trusts-one-seal") {
+            agrees = true;
+        }
+        if !agrees {
+            return Err(unavailable("an epoch has ended elsewhere than it seemed to"));
         }
     }
     metrics::counter!("freshet_follower_epochs_crossed_total").increment(1);

@@ -15,8 +15,9 @@ use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
+use freshet_storage::head::mirroring::RecordedEnds;
 use freshet_storage::lineage::current_head::read_current_head;
-use freshet_storage::log::{Entry, Record, Room, read_record_within};
+use freshet_storage::log::{Entry, Onward, Peeked, Record, Room, peek_onward, read_record_within};
 use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
@@ -158,6 +159,22 @@ impl Knowledge {
         let head = Arc::new(saved.ok_or_else(|| unavailable("the namespace has no head"))?.head);
         self.hear_head(head.clone());
         Ok(head)
+    }
+
+    /// Those of the newest head that has been heard of.
+    pub fn recorded_ends(&self) -> RecordedEnds {
+        self.heard.borrow().head.as_ref().map(|head| head.recorded_ends()).unwrap_or_default()
+    }
+
+    /// See [`peek_onward`].
+    pub async fn peek(
+        &self,
+        from: Position,
+        expected: usize,
+        lookahead: u64,
+    ) -> Result<Onward<Peeked>, Error> {
+        let (bucket, ends) = (&self.replica.context().bucket, self.recorded_ends());
+        peek_onward(bucket, self.replica.name(), (from, &ends), expected, lookahead).await
     }
 
     /// Reads a slot for a probe. No owner has announced its size, so the node may have no room for it.

@@ -6,7 +6,7 @@
 
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
-use freshet_storage::log::{LOOKAHEAD_SLOTS, peek_onward};
+use freshet_storage::log::LOOKAHEAD_SLOTS;
 use freshet_storage::position::Position;
 use tokio::sync::Mutex;
 
@@ -31,7 +31,7 @@ impl Lookahead {
     ) -> Result<Option<Position>, Error> {
         metrics::counter!("freshet_follower_lookaheads_total").increment(1);
         let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
-        let mut log = peek_onward(&context.bucket, name, from, expected, LOOKAHEAD_SLOTS).await?;
+        let mut log = knowledge.peek(from, expected, LOOKAHEAD_SLOTS).await?;
         let large = log.last_large_beyond();
         let filled = log.take_evidence(&context.host, name).await?;
         let Some(slot) = large else { return Ok(filled) };

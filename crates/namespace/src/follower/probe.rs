@@ -7,6 +7,7 @@
 //!    The process's pulse is read beside it, in case all this was read from a copy of the bucket.
 //!
 //! The log must reach as far as the floor, and any [later entries](super::lookahead), show it to go.
+//! And it must leave each epoch just where the head records that to end.
 //!
 //! In that order it assumes nothing about clocks, and takes two round trips. Nothing is collected
 //! until a grace period after the head has passed it, so the reads may also go side by side, if
@@ -25,10 +26,10 @@ use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
-use freshet_storage::log::{Onward, Peeked, Record, peek_onward};
+use freshet_storage::log::{Onward, Peeked, Record};
 use freshet_storage::position::Position;
 use futures::FutureExt;
-use futures::future::{Shared, try_join_all};
+use futures::future::{OptionFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -140,7 +141,10 @@ impl Prober {
         let ((mut log, head, stored_end), filled) =
             futures::try_join!(self.read(known.end, expected), look)?;
         check_head(&head, from, log.end)?;
-        self.check_end(&mut log, filled.max(Some(stored_end))).await?;
+        // Its seals were lost, or came after we looked.
+        let next_epoch = head.recorded_ends().is_end(log.end).then(|| log.end.epoch.next().start());
+        self.check_end(&mut log, filled.max(next_epoch).max(Some(stored_end))).await?;
+        self.check_recorded_ends(&head, &known, &log)?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
         if known.entries.len() + log.entries.len() > MAX_ENTRIES_IN_DOUBT {
@@ -161,12 +165,12 @@ impl Prober {
         from: Position,
         expected: usize,
     ) -> Result<(Onward<Peeked>, Arc<Head>, Position), Error> {
-        let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
+        let context = self.knowledge.replica.context();
         let (host, mut limit) = (&context.host, context.cluster.trusted_grace() / 2);
         if planted("probe-no-grace") {
             limit = Duration::MAX;
         }
-        let log = peek_onward(&context.bucket, name, from, expected, 0);
+        let log = self.knowledge.peek(from, expected, 0);
         let began = host.now();
         let (log, head) = futures::try_join!(log, self.read_head())?;
         let stored_end = head.stored_end();
@@ -201,7 +205,7 @@ impl Prober {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
         let filled = filled.max(log.take_evidence(&context.host, name).await?);
         if Some(log.end) < filled {
-            let rest = peek_onward(&context.bucket, name, log.end, log.entries.len(), 0).await?;
+            let rest = self.knowledge.peek(log.end, log.entries.len(), 0).await?;
             if Some(rest.end) < filled {
                 return Err(unavailable("the log ends before a slot that was filled"));
             }
@@ -209,6 +213,26 @@ impl Prober {
             log.end = rest.end;
         }
         Ok(())
+    }
+
+    /// Fails if an owner found an epoch to end elsewhere than we did. An entry has then landed beside a seal
+    /// that we crossed, or in place of one, or has been lost while it had only one key.
+    fn check_recorded_ends(
+        &self,
+        head: &Head,
+        known: &Stretch,
+        log: &Onward<Peeked>,
+    ) -> Result<(), Error> {
+        if planted("follower-trusts-one-seal") {
+            return Ok(());
+        }
+        let found = known.entries.iter().map(|entry| entry.position);
+        let found = Vec::from_iter(found.chain(log.entries.iter().map(|entry| entry.position)));
+        if head.recorded_ends().agree_with(known.from.end, &found, log.end) {
+            return Ok(());
+        }
+        *self.furthest.lock() = None;
+        Err(unavailable("an epoch has ended elsewhere than it seemed to"))
     }
 
     /// Lets the replica follow an owner that writes but cannot be reached.
@@ -307,13 +331,14 @@ async fn load(
         let before = schema_before.await?;
         return Ok(host.compute(Lane::Write, move || InDoubt::new(committed, before, None)).await);
     }
-    let record = match body {
-        Some(body) => {
-            let name = name.clone();
-            let decode = move || Record::decode_stored(&body, &name, position).ok();
-            host.compute(Lane::Write, decode).await
-        }
+    let decoded = OptionFuture::from(body.map(|body| {
+        let name = name.clone();
+        host.compute(Lane::Write, move || Record::decode_stored(&body, &name, position).ok())
+    }));
+    let record = match decoded.await.flatten() {
+        // It is large, or else damaged under the key that was peeked at.
         None => knowledge.download(position).await?,
+        decoded => decoded,
     };
     let confirms = record.as_ref().map(Record::confirms);
     let Some(Record::Entry(logged)) = record else {

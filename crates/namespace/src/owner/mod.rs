@@ -43,6 +43,7 @@ use crate::owner::collect::Collector;
 use crate::owner::copy::incoming::StagedCopy;
 use crate::owner::copy::outgoing::{Asker, OutgoingCopies};
 use crate::owner::description::Description;
+use crate::owner::fence::floor_keeper::FirstFloor;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::PublisherHandle;
 use crate::owner::leaving::Leaving;
@@ -67,10 +68,15 @@ impl Owner {
     /// Starts serving. `saved` names this node, no earlier owner can still answer or commit, and
     /// `replica` holds all that they did commit. It is consumed, so it serves for one tenure only.
     /// After a handover, `handed_over_at` is where the last owner's log ended.
-    pub fn start(replica: Replica, saved: SavedHead, handed_over_at: Option<Position>) -> Self {
+    pub fn start(
+        replica: Replica,
+        saved: SavedHead,
+        floor: FirstFloor,
+        handed_over_at: Option<Position>,
+    ) -> Self {
         let state = replica.read(State::clone).expect("a replica is loaded before it is promoted");
         let (replica, head) = (Arc::new(replica), saved.head.clone());
-        let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved, handed_over_at));
+        let tenure = Arc::new(Tenure::new(replica.clone(), &state, (saved, floor), handed_over_at));
         let collector = Collector::start(tenure.clone());
         let writer = Writer::start(tenure.clone(), collector.clone(), &state);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
@@ -318,12 +324,18 @@ impl Owner {
     }
 
     /// Makes the head say what opening the namespace has shown: that it can be opened, if earlier failures
-    /// have put that in doubt, and what the entries of an earlier build were.
+    /// have put that in doubt, what the entries of an earlier build were, and where the earlier epochs end.
     pub async fn record_opening(&self) -> Result<(), Error> {
         let mut saved = self.tenure.head.lock().await;
         let has_unrecorded_entries = saved.head.old_entries.is_empty()
             && self.tenure.old_entries().is_some_and(|it| !it.is_empty());
-        if (saved.head.failed_opens.is_worth_clearing() || has_unrecorded_entries)
+        let mut has_unrecorded_ends = saved.head.has_unrecorded_ends();
+        if planted("serve-before-recording") {
+            has_unrecorded_ends = false;
+        }
+        if (saved.head.failed_opens.is_worth_clearing()
+            || has_unrecorded_entries
+            || has_unrecorded_ends)
             && self.replica.documents()?.existing().is_ok()
         {
             let head = self.tenure.revise(&saved);

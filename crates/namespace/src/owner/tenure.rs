@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::Incarnation;
+use freshet_cluster::{FORMAT_6, Incarnation};
 use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -36,7 +36,7 @@ use crate::feed::Feed;
 use crate::owner::backlog::Backlog;
 use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
-use crate::owner::fence::floor_keeper::FloorKeeper;
+use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State, TailEntry};
 
@@ -80,7 +80,7 @@ impl Tenure {
     pub(crate) fn new(
         replica: Arc<Replica>,
         state: &State,
-        saved: SavedHead,
+        (saved, floor): (SavedHead, FirstFloor),
         handed_over_at: Option<Position>,
     ) -> Self {
         assert_eq!(state.end, saved.head.epoch.start(), "a tenure starts with an empty log");
@@ -88,7 +88,8 @@ impl Tenure {
         let context = replica.context().clone();
         let now = context.host.now();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
-        let floor = FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch);
+        let floor =
+            FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch, floor);
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
         if state.documents.existing().is_ok() {
@@ -272,7 +273,7 @@ impl Tenure {
         claims.note_inherited_end(self.inherited_end);
         let mut log_ends = self.log_ends.clone();
         applied.into_iter().for_each(|end| log_ends.note(end));
-        Head {
+        let mut head = Head {
             claims,
             log_ends,
             old_entries: self.old_entries().unwrap_or_else(|| saved.head.old_entries.clone()),
@@ -289,7 +290,14 @@ impl Tenure {
             ahead_of_floor: None,
             effort_hint: None,
             ..saved.head.revised(self.context.host.random())
+        };
+        if self.context.cluster.view().roster.is_on(FORMAT_6) {
+            head.begin_mirroring();
         }
+        if self.inherited_end.is_some() {
+            head.record_ends_before(self.epoch);
+        }
+        head
     }
 
     /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so
@@ -313,6 +321,7 @@ impl Tenure {
         if self.floor.is_active() || head.generation != saved.head.generation {
             self.floor.note_head(&head, head.change_since(&saved.head));
         }
+        self.fence.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
         *saved = SavedHead { head, tag };

@@ -3,7 +3,8 @@
 //! Markers cover a PUT that lands within a bounded time. But a request can be held up for any time, and a
 //! process can be frozen after any check. So once in each watch period, the node that has been a member
 //! for longest lists all namespaces, and leaves a reminder wherever it finds an object that may be a
-//! *stray*. A [sweep](crate::cleanup::sweep) then has the owner judge it.
+//! *stray*. A [sweep](crate::cleanup::sweep) then has the owner judge it. It does the same for a log with no
+//! marker, whose owner died while the two were on their way side by side.
 //!
 //! The census itself deletes nothing. If a head is missing, or older than its objects, its reminder
 //! only leads a sweep to report that. It leaves a namespace alone if nothing shows its head to be the latest.
@@ -129,7 +130,13 @@ impl Census {
             if objects.has_upload {
                 return self.remind(&name).await.map(|()| None);
             }
-            return Ok(Some(hasher.finish()));
+            if !objects.parts.iter().any(|it| matches!(it, Part::Log(at) if *at >= head.position)) {
+                return Ok(Some(hasher.finish()));
+            }
+            if !self.has_marker(&name).await? {
+                self.remind(&name).await?;
+            }
+            return Ok(None);
         };
         // The objects were listed before the head was read, so none is of a later epoch. Within an
         // epoch that has not ended, only a floor shows that the head is the latest.
@@ -142,6 +149,13 @@ impl Census {
             return Ok(None);
         }
         self.remind(&name).await.map(|()| None)
+    }
+
+    /// Whether a sweep would visit the namespace if its owner died now.
+    async fn has_marker(&self, name: &Name) -> Result<bool, Error> {
+        let listed = list_all(&self.context.bucket, &format!("{}{name}/", paths::MARKERS)).await?;
+        let mut markers = listed.iter().filter_map(|it| Marker::parse(&it.key));
+        Ok(markers.any(|(_, marker)| marker.due.is_none()))
     }
 
     /// Its key is always the same, so that a namespace which cannot be visited gathers no more.

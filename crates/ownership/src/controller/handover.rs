@@ -52,7 +52,9 @@ pub(crate) async fn hand_over(
     let prepare =
         Prepare { head: head.clone(), end_of_log, inheritance: inheritance.clone(), lease };
     let prepare = peer::ask(context, successor, Message::Prepare(name.clone(), prepare));
-    let sealed = async { Ok(!needs_seal || seal(&context.bucket, name, end_of_log).await?) };
+    let is_mirrored = head.mirrors(end_of_log.epoch);
+    let sealed =
+        async { Ok(!needs_seal || seal(&context.bucket, name, end_of_log, is_mirrored).await?) };
     // The successor reads no floor, so it takes all that it inherits to be there.
     let floor = owner.tenure().await_floor(host.now() + PAUSE_LIMIT);
     let ready = host.timeout(PAUSE_LIMIT, async { futures::try_join!(prepare, sealed, floor) });

@@ -21,7 +21,8 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{
-    Context, Ending, Failure, Follower, Followers, Owner, Replica, Upstream, no_longer_owner,
+    Context, Ending, Failure, FirstFloor, Follower, Followers, Owner, Replica, Upstream,
+    no_longer_owner,
 };
 use freshet_search::Purpose;
 use freshet_storage::errors::{report_damage, unavailable};
@@ -473,7 +474,8 @@ impl Registry {
         metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
         // Only a namespace that is in use is handed over.
         replica.usage().note_request();
-        let owner = Owner::start(replica, saved, Some(end_of_log));
+        let floor = FirstFloor::read(&self.context, name, saved.head.epoch);
+        let owner = Owner::start(replica, saved, floor, Some(end_of_log));
         Some(Arc::new(Owned::new(owner, Some(inheritance))))
     }
 

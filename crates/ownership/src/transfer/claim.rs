@@ -17,12 +17,12 @@ use std::task::Poll;
 use std::time::Duration;
 
 use freshet_bucket::{Swapped, Tag};
-use freshet_cluster::{Incarnation, Standing, View};
+use freshet_cluster::{FORMAT_6, Incarnation, Standing, View};
 use freshet_governor::Load;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
-use freshet_namespace::{Context, Failure, Owner, Replica, no_longer_owner};
+use freshet_namespace::{Context, Failure, FirstFloor, Owner, Replica, no_longer_owner};
 use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, report_damage, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
@@ -145,11 +145,15 @@ pub(crate) async fn take(
     let mut head = found.revised(context.host.random()).claimed_by(me);
     head.name = Some(name.clone());
     head.origin.get_or_insert(head.token);
+    if context.cluster.view().roster.is_on(FORMAT_6) {
+        head.begin_mirroring();
+    }
     // A follower has opened the namespace already, and we have outlived any attempt of our own.
     let is_untried = held.is_none() && found.owner != Some(me);
     let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
+    let floor = FirstFloor::read(context, name, head.epoch);
     let mut memory = found.has_open_log().then(|| context.memory.begin_load());
     let loaded = match time_aside {
         Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await,
@@ -192,7 +196,7 @@ pub(crate) async fn take(
     }
     let how = if found.owner.is_some() { "takeover" } else { "free" };
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
-    let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, None);
+    let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, floor, None);
     drop(memory);
     if !planted("takeover-skips-creation") {
         owner.finish_creation().await.map_err(|_| no_longer_owner())?;

@@ -63,6 +63,12 @@ impl LogEnds {
         self.0.drain(..self.0.len().saturating_sub(MAX_CLAIMS));
     }
 
+    /// That of `epoch`, unless it may have been forgotten.
+    pub(super) fn of(&self, epoch: Epoch) -> Option<Position> {
+        let is_forgotten = self.0.len() >= MAX_CLAIMS && epoch < self.0[0].0;
+        (!is_forgotten).then(|| self.all().find(|end| end.epoch == epoch).unwrap_or(epoch.start()))
+    }
+
     /// Each as a position.
     pub fn all(&self) -> impl Iterator<Item = Position> {
         self.0.iter().map(|&(epoch, slot)| Position { epoch, slot })
@@ -108,6 +114,11 @@ impl Claims {
     /// That of the latest claim.
     pub fn stamp(&self) -> Option<Stamp> {
         self.0.last().map(|claim| claim.stamp)
+    }
+
+    /// Whether the head of this `revision` made the latest claim.
+    pub fn began_at(&self, revision: u64) -> bool {
+        self.0.last().is_some_and(|claim| claim.revision == revision)
     }
 
     /// That of the claim of `epoch`, if it is known.

@@ -6,6 +6,7 @@
 pub mod checkpoint;
 pub mod claims;
 pub mod failed_opens;
+pub mod mirroring;
 pub mod old_entries;
 
 use std::cmp::Ordering;
@@ -23,10 +24,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
-use crate::features::CORRECTIONS;
+use crate::features::{CORRECTIONS, FORMAT_6};
 use crate::head::checkpoint::CheckpointInfo;
 use crate::head::claims::{Claims, LogEnds};
 use crate::head::failed_opens::FailedOpens;
+use crate::head::mirroring::{Mirroring, RecordedEnds};
 use crate::head::old_entries::OldEntries;
 use crate::paths::{self, Part};
 pub use crate::position::Generation;
@@ -104,6 +106,9 @@ pub struct Head {
     /// Tells a slot that this history has filled from one that only another history can have.
     #[serde(default, skip_serializing_if = "LogEnds::is_empty")]
     pub log_ends: LogEnds,
+    /// Which of the log has two keys for each slot, and where its epochs end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirroring: Option<Mirroring>,
     /// The log before this has been deleted, and was known to hold another claim's entries.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub foreign_log_before: Option<Position>,
@@ -223,11 +228,12 @@ impl HeadSummary {
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS];
+    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_6];
 
     /// An older build's tools do not read the roster, and would misread what this head names.
     fn required_features(&self) -> Vec<Feature> {
-        Vec::from_iter(self.name.as_ref().map(|_| CORRECTIONS))
+        let needs = [(CORRECTIONS, self.name.is_some()), (FORMAT_6, self.mirroring.is_some())];
+        needs.into_iter().filter_map(|(feature, is_needed)| is_needed.then_some(feature)).collect()
     }
 }
 
@@ -260,6 +266,7 @@ impl Head {
             floor_revision: None,
             claims: Claims::default(),
             log_ends: LogEnds::default(),
+            mirroring: None,
             foreign_log_before: None,
             deletion: None,
             unloaded: None,
@@ -327,13 +334,45 @@ impl Head {
     }
 
     /// Names nobody. If the log, which ends at `end`, is all indexed, the epoch closes unsealed.
-    pub fn released(self, end: Position) -> Self {
+    pub fn released(mut self, end: Position) -> Self {
+        // An owner that leaves has settled every entry, so its successor has no end to record.
+        if self.mirroring.is_some_and(|it| it.recorded_before == self.epoch) {
+            self.log_ends.note(end);
+            self.record_ends_before(self.epoch.next());
+        }
         let mut is_indexed = self.position == end;
         if planted("release-skips-inherited-log") && end == self.epoch.start() {
             is_indexed = true;
         }
         let position = if is_indexed { self.epoch.next().start() } else { self.position };
         Self { owner: None, position, ..self }
+    }
+
+    /// Gives the slots of this head's epoch two keys, and those of all later ones.
+    pub fn begin_mirroring(&mut self) {
+        self.mirroring.get_or_insert(Mirroring { since: self.epoch, recorded_before: self.epoch });
+    }
+
+    /// Whether the slots of `epoch` have two keys.
+    pub fn mirrors(&self, epoch: Epoch) -> bool {
+        self.mirroring.is_some_and(|it| it.since <= epoch)
+    }
+
+    /// Makes `log_ends` final for the epochs before `epoch`.
+    pub fn record_ends_before(&mut self, epoch: Epoch) {
+        if let Some(mirroring) = &mut self.mirroring {
+            mirroring.recorded_before = epoch;
+        }
+    }
+
+    /// Whether only seals say where some earlier, mirrored epoch ends.
+    pub fn has_unrecorded_ends(&self) -> bool {
+        self.mirroring.is_some_and(|it| it.recorded_before.max(self.position.epoch) < self.epoch)
+    }
+
+    /// Where the earlier epochs end, whatever their seals come to say.
+    pub fn recorded_ends(&self) -> RecordedEnds {
+        RecordedEnds::new(self.mirroring, self.position, &self.log_ends)
     }
 
     /// The end of the log that this head shows to be applied.

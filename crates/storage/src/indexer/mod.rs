@@ -284,10 +284,9 @@ impl Indexer {
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {
-                let entries = read_entries(&self.host, &self.bucket, source, positions).await?;
-                entries
-                    .iter()
-                    .try_for_each(|entry| entry.check_claim(source, &claims, &old_entries))?;
+                let lineage = Some((&claims, &old_entries));
+                let entries =
+                    read_entries(&self.host, &self.bucket, source, positions, lineage).await?;
                 let changes: Vec<Changes> =
                     entries.into_iter().map(|entry| entry.changes).collect();
                 let Turn { lane, memory, .. } = turn;

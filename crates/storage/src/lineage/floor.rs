@@ -58,6 +58,8 @@ impl Stored for FloorFile {
 pub struct SavedFloor {
     floor: Option<Floor>,
     tag: Option<Tag>,
+    /// Whether the next swap can go by those two.
+    is_known: bool,
     has_gone_back: bool,
     /// The start of the epoch whose owner raises it, if one does.
     own_start: Option<Position>,
@@ -161,7 +163,7 @@ impl SavedFloor {
     ) -> Result<(), Error> {
         let key = paths::floor(name);
         for lost_swaps in 0..MAX_SWAPS {
-            if self.tag.is_none() || lost_swaps > 0 {
+            if !self.is_known || lost_swaps > 0 {
                 self.read(bucket, name).await?;
             }
             if self.floor.is_some_and(|floor| floor.covers(wanted)) {
@@ -176,7 +178,7 @@ impl SavedFloor {
                 }
                 Swapped::NotSaved => {}
                 Swapped::Unknown(error) => {
-                    self.tag = None;
+                    self.is_known = false;
                     return Err(unreachable(error));
                 }
             }
@@ -193,7 +195,8 @@ impl SavedFloor {
                 || is_in_our_epoch && found.claim != wanted.claim)
     }
 
-    async fn read(&mut self, bucket: &Bucket, name: &Name) -> Result<(), Error> {
+    /// Spares the next [`Self::raise`] its read.
+    pub async fn read(&mut self, bucket: &Bucket, name: &Name) -> Result<(), Error> {
         let key = paths::floor(name);
         let object = bucket.get(&key).await.map_err(unreachable)?;
         let floor = match object.as_ref().map(|object| Floor::decode(&object.body, name)) {
@@ -203,6 +206,7 @@ impl SavedFloor {
         };
         self.has_gone_back |= floor.zip(self.floor).is_some_and(|(now, then)| !now.covers(then));
         (self.floor, self.tag) = (floor, object.map(|object| object.tag));
+        self.is_known = true;
         Ok(())
     }
 }

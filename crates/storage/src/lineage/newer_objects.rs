@@ -28,7 +28,7 @@ use crate::head::old_entries::OldEntries;
 use crate::head::{Deletion, Head, SavedHead};
 use crate::lineage::floor::{Floor, SavedFloor};
 use crate::log::{
-    Entry, Record, Room, SEAL_BYTES, ends_with_claim, read_record, read_record_within,
+    Entry, Record, Room, SEAL_BYTES, Slots, ends_with_claim, read_record, read_record_within,
 };
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position, Slot};
@@ -53,10 +53,11 @@ pub async fn check_none_is_newer(
         return Ok(());
     };
     // The verdict lasts, so a name that was damaged on its way in one reply must not bring it about.
-    let key = part.key(name);
-    let again = bucket.list(&key, None, 1).await.map_err(unreachable)?;
-    if again.iter().any(|it| it.key == key) {
-        return Err(rules_out(name, part));
+    for key in part.keys(name) {
+        let again = bucket.list(&key, None, 1).await.map_err(unreachable)?;
+        if again.iter().any(|it| it.key == key) {
+            return Err(rules_out(name, part));
+        }
     }
     Err(unavailable("an object that the bucket listed is not there"))
 }
@@ -94,9 +95,18 @@ pub async fn refuse_every_head(bucket: &Bucket, name: &Name, damage: &Error) -> 
     SavedFloor::default().raise(bucket, name, Floor::HIGHEST).await
 }
 
-/// The size of each part that is `listed`.
+/// The size of each part that is `listed`. A slot with a seal under either key has that size: an entry
+/// beside a seal was never acknowledged, so it says nothing against any head.
 pub(crate) fn parse_listing(name: &Name, listed: &[Listed]) -> BTreeMap<Part, u64> {
-    listed.iter().filter_map(|it| Some((Part::parse(name, &it.key)?, it.bytes))).collect()
+    let mut sizes = BTreeMap::new();
+    for Listed { key, bytes } in listed {
+        let Some(part) = Part::parse(name, key) else { continue };
+        let size = sizes.entry(part).or_insert(*bytes);
+        if *bytes == SEAL_BYTES {
+            *size = SEAL_BYTES;
+        }
+    }
+    sizes
 }
 
 pub(crate) fn rules_out(name: &Name, part: Part) -> Error {
@@ -233,8 +243,17 @@ async fn is_foreign(
     room: &Room,
 ) -> Result<bool, Error> {
     // A misplaced entry of an earlier build says nothing against the head.
-    let is_other = |entry: &Entry| entry.check_claim(name, claims, &OldEntries::default()).is_err();
-    holds_entry(host, bucket, name, position, room, is_other).await
+    let old = &OldEntries::default();
+    let is_other = |entry: &Entry| entry.check_claim(name, claims, old).is_err();
+    if !holds_entry(host, bucket, name, position, room, is_other).await? {
+        return Ok(false);
+    }
+    // Nor does one that has our own entry under its other key.
+    match (Slots { host, bucket, name, room, lineage: Some((claims, old)) }).read(position).await {
+        Ok(Some(Record::Entry(_))) => Ok(false),
+        Ok(_) | Err(Error::Damaged(_)) => Ok(true),
+        Err(error) => Err(error),
+    }
 }
 
 /// Whether the slot holds an entry that `is_meant`.

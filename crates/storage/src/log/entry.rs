@@ -4,18 +4,14 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Object};
+use freshet_bucket::Bucket;
 use freshet_cluster::Roster;
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, encoding, packed};
-use freshet_governor::StepCost;
-use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name, Schema};
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::Room;
-use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
+use crate::errors::{damaged, unreachable};
 use crate::features;
 use crate::head::claims::{Claims, Stamp};
 use crate::head::old_entries::OldEntries;
@@ -27,17 +23,8 @@ use crate::receipts::Receipt;
 /// Most of it is padding, which leaves a seal room to gain fields.
 pub const SEAL_BYTES: u64 = 128;
 
-/// Decoding less than this takes less time than handing it to another thread.
-const INLINE_DECODE_BYTES: usize = 32 << 10;
-
-/// Decoded, a stored byte of ordinary rows takes about one, and a byte of the tiniest values this many.
-const MOST_DECODED_PER_BYTE: u64 = 32;
-
 /// Enough of an entry's end to hold its claim and the checksums after that.
 const END_BYTES: u64 = 16;
-
-/// Entries read at once: ten seconds of a busy namespace's log in one round trip.
-const CONCURRENT_READS: usize = 256;
 
 /// The contents of one slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,7 +100,7 @@ impl Stored for Record {
 
 /// A [`Record`] in any of the forms in which it is stored.
 #[derive(Serialize, Deserialize)]
-enum Form {
+pub(super) enum Form {
     Entry(Entry),
     Seal(Position),
     SealOf(NameHash, Position),
@@ -131,12 +118,12 @@ impl Stored for Form {
 }
 
 impl Form {
-    fn is_plain(&self) -> bool {
+    pub(super) fn is_plain(&self) -> bool {
         matches!(self, Self::Entry(_) | Self::Seal(_) | Self::SealOf(..))
     }
 
     /// The size of the bytes that are still to be decoded.
-    fn compressed_bytes(&self) -> usize {
+    pub(super) fn compressed_bytes(&self) -> usize {
         match self {
             #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(compressed) => compressed.plain_bytes(),
@@ -144,7 +131,11 @@ impl Form {
         }
     }
 
-    fn into_record(self, name: Option<&Name>, expected: Position) -> Result<Record, DecodeError> {
+    pub(super) fn into_record(
+        self,
+        name: Option<&Name>,
+        expected: Position,
+    ) -> Result<Record, DecodeError> {
         let mut namespace = None;
         let record = match self {
             Self::Entry(entry) => Record::Entry(entry),
@@ -172,20 +163,6 @@ impl Form {
 }
 
 impl Record {
-    /// See [`Entry::check_claim`]. A seal needs no such check: in an empty slot or in place of a seal it
-    /// means the same whoever wrote it, and in place of an entry it is that entry's loss.
-    pub(crate) fn if_under(
-        self,
-        name: &Name,
-        claims: &Claims,
-        old: &OldEntries,
-    ) -> Result<Self, Error> {
-        if let Self::Entry(entry) = &self {
-            entry.check_claim(name, claims, old)?;
-        }
-        Ok(self)
-    }
-
     /// The slots of its epoch before this one were filled by the time that it was sent.
     pub fn confirms(&self) -> Position {
         match *self {
@@ -245,73 +222,6 @@ fn encode_entry(entry: &impl Stored) -> Bytes {
     envelope::encode_padded(entry, |bytes| (SEAL_BYTES as usize + 1).saturating_sub(bytes))
 }
 
-/// What the slot holds, if anything.
-pub async fn read_record(
-    host: &Host,
-    bucket: &Bucket,
-    name: &Name,
-    position: Position,
-) -> Result<Option<Record>, Error> {
-    read_record_within(host, bucket, name, position, &Room::default()).await
-}
-
-/// The same, once there is `room` for it.
-pub async fn read_record_within(
-    host: &Host,
-    bucket: &Bucket,
-    name: &Name,
-    position: Position,
-    room: &Room,
-) -> Result<Option<Record>, Error> {
-    read_twice_if_damaged(|| read_record_once(host, bucket, name, position, room)).await
-}
-
-pub(super) async fn read_record_once(
-    host: &Host,
-    bucket: &Bucket,
-    name: &Name,
-    position: Position,
-    room: &Room,
-) -> Result<Option<Record>, Error> {
-    let key = Part::Log(position).key(name);
-    let Some(Object { body, .. }) = room.get(bucket, &key).await? else { return Ok(None) };
-    let checksum = envelope::checksum(&body);
-    let cost = |bytes: usize, copies: u64| StepCost {
-        likely_bytes: bytes as u64 * copies,
-        most_bytes: bytes as u64 * MOST_DECODED_PER_BYTE,
-    };
-    // A step goes with its computation, which outlasts a caller that gives up.
-    let (is_small, step) =
-        (body.len() < INLINE_DECODE_BYTES, room.step(cost(body.len(), 2)).await?);
-    let decode = move || (envelope::decode::<Form>(&body), drop(step)).0;
-    let form = if is_small { decode() } else { host.compute(Lane::Write, decode).await };
-    let form = form.map_err(|error| unreadable(&key, error))?;
-    let record = if form.is_plain() {
-        form.into_record(Some(name), position)
-    } else {
-        // A compressed entry may be far larger than it looks.
-        let (name, step) = (name.clone(), room.step(cost(form.compressed_bytes(), 3)).await?);
-        host.compute(Lane::Write, move || (form.into_record(Some(&name), position), step)).await.0
-    };
-    let mut record = record.map_err(|error| unreadable(&key, error))?;
-    if let Record::Entry(entry @ Entry { namespace: None, .. }) = &mut record {
-        entry.old_checksum = checksum;
-    }
-    Ok(Some(record))
-}
-
-/// As [`read_record`], but of an entry it reads only the first bytes, and then calls it damaged.
-pub(super) async fn read_seal(
-    bucket: &Bucket,
-    name: &Name,
-    position: Position,
-) -> Result<Option<Record>, Error> {
-    let key = Part::Log(position).key(name);
-    let start = bucket.get_range(&key, 0..SEAL_BYTES).await.map_err(unreachable)?;
-    let seal = start.map(|bytes| Record::decode_stored(&bytes, name, position));
-    seal.transpose().map_err(|_| damaged(&key, "the entry was not read"))
-}
-
 /// Whether the last bytes of the slot's object, which was listed with `bytes`, show that no other claim than
 /// `stamp` wrote it. It may still be damaged. If they do not, only the whole object can tell.
 pub(crate) async fn ends_with_claim(
@@ -335,23 +245,6 @@ fn shows_claim(end: &[u8], stamp: Stamp) -> bool {
     [1, 2].into_iter().any(|checksums| {
         end[..end.len().saturating_sub(checksums * size_of::<u32>())].ends_with(claim)
     })
-}
-
-/// Reads entries that are known to be committed.
-pub async fn read_entries(
-    host: &Host,
-    bucket: &Bucket,
-    name: &Name,
-    positions: Vec<Position>,
-) -> Result<Vec<Entry>, Error> {
-    let bucket = &bucket.replaying();
-    let read = |position| async move {
-        match read_record(host, bucket, name, position).await? {
-            Some(Record::Entry(entry)) => Ok(entry),
-            _ => Err(missing(&Part::Log(position).key(name))),
-        }
-    };
-    stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await
 }
 
 #[cfg(test)]

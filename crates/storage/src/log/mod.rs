@@ -1,6 +1,9 @@
 //! The log: numbered entries, each put-if-absent, each holding whole batches.
 //!
 //! An epoch's log is its slots from zero up to the first seal. Entries beyond a seal do not count.
+//!
+//! Once its head [says so](crate::head::mirroring), each slot has two keys, which get the same bytes side by
+//! side. An entry under either counts, and an epoch ends where both are sealed.
 
 #[cfg(not(feature = "without-compressed-log"))]
 mod compression;
@@ -8,12 +11,13 @@ mod entry;
 mod onward;
 mod replay;
 mod room;
+mod slot;
 
 pub(crate) use entry::ends_with_claim;
-pub use entry::{
-    Entry, NameHash, Record, SEAL_BYTES, read_entries, read_record, read_record_within,
-};
+pub use entry::{Entry, NameHash, Record, SEAL_BYTES};
 pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
-pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry, seal};
+pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry};
 pub use room::{Room, short_of_memory};
+pub use slot::{Lineage, is_filled, read_entries, read_record, read_record_within, seal};
+pub(crate) use slot::{Reading, Slots};

@@ -1,17 +1,20 @@
 //! Reading the log as a bystander: onward from a position, across seals, and sealing nothing.
 //!
 //! An empty slot may be the end of the log, or one that was collected. Only a head can tell which.
+//! Nor is a seal final, since an entry may yet land under the slot's other key. So what was read across one
+//! must [agree with](RecordedEnds::agree_with) a head that is read afterwards.
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_host::{Host, Lane, planted};
 use freshet_model::{Error, Name};
 use futures::TryFutureExt;
-use futures::future::try_join_all;
+use futures::future::{Either, ok, try_join_all};
 
 use super::{Entry, Record, SEAL_BYTES, read_record};
 use crate::errors::{unavailable, unreachable, unreadable};
-use crate::paths::Part;
+use crate::head::mirroring::RecordedEnds;
+use crate::paths::Side;
 use crate::position::Position;
 
 /// Slots read at once. Each window that is full is followed by a larger one.
@@ -89,7 +92,7 @@ pub async fn read_onward(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
-    from: Position,
+    (from, ends): (Position, &RecordedEnds),
     until: Position,
     expected: usize,
 ) -> Result<Onward<Entry>, Error> {
@@ -101,20 +104,21 @@ pub async fn read_onward(
             None => Found::Nothing,
         })
     };
-    walk(from, Some(until), (expected, 0), read).await
+    walk((from, ends), Some(until), (expected, 0), read).await
 }
 
 /// Likewise finds the entries up to the first empty slot, but downloads only the start of each.
-/// It reads at least `lookahead` slots beyond that one, and as many of the next epoch.
+/// It reads at least `lookahead` slots beyond that one, and as many of the next epoch. Such a look is only for
+/// evidence of several losses, so it passes over the mirrors.
 pub async fn peek_onward(
     bucket: &Bucket,
     name: &Name,
-    from: Position,
+    (from, ends): (Position, &RecordedEnds),
     expected: usize,
     lookahead: u64,
 ) -> Result<Onward<Peeked>, Error> {
-    let peek = |position| async move {
-        let key = Part::Log(position).key(name);
+    let peek_key = |position, side: Side| async move {
+        let key = side.key(name, position);
         let Some(start) = bucket.get_range(&key, 0..PEEK_BYTES).await.map_err(unreachable)? else {
             return Ok(Found::Nothing);
         };
@@ -127,15 +131,41 @@ pub async fn peek_onward(
         }
         Ok(Found::Entry(Peeked { position, body: (bytes < PEEK_BYTES).then_some(start) }))
     };
-    walk(from, None, (expected, lookahead), peek).await
+    let peek = |position| async move {
+        let [first, mirror] = Side::BOTH.map(|side| peek_key(position, side));
+        if lookahead == 0 && !planted("probe-ignores-mirror") {
+            return either(futures::join!(first, mirror));
+        }
+        match first.await {
+            damage @ Err(Error::Damaged(_)) => either((damage, mirror.await)),
+            found => found,
+        }
+    };
+    walk((from, ends), None, (expected, lookahead), peek).await
+}
+
+/// What a slot holds, given what its two keys do.
+fn either<T>(keys: (Result<Found<T>, Error>, Result<Found<T>, Error>)) -> Result<Found<T>, Error> {
+    let weight = |found: &Result<Found<T>, Error>| match found {
+        Ok(Found::Nothing) => 0,
+        Err(Error::Damaged(_)) => 1,
+        Ok(Found::Seal) => 2,
+        Err(_) => 3,
+        Ok(Found::Entry(_)) => 4,
+    };
+    std::cmp::max_by_key(keys.1, keys.0, weight)
 }
 
 async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
-    from: Position,
+    (from, ends): (Position, &RecordedEnds),
     until: Option<Position>,
     (expected, lookahead): (usize, u64),
     read: impl Fn(Position) -> Read,
 ) -> Result<Onward<T>, Error> {
+    let read = |slot| match ends.is_end(slot) {
+        true => Either::Left(ok(Found::Seal)),
+        false => Either::Right(read(slot)),
+    };
     let mut log = Onward { entries: Vec::new(), end: from, beyond: Vec::new() };
     let mut window = MAX_WINDOW.min(MIN_WINDOW + expected + expected / 2);
     for _ in 0..MAX_ROUNDS {

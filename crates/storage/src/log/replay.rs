@@ -6,23 +6,26 @@
 //! An empty slot is normally the end of its epoch. But if a later entry, a seal or the head shows that
 //! it was filled, the bucket has lost something. That is reported as damage, and the slot is left
 //! unsealed so that the object can be put back. So a replay reads some way beyond an empty slot.
+//!
+//! Where slots have two keys, that takes the loss of both. An entry that has only one is given the other,
+//! since the new owner is about to show it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Created};
+use freshet_bucket::Bucket;
 use freshet_host::{Host, planted};
 use freshet_model::{Error, Name};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::entry::{encode_seal, read_record_once, read_seal};
+use super::slot::{Reading, Slots, read_seals, seal};
 use super::{Entry, Record, Room, short_of_memory};
-use crate::errors::{damaged, missing, unreachable};
+use crate::errors::{damaged, missing};
 use crate::head::Head;
 use crate::head::claims::Claims;
 use crate::head::old_entries::OldEntries;
-use crate::paths::Part;
+use crate::paths::{Part, Side};
 use crate::position::{Epoch, Position};
 
 /// Slots read at once. Most logs are empty, so the first window is small; a full backlog then
@@ -38,6 +41,9 @@ const MAX_PAUSES: usize = 4;
 
 /// Epochs replayed at once. There is more than one only after takeovers that did not finish.
 const CONCURRENT_EPOCHS: usize = 16;
+
+/// Entries that are given their second key at once. That is all that an owner has in flight.
+const CONCURRENT_REPAIRS: usize = LOOKAHEAD_SLOTS as usize;
 
 /// A committed entry, or why it cannot be had. Damage does not stop a replay, so that a damaged
 /// namespace can still be fenced and deleted.
@@ -56,6 +62,11 @@ struct EpochLog {
     /// been put behind a seal that could not be read, so it is no evidence against that seal.
     applied: Position,
     sealed: bool,
+    is_mirrored: bool,
+    /// Where an earlier owner found it to end.
+    recorded_end: Option<Position>,
+    /// The keys that `entries` lack.
+    empty_keys: Vec<(Position, Side)>,
     /// `None` if its entries are not to be loaded.
     room: Option<Arc<Room>>,
     /// Only the last epoch is likely to lack a seal, and so to need a look beyond its end.
@@ -108,16 +119,21 @@ impl Replay {
         room: Option<&Arc<Room>>,
     ) -> Result<Self, Error> {
         let starts = (from.epoch.0..head.epoch.0).map(|epoch| from.max(Epoch(epoch).start()));
-        let confirmed = head.stored_end();
+        let ends = &head.recorded_ends();
         let read = |next: Position| async move {
             let (entries, is_last) = (Vec::new(), next.epoch.next() == head.epoch);
-            let applied = if confirmed.epoch == next.epoch { confirmed } else { next };
+            let recorded_end = ends.of(next.epoch).filter(|_| !planted("ignore-recorded-end"));
+            let (least, stored) = (recorded_end.unwrap_or(next), head.stored_end());
+            let applied = if stored.epoch == next.epoch { stored.max(least) } else { least };
             let mut log = EpochLog {
                 entries,
                 next,
-                confirmed,
+                confirmed: stored.max(least),
                 applied,
                 sealed: false,
+                is_mirrored: head.mirrors(next.epoch),
+                recorded_end,
+                empty_keys: Vec::new(),
                 room: room.cloned(),
                 is_last,
                 claims: head.claims.clone(),
@@ -152,7 +168,8 @@ impl EpochLog {
         }
         // The old owner stops appending when it meets its backlog limit or learns of its eviction.
         while !self.sealed {
-            self.sealed = seal(bucket, name, self.next).await?;
+            self.sealed = seal(bucket, name, self.next, self.is_mirrored).await?
+                || self.recorded_end == Some(self.next);
             if !self.sealed {
                 self.read_on(host, bucket, name).await?;
                 if planted("seal-tried-once") {
@@ -160,22 +177,40 @@ impl EpochLog {
                 }
             }
         }
+        Box::pin(self.repair(host, bucket, name)).await?;
         Ok(self.entries)
+    }
+
+    /// Gives each entry its second key, unless the log cannot be served anyway.
+    async fn repair(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
+        if planted("no-repair") {
+            return Ok(());
+        }
+        let room = self.room.as_deref().filter(|_| self.entries.iter().all(Result::is_ok));
+        let Some(room) = room else { return Ok(()) };
+        let slots = Slots { host, bucket, name, room, lineage: None };
+        let empty_keys = stream::iter(std::mem::take(&mut self.empty_keys));
+        let repairs = empty_keys.map(|(position, side)| slots.repair(position, side));
+        repairs.buffer_unordered(CONCURRENT_REPAIRS).try_collect().await
     }
 
     async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
         let bucket = &bucket.replaying();
         let (room, claims, old) =
             (self.room.clone(), &self.claims.clone(), &self.old_entries.clone());
-        let room = room.as_deref();
+        let (room, is_mirrored) = (room.as_deref(), self.is_mirrored);
         let read = |position| async move {
             if let Some(room) = room.filter(|room| !room.has_run_out()) {
-                let record = read_record_once(host, bucket, name, position, room).await;
-                if record.is_ok() || !room.has_run_out() {
-                    return record?.map(|record| record.if_under(name, claims, old)).transpose();
+                let slots = Slots { host, bucket, name, room, lineage: Some((claims, old)) };
+                let reading = match is_mirrored {
+                    true => Box::pin(slots.read_both(position)).await,
+                    false => slots.read_key(position, Side::Primary).await.map(Reading::whole),
+                };
+                if reading.is_ok() || !room.has_run_out() {
+                    return reading;
                 }
             }
-            read_seal(bucket, name, position).await
+            Box::pin(read_seals(bucket, name, position, is_mirrored)).await
         };
         for round in 0.. {
             let beyond = if self.is_last { LOOKAHEAD_SLOTS } else { 0 };
@@ -188,18 +223,31 @@ impl EpochLog {
                 if self.is_worth_reading_again(&record) {
                     record = read_slots(host, &[self.next], read, true).await?.remove(0);
                 }
+                if self.recorded_end == Some(self.next) && !self.is_too_soon(true) {
+                    // A seal that has been lost is put back.
+                    self.sealed = !record.is_ok_and(|it| it.empty.is_some());
+                    return Ok(());
+                }
                 match record {
-                    Ok(Some(Record::Entry(entry))) => self.entries.push(Ok(entry)),
+                    Ok(Reading { record: Some(Record::Entry(entry)), empty, .. }) => {
+                        self.empty_keys.extend(empty.map(|side| (self.next, side)));
+                        self.entries.push(Ok(entry));
+                    }
                     Err(error @ Error::Damaged(_)) => self.entries.push(Err(error)),
                     Err(error) => return Err(error),
-                    Ok(end) if self.is_too_soon(end.is_some()) => {
-                        self.skip_loss(name, end.is_some());
+                    Ok(end) if self.is_too_soon(end.record.is_some()) => {
+                        self.skip_loss(name, end);
                         break;
                     }
                     // The next window starts here, and shows what lies beyond. Whoever put a seal has looked.
-                    Ok(None) if self.next.advance(LOOKAHEAD_SLOTS) >= window_end => break,
+                    Ok(Reading { record: None, .. })
+                        if self.next.advance(LOOKAHEAD_SLOTS) >= window_end =>
+                    {
+                        break;
+                    }
+                    // A damaged key takes no entry, and with no entry beside it, held none that was acknowledged.
                     Ok(end) => {
-                        self.sealed = end.is_some();
+                        self.sealed = end.record.is_some() && end.empty.is_none();
                         return Ok(());
                     }
                 }
@@ -212,8 +260,8 @@ impl EpochLog {
         Ok(())
     }
 
-    fn take_evidence(&mut self, records: &[Result<Option<Record>, Error>]) {
-        for record in records.iter().flatten().flatten() {
+    fn take_evidence(&mut self, records: &[Result<Reading, Error>]) {
+        for record in records.iter().flatten().flat_map(|it| &it.record) {
             self.confirmed = self.confirmed.max(record.confirms());
             if let Record::Entry(_) = record {
                 self.applied = self.applied.max(record.confirms());
@@ -221,10 +269,14 @@ impl EpochLog {
         }
     }
 
-    fn is_worth_reading_again(&self, record: &Result<Option<Record>, Error>) -> bool {
+    fn is_worth_reading_again(&self, record: &Result<Reading, Error>) -> bool {
         match record {
+            Ok(reading @ Reading { damage: Some(_), .. }) => !reading.has_entry(),
             // It may have landed between the reads of two slots.
-            Ok(None) => self.next < self.confirmed,
+            Ok(Reading { record: Some(Record::Seal(_)), empty: Some(_), .. }) => {
+                self.next < self.applied
+            }
+            Ok(Reading { record: None, .. }) => self.next < self.confirmed,
             // It may have been damaged on its way. Once one is damaged for certain, that is of no use.
             Err(Error::Damaged(_)) => self.entries.iter().all(Result::is_ok),
             _ => false,
@@ -237,8 +289,10 @@ impl EpochLog {
 
     /// Records that the next slot is lost. The documents cannot be served, so all that is left to do is
     /// to find where the old owner could still write.
-    fn skip_loss(&mut self, name: &Name, is_sealed: bool) {
-        self.entries.push(Err(lost_entry(name, self.next, is_sealed)));
+    fn skip_loss(&mut self, name: &Name, found: Reading) {
+        let is_sealed = found.record.is_some();
+        self.entries
+            .push(Err(found.damage.unwrap_or_else(|| lost_entry(name, self.next, is_sealed))));
         self.sealed = is_sealed;
         // Whoever confirmed a later epoch had fenced this one.
         self.sealed |= self.confirmed.epoch > self.next.epoch;
@@ -249,12 +303,12 @@ impl EpochLog {
 /// Reads the slots side by side. Any of them may hold the evidence of a loss, so none may stay
 /// unanswered. They are asked for again, so that a few failures do not waste all that has been read:
 /// for as long as each pass gets some, and if earlier windows were read, through a short outage.
-async fn read_slots<Read: Future<Output = Result<Option<Record>, Error>>>(
+async fn read_slots<Read: Future<Output = Result<Reading, Error>>>(
     host: &Host,
     slots: &[Position],
     read: impl Fn(Position) -> Read,
     has_read_some: bool,
-) -> Result<Vec<Result<Option<Record>, Error>>, Error> {
+) -> Result<Vec<Result<Reading, Error>>, Error> {
     let mut records = join_all(slots.iter().map(|slot| read(*slot))).await;
     let (mut asked, mut pauses) = (slots.len(), 0);
     loop {
@@ -292,13 +346,4 @@ pub(crate) fn ends_too_soon(end: Position, is_sealed: bool, confirmed: Position)
 pub fn lost_entry(name: &Name, end: Position, is_sealed: bool) -> Error {
     let key = Part::Log(end).key(name);
     if is_sealed { damaged(&key, "a seal has taken the place of an entry") } else { missing(&key) }
-}
-
-/// Puts a seal at `position`. False if an entry got there first.
-pub async fn seal(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    match bucket.create(&Part::Log(position).key(name), encode_seal(name, position)).await {
-        Created::Ours(_) => Ok(true),
-        Created::Theirs(_) => Ok(false),
-        Created::Unknown(error) => Err(unreachable(error)),
-    }
 }

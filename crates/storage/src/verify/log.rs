@@ -3,6 +3,7 @@
 //! Entries are PUT side by side, so an empty slot with entries beyond it is normally just the end.
 //! It is a loss if something later, or the head, says that it was committed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_format::Damaged;
@@ -12,10 +13,10 @@ use freshet_search::Chunk;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
-use super::{Round, Verifier};
+use super::Round;
 use crate::errors::{damaged, missing};
-use crate::log::{Entry, Record, ends_too_soon, lost_entry, read_record};
-use crate::paths::Part;
+use crate::log::{Entry, Reading, Record, Room, ends_too_soon, lost_entry};
+use crate::paths::{Part, Side};
 use crate::position::{Epoch, Position, Slot};
 
 /// Entries held at once.
@@ -49,17 +50,27 @@ impl Round<'_> {
         let listed =
             listed.filter_map(|(part, _)| if let Part::Log(at) = part { Some(*at) } else { None });
         let (verifier, name) = (self.verifier, self.name);
-        let (claims, old) = (&self.head.claims, &self.head.old_entries);
-        let read = async |at| {
-            let record = read_record(verifier.host, verifier.bucket, name, at).await;
-            (at, record.and_then(|it| it.map(|it| it.if_under(name, claims, old)).transpose()))
+        let (head, room) = (self.head, &Room::default());
+        let (slots, ends) = (verifier.slots(name, head, room), head.recorded_ends());
+        let read = async |at: Position| match at {
+            _ if ends.is_end(at) => Ok(Reading::whole(Some(Record::Seal(at)))),
+            _ if head.mirrors(at.epoch) => Box::pin(slots.check_both(at)).await,
+            _ => slots.read(at).await.map(Reading::whole),
         };
+        let read = async |at| (at, read(at).await);
+        let listed = BTreeSet::from_iter(listed.chain(ends.of(start.epoch)));
+        // Entries from before its owner began to mirror have one key.
+        let mut expects_mirror = head.mirroring.is_some_and(|it| it.since < start.epoch);
         // No read is left in flight while a gap is examined, or it would run out of time unattended.
-        let batches = stream::iter(listed.collect::<Vec<_>>()).chunks(CONCURRENT_READS);
+        let batches = stream::iter(listed).chunks(CONCURRENT_READS);
         let batches = batches.then(|batch| join_all(batch.into_iter().map(read)));
         let mut records = Box::pin(batches.flat_map(stream::iter));
         let (mut next, mut beyond_gap) = (start, Vec::new());
         while let Some((at, record)) = records.next().await {
+            if let Ok(reading) = &record {
+                expects_mirror |= reading.empty != Some(Side::Mirror);
+                self.check_redundancy(at, reading, expects_mirror);
+            }
             let Some(found) = self.examine(record, at == next, schema).await? else { continue };
             let committed = match found {
                 Found::Entry { committed, .. } => committed.min(at.slot),
@@ -78,6 +89,7 @@ impl Round<'_> {
                 match found {
                     Some(Found::Seal) => {
                         let confirmed = records.fold(start, furthest_confirmed).await;
+                        let confirmed = confirmed.max(ends.of(start.epoch).unwrap_or(start));
                         return self.check_end(next, true, confirmed).map(|()| None);
                     }
                     Some(Found::Entry { checked, .. }) => self.note(part, checked)?,
@@ -94,11 +106,21 @@ impl Round<'_> {
         Ok(Some(next))
     }
 
+    /// Notes an entry that is left with one sound key. Until it is confirmed, the other may be on its way.
+    fn check_redundancy(&mut self, at: Position, reading: &Reading, expects_both: bool) {
+        let lost = reading.empty.filter(|_| expects_both && at < self.head.stored_end());
+        let flaw = reading.damage.clone().or(lost.map(|side| missing(&side.key(self.name, at))));
+        if let (true, Some(Error::Damaged(reason))) = (reading.has_entry(), flaw) {
+            self.single_copies.insert(at, reason);
+        }
+    }
+
     /// Reads the entries that are kept for unfinished copies.
     pub(super) async fn check_spare_entries(&mut self) -> Result<(), Error> {
-        let (Verifier { host, bucket, .. }, name, head) = (self.verifier, self.name, self.head);
-        let check = async |at: Position| match read_record(host, bucket, name, at).await? {
-            Some(Record::Entry(entry)) => entry.check_claim(name, &head.claims, &head.old_entries),
+        let (name, head, room) = (self.name, self.head, &Room::default());
+        let slots = self.verifier.slots(name, head, room);
+        let check = async |at: Position| match slots.read(at).await? {
+            Some(Record::Entry(_)) => Ok(()),
             other => Err(lost_entry(name, at, other.is_some())),
         };
         let entry = |part| if let Part::Log(at) = part { Some(at) } else { None };
@@ -124,11 +146,11 @@ impl Round<'_> {
     /// Only an entry that is read `in_turn` can be held against the schema, or change it.
     async fn examine(
         &self,
-        record: Result<Option<Record>, Error>,
+        record: Result<Reading, Error>,
         in_turn: bool,
         schema: &mut Option<Arc<Schema>>,
     ) -> Result<Option<Found>, Error> {
-        Ok(Some(match record {
+        Ok(Some(match record.and_then(Reading::into_record) {
             Ok(None) => return Ok(None),
             Ok(Some(Record::Seal(_))) => Found::Seal,
             Ok(Some(Record::Entry(entry))) => {
@@ -159,9 +181,9 @@ impl Round<'_> {
 /// An entry beyond a seal does not count, but it may show that the seal is not the true end.
 async fn furthest_confirmed(
     so_far: Position,
-    (_, record): (Position, Result<Option<Record>, Error>),
+    (_, record): (Position, Result<Reading, Error>),
 ) -> Position {
-    match record {
+    match record.map(|it| it.record) {
         Ok(Some(entry @ Record::Entry(_))) => so_far.max(entry.confirms()),
         _ => so_far,
     }

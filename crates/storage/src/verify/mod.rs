@@ -23,9 +23,9 @@ use crate::lineage::current_head::{check_used, look_for_head, read_current_head}
 use crate::lineage::floor::Floor;
 use crate::lineage::newer_objects::{find_newer, parse_listing, rules_out};
 use crate::list::list_all;
-use crate::log::Room;
-use crate::log::SEAL_BYTES;
+use crate::log::{Room, SEAL_BYTES, Slots};
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
+use crate::position::Position;
 use crate::receipts::read_receipts;
 
 /// Each round reads only what is new, so a second or third is nearly always the last.
@@ -51,8 +51,8 @@ pub struct Verification {
     pub bytes: u64,
     /// Each needed object that is missing or corrupt, with the reason.
     pub damage: Vec<String>,
-    /// The same for those that hold no data and fail no request, but without which a further loss
-    /// could go unnoticed.
+    /// The same for those that fail no request, but without which a further loss could go unnoticed,
+    /// or could not be repaired.
     pub lost_safeguards: Vec<String>,
     /// What no head can need again, and so awaits collection.
     pub orphans: Vec<Listed>,
@@ -82,6 +82,8 @@ struct Round<'a> {
     /// What the head needs, and was read without fault.
     sound: BTreeSet<Part>,
     faults: BTreeMap<Part, String>,
+    /// The entries that have lost one of their two keys, and how.
+    single_copies: BTreeMap<Position, String>,
 }
 
 impl Verifier<'_> {
@@ -119,8 +121,10 @@ impl Verifier<'_> {
         let (mut head, mut known_sound) = (self.read_head(name).await?, BTreeSet::new());
         for _ in 0..MAX_ROUNDS {
             let listed = list_all(self.bucket, &paths::prefix(name)).await?;
-            let (sizes, (sound, faults)) = (parse_listing(name, &listed), Default::default());
-            let mut round = Round { verifier: self, name, head: &head, sizes, sound, faults };
+            let (sizes, (sound, faults, single_copies)) =
+                (parse_listing(name, &listed), Default::default());
+            let mut round =
+                Round { verifier: self, name, head: &head, sizes, sound, faults, single_copies };
             // The log goes first, since it is collected soonest.
             let open_end = round.check_log().await?;
             let after_log = self.read_head(name).await?;
@@ -136,7 +140,9 @@ impl Verifier<'_> {
                 if round.faults.is_empty() {
                     round.check_none_is_newer(&latest).await?;
                 }
-                let lost_safeguards = self.find_lost_safeguards(name, &latest).await?;
+                let mut lost_safeguards = self.find_lost_safeguards(name, &latest).await?;
+                lost_safeguards
+                    .extend(round.single_copies.split_off(&latest.position).into_values());
                 return Ok(Verification { lost_safeguards, ..round.conclude(listed) });
             }
             known_sound.append(&mut round.sound);
@@ -159,6 +165,11 @@ impl Verifier<'_> {
         }
         let reason = |error| if let Error::Damaged(reason) = error { Some(reason) } else { None };
         Ok(lost.into_iter().filter_map(reason).collect())
+    }
+
+    fn slots<'a>(&'a self, name: &'a Name, head: &'a Head, room: &'a Room) -> Slots<'a> {
+        let lineage = Some((&head.claims, &head.old_entries));
+        Slots { host: self.host, bucket: self.bucket, name, room, lineage }
     }
 
     async fn read_head(&self, name: &Name) -> Result<Head, Error> {
@@ -219,7 +230,9 @@ impl Round<'_> {
     }
 
     fn conclude(self, listed: Vec<Listed>) -> Verification {
+        let is_in_log = |part: &&Part| matches!(part, Part::Log(at) if *at >= self.head.position);
         let mut found = Verification {
+            entries: self.sound.iter().filter(is_in_log).count(),
             exists: self.head.contents.is_some(),
             owner: self.head.owner,
             segments: self.head.segments().len(),
@@ -233,11 +246,7 @@ impl Round<'_> {
                 Some(part) if self.faults.contains_key(&part) => {}
                 // Seals stay for ever.
                 Some(Part::Log(_)) if object.bytes == SEAL_BYTES => {}
-                Some(part) if self.sound.contains(&part) => {
-                    found.bytes += object.bytes;
-                    let is_in_log = matches!(part, Part::Log(at) if at >= self.head.position);
-                    found.entries += usize::from(is_in_log);
-                }
+                Some(part) if self.sound.contains(&part) => found.bytes += object.bytes,
                 Some(part) if self.head.is_done_with(part) => found.orphans.push(object),
                 Some(_) => found.unfinished.push(object),
             }

@@ -13,10 +13,11 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
-use freshet_model::Error;
+use freshet_model::{Error, Name};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, ReceiptsInfo};
-use freshet_storage::paths::{self, Part};
+use freshet_storage::paths::{self, Part, Side};
+use freshet_storage::position::Position;
 use freshet_storage::receipts::{Receipt, put_receipts};
 use freshet_storage::retention::marker::{
     last_time_to_put, put_marker, put_reminder, put_while_watched, watch_period,
@@ -75,9 +76,30 @@ struct Ledger {
 
 /// In the order of deletion: an indexer's marker must not go before its segment.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Garbage {
+pub(super) enum Garbage {
     Part(Part),
+    /// One key of a slot whose other key holds a seal, which stays.
+    BesideSeal(Position, Side),
     Marker(ObjectId),
+}
+
+impl Garbage {
+    fn part(self) -> Option<Part> {
+        match self {
+            Self::Part(part) => Some(part),
+            Self::BesideSeal(slot, _) => Some(Part::Log(slot)),
+            Self::Marker(_) => None,
+        }
+    }
+
+    fn keys(self, name: &Name) -> Vec<String> {
+        match self {
+            Self::Part(part) if planted("leak-mirrors") => vec![part.key(name)],
+            Self::Part(part) => part.keys(name),
+            Self::BesideSeal(slot, side) => vec![side.key(name, slot)],
+            Self::Marker(marker) => vec![paths::marker(name, marker)],
+        }
+    }
 }
 
 /// A fresh name for an object of this epoch. Dropping it abandons the object for good.
@@ -153,7 +175,7 @@ impl Collector {
         self.schedule(due, parts.into_iter().map(Garbage::Part));
     }
 
-    fn schedule(&self, due: Instant, garbage: impl IntoIterator<Item = Garbage>) {
+    pub(super) fn schedule(&self, due: Instant, garbage: impl IntoIterator<Item = Garbage>) {
         let mut ledger = self.ledger.lock();
         ledger.garbage.extend(garbage.into_iter().map(|item| (due, item)));
         if ledger.garbage.len() > MAX_GARBAGE {
@@ -172,7 +194,7 @@ impl Collector {
         let time_spared = MIN_TIME_SPARED.max(context.settings.collect_within() / SPARED_ONE_IN);
         let mut due = Vec::from_iter(garbage.extract_if(.., |(due, _)| *due <= now).map(|it| it.1));
         due.retain(|item| {
-            let Garbage::Part(part) = *item else { return true };
+            let Some(part) = item.part() else { return true };
             let mut held_until = context.holds.expiry(name, part, now);
             if let (None, Part::Segment(id)) = (held_until, part) {
                 let limit = spared.remove(&id).unwrap_or(now + time_spared);
@@ -204,15 +226,19 @@ impl Collector {
         put: impl FnOnce(Bucket) -> Put,
     ) -> Result<T, Error> {
         let context = &self.tenure.context;
+        let period = watch_period(context.settings.collect_within());
         let confirm = || async {
             let asked = context.host.now();
             let proof = context.cluster.prove(self.tenure.incarnation, asked + PROOF_LIMIT).await;
             proof.map_err(unavailable)?;
-            let until = last_time_to_put(asked, watch_period(context.settings.collect_within()));
+            let until = last_time_to_put(asked, period);
             self.ledger.lock().may_put_until = until;
             Ok(until)
         };
-        let until = self.ledger.lock().may_put_until;
+        // One of the reads of the roster that go on anyway spares a round trip.
+        let shown = context.cluster.last_shown(self.tenure.incarnation);
+        let until = shown.map(|shown| last_time_to_put(shown, period)).unwrap_or_default();
+        let until = until.max(self.ledger.lock().may_put_until);
         let put = put(context.bucket.reporting_to(&self.doubt));
         // An evicted owner never gets its proof, and the caller may be holding the head's lock.
         let renew = || async {
@@ -325,13 +351,9 @@ async fn run(collector: Arc<Collector>) {
     loop {
         let ending = tenure.ending();
         let due = collector.take_due(host.now());
-        let key = |garbage: &Garbage| match *garbage {
-            Garbage::Part(part) => part.key(name),
-            Garbage::Marker(marker) => paths::marker(name, marker),
-        };
-        let keys: Vec<String> = due.iter().map(key).collect();
-        let is_inherited =
-            |it: &Garbage| matches!(it, Garbage::Part(part) if part.epoch() < tenure.epoch);
+        let keyed = |it: &Garbage| std::iter::repeat(*it).zip(it.keys(name));
+        let (due, keys): (Vec<Garbage>, Vec<String>) = due.iter().flat_map(keyed).unzip();
+        let is_inherited = |it: &Garbage| it.part().is_some_and(|part| part.epoch() < tenure.epoch);
         let delete = async {
             if due.iter().any(is_inherited) {
                 Box::pin(collector.history.check_once()).await?;

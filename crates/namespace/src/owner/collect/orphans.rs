@@ -5,7 +5,7 @@
 //!
 //! The listing is first [held against the head](super::history), which may be an old one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_bucket::{Listed, parse_upload_note};
@@ -15,10 +15,10 @@ use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
-use freshet_storage::paths::{self, Part};
+use freshet_storage::paths::{self, Part, Side};
 use freshet_storage::position::{Epoch, Position};
 
-use super::collector::Collector;
+use super::collector::{Collector, Garbage};
 use crate::failure::no_longer_owner;
 use crate::owner::tenure::Tenure;
 
@@ -55,7 +55,14 @@ impl Collector {
             self.check_seals().await?;
             self.check_uncommitted(&beyond_seals, &saved.head, &tail).await?;
         }
-        self.discard(context.host.now() + context.settings.grace, orphans.iter().copied());
+        let seals = listed.iter().filter(|it| it.bytes == SEAL_BYTES && !planted("collect-seals"));
+        let seals = seals.filter_map(|it| Side::parse(name, &it.key));
+        let seals = BTreeMap::from_iter(seals.map(|(side, slot)| (Part::Log(slot), (side, slot))));
+        let garbage = orphans.iter().map(|part| match seals.get(part) {
+            Some(&(sealed, slot)) => Garbage::BesideSeal(slot, sealed.other()),
+            None => Garbage::Part(*part),
+        });
+        self.schedule(context.host.now() + context.settings.grace, garbage);
 
         // Whether its segment was published or given up, an upload that is not awaited is of no use.
         let is_stale_upload = |key: &String| {
@@ -123,7 +130,9 @@ impl Collector {
         }
         context.host.sleep(context.settings.grace * 5 / 4 + DELETION_TIME).await;
         let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
-        let mut parts = listed.iter().filter_map(|it| Part::parse(name, &it.key));
+        let is_seal = |it: &Listed| it.bytes == SEAL_BYTES && Side::parse(name, &it.key).is_some();
+        let mut parts =
+            listed.iter().filter(|it| !is_seal(it)).filter_map(|it| Part::parse(name, &it.key));
         if parts.any(|part| garbage.contains(&part)) {
             return Err(unavailable("some garbage has yet to be deleted"));
         }

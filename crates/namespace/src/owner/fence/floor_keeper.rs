@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::Instant;
+use freshet_host::{Instant, Task};
 use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
@@ -22,6 +22,21 @@ const SPACING: Duration = Duration::from_secs(1);
 /// After a write has failed, in spite of its own retries.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
+/// The read that a tenure's first swap of the floor needs. It can run beside the claim.
+pub struct FirstFloor(Task<SavedFloor>);
+
+impl FirstFloor {
+    /// Starts it, for the owner of `epoch`. If it fails, it is repeated before that swap.
+    pub fn read(context: &Context, name: &Name, epoch: Epoch) -> Self {
+        let (bucket, name) = (context.bucket.clone(), name.clone());
+        Self(context.host.spawn(async move {
+            let mut floor = SavedFloor::for_owner(epoch);
+            let _ = floor.read(&bucket, &name).await;
+            floor
+        }))
+    }
+}
+
 /// One tenure's handle. The task makes a last write once this is dropped.
 pub(crate) struct FloorKeeper {
     context: Arc<Context>,
@@ -29,6 +44,17 @@ pub(crate) struct FloorKeeper {
     progress: watch::Receiver<Progress>,
     /// The first slot of the tenure's epoch that is not known to be stored.
     first_gap: watch::Sender<Position>,
+}
+
+/// What the floor must have before an acknowledgment, besides the tenure's claim and the log that it inherited.
+#[derive(Clone, Copy)]
+pub(crate) enum Needed {
+    /// Every change of the contents and the settings.
+    Settings,
+    /// Every head that has been saved.
+    LatestHead,
+    /// Those, and every entry that has been stored.
+    Everything,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,10 +83,10 @@ impl Progress {
 
 impl FloorKeeper {
     /// Writes nothing until it is told of a head.
-    pub fn start(context: Arc<Context>, name: Name, epoch: Epoch) -> Self {
+    pub fn start(context: Arc<Context>, name: Name, epoch: Epoch, first: FirstFloor) -> Self {
         let ((wanted, wishes), (report, progress)) =
             (watch::channel(Wanted::default()), watch::channel(Progress::default()));
-        context.host.detach(run(context.clone(), name, epoch, wishes, report));
+        context.host.detach(run(context.clone(), name, first, wishes, report));
         Self { context, wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
     }
 
@@ -72,6 +98,28 @@ impl FloorKeeper {
     /// That of the last floor which it has saved.
     pub fn saved_revision(&self) -> Option<u64> {
         self.progress.borrow().saved.map(|floor| floor.revision)
+    }
+
+    /// The last floor which it has saved.
+    pub fn saved(&self) -> Option<Floor> {
+        self.progress.borrow().saved
+    }
+
+    /// The tenure's last entry that is known to be stored, like all before it.
+    pub fn last_stored(&self) -> Option<Position> {
+        let gap = *self.first_gap.borrow();
+        gap.slot.0.checked_sub(1).map(|slot| gap.epoch.start().advance(slot))
+    }
+
+    /// Waits until the floor has what `needed` names, or a write of it has failed.
+    pub async fn reach(&self, needed: Needed) -> Result<(), Error> {
+        let wanted = *self.wanted.borrow();
+        let revision = match needed {
+            Needed::Everything => return self.catch_up().await,
+            Needed::LatestHead => wanted.floor.map_or(0, |floor| floor.revision),
+            Needed::Settings => wanted.for_settings,
+        };
+        if self.saved_revision() >= Some(revision) { Ok(()) } else { self.catch_up().await }
     }
 
     /// `head` has been saved. Its `change` is not to be shown until the floor has reached it.
@@ -151,11 +199,11 @@ impl FloorKeeper {
 async fn run(
     context: Arc<Context>,
     name: Name,
-    epoch: Epoch,
+    first: FirstFloor,
     mut wishes: watch::Receiver<Wanted>,
     report: watch::Sender<Progress>,
 ) {
-    let (Context { host, bucket, .. }, mut known) = (&*context, SavedFloor::for_owner(epoch));
+    let (Context { host, bucket, .. }, mut known) = (&*context, first.0.await);
     loop {
         let progress = *report.borrow();
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);

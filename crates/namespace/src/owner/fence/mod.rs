@@ -11,7 +11,9 @@
 pub(crate) mod floor_keeper;
 mod head_check;
 mod overlap;
+mod recent_writes;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -20,8 +22,9 @@ use freshet_host::{Instant, planted};
 use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Aspect, Head};
+use freshet_storage::position::Position;
 
-use self::floor_keeper::FloorKeeper;
+use self::floor_keeper::{FloorKeeper, Needed};
 use self::head_check::{HeadCheck, Owner};
 pub use self::overlap::AskSuccessor;
 use self::overlap::Overlap;
@@ -36,8 +39,10 @@ pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
 /// What is to be acknowledged.
 #[derive(Clone, Copy)]
 pub(crate) enum Saved {
-    /// An entry or a head that is in the bucket, like all before it.
+    /// A head, or an entry with one key, that is in the bucket like all before it.
     Change,
+    /// The same for an entry with two keys. It `is_checked` if [`Fence::check_store`] passed after its PUTs were sent.
+    Mirrored { previous: Option<Position>, is_checked: bool },
     /// The head that says that the namespace exists, after its first entry has passed as a change.
     Creation,
     /// Nothing new. But the reply may stand for an earlier attempt, which was saved and never confirmed.
@@ -52,6 +57,8 @@ pub(crate) struct Fence {
     floor: Arc<FloorKeeper>,
     /// It shows the eviction of every earlier owner that did not step down.
     first_roster: RosterVersion,
+    /// Whether a saved head makes every successor read and seal both keys of our slots.
+    is_mirrored: AtomicBool,
     head_check: HeadCheck,
     overlap: OnceLock<Overlap>,
 }
@@ -68,11 +75,22 @@ impl Fence {
             incarnation: head.owner.expect("a claimed head has an owner"),
             first_roster: replica.context().cluster.view().roster.version,
             head_check: HeadCheck::new(head, replica.first_blind_spots),
+            is_mirrored: head.mirrors(head.epoch).into(),
             overlap: OnceLock::new(),
             replica,
             end,
             floor,
         }
+    }
+
+    /// `head` has been saved.
+    pub fn note_head(&self, head: &Head) {
+        self.is_mirrored.store(head.mirrors(head.epoch), Ordering::SeqCst);
+    }
+
+    /// Whether entries go under two keys.
+    pub fn is_mirrored(&self) -> bool {
+        self.is_mirrored.load(Ordering::SeqCst)
     }
 
     /// Call it after reading the replica, for a reply that shows no more than `aspect`.
@@ -102,17 +120,40 @@ impl Fence {
         Ok(())
     }
 
-    /// Shows that any successor will find what was `saved`, and that its loss would be noticed.
+    /// Shows that any successor will find what was `saved`, and that its loss would be repaired or noticed.
     pub async fn before_acknowledging(&self, saved: Saved) -> Result<(), Error> {
         match saved {
             // A node's roster stays old only while it cannot read it, and a proof would then hide the bug.
-            Saved::Change if planted("old-roster") => self.confirm_saved().await,
-            Saved::Change => {
-                futures::try_join!(self.prove_unreplaced(), self.confirm_saved()).map(drop)
+            Saved::Change | Saved::Mirrored { .. } if planted("old-roster") => {
+                self.confirm_saved(Needed::Everything).await
             }
-            Saved::Creation => self.confirm_saved().await,
+            Saved::Change => {
+                futures::try_join!(self.prove_unreplaced(), self.confirm_saved(Needed::Everything))
+                    .map(drop)
+            }
+            Saved::Mirrored { is_checked: true, .. } => self.prove_unreplaced().await,
+            Saved::Mirrored { previous, is_checked: false } => {
+                futures::try_join!(self.prove_unreplaced(), self.check_store(previous)).map(drop)
+            }
+            Saved::Creation => self.confirm_saved(Needed::Everything).await,
             Saved::Earlier { deadline } => Box::pin(self.confirm_earlier(deadline)).await,
         }
+    }
+
+    /// All that an entry with two keys needs of the bucket besides its PUTs. It shows that those which were
+    /// sent before the call did not go to a copy. But for the start of a tenure, it only reads.
+    /// The `previous` entry is the last that was stored before them.
+    pub async fn check_store(&self, previous: Option<Position>) -> Result<(), Error> {
+        let (context, name) = (self.context(), self.replica.name());
+        let recent = context
+            .persist(|| recent_writes::are_there(&context.bucket, name, &self.floor, previous));
+        let ((), are_there) = futures::try_join!(self.confirm_saved(Needed::Settings), recent)?;
+        if !are_there {
+            // So that the next claim misses them too.
+            let _ = self.floor.catch_up().await;
+            return Err(self.distrust_store());
+        }
+        Ok(())
     }
 
     /// Call it before the swap that hands the namespace over to `successor` is first sent.
@@ -148,12 +189,11 @@ impl Fence {
     }
 
     /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
-    /// The seal alone shows that only if the bucket has not lost it. Nor would a lease, since a
+    /// Seals alone show that only if the bucket has not lost them. Nor would a lease, since a
     /// successor seals the log before that has run out. Likewise, a successor will read a head that is saved.
     async fn prove_unreplaced(&self) -> Result<(), Error> {
-        let Context { host, cluster, .. } = self.context();
         let prove = || async {
-            match cluster.prove_without_lease(self.incarnation, host.now() + PROOF_LIMIT).await {
+            match self.prove_now(self.context().host.now() + PROOF_LIMIT).await {
                 Ok(()) => Ok(()),
                 Err(NoProof::Evicted) => Err(unsettled()),
                 Err(error @ NoProof::TimedOut) => Err(unavailable(error)),
@@ -162,12 +202,22 @@ impl Fence {
         self.context().persist(prove).await
     }
 
-    /// Waits until the floor mentions what was saved, so that its loss would be noticed, and shows that
+    /// A proof that trusts no clock. A roll call serves only where a wrong one would also need two lost
+    /// seals to do harm.
+    async fn prove_now(&self, deadline: Instant) -> Result<(), NoProof> {
+        let cluster = &self.context().cluster;
+        if self.is_mirrored() && !cluster.has_lease() {
+            return cluster.redeem(cluster.draw_ticket(), self.incarnation, deadline).await;
+        }
+        cluster.prove_without_lease(self.incarnation, deadline).await
+    }
+
+    /// Waits until the floor has what is `needed`, so that its loss would be noticed, and shows that
     /// it did not go to a copy of the bucket. A tenure's first call also makes sure that no earlier owner
     /// could take an old roster for the latest.
-    async fn confirm_saved(&self) -> Result<(), Error> {
+    async fn confirm_saved(&self, needed: Needed) -> Result<(), Error> {
         let context = self.context();
-        let floor = context.persist(|| self.floor.catch_up());
+        let floor = context.persist(|| self.floor.reach(needed));
         let store = context
             .persist(|| async { context.cluster.is_store_trusted().await.map_err(unreachable) });
         let roster = context.persist(|| async {
@@ -175,24 +225,30 @@ impl Fence {
         });
         let ((), is_same_store, ()) = futures::try_join!(floor, store, roster)?;
         if !is_same_store || self.floor.has_gone_back() {
-            // The store may lack what we have applied. The next claim holds it against the floor.
-            tracing::error!(namespace = %self.replica.name(), "the bucket has lost what it held a moment ago");
-            self.end.send(Ending::Untidy);
-            return Err(unsettled());
+            return Err(self.distrust_store());
         }
         Ok(())
     }
 
-    /// All that the earlier attempt itself needed, so neither a lease nor a roll call serves.
+    /// Ends the tenure, since the store may lack what we have applied. The next claim holds it against the floor.
+    fn distrust_store(&self) -> Error {
+        tracing::error!(namespace = %self.replica.name(), "the bucket has lost what it held a moment ago");
+        self.end.send(Ending::Untidy);
+        unsettled()
+    }
+
+    /// All that the earlier attempt itself needed, so no lease serves.
     async fn confirm_earlier(&self, deadline: Instant) -> Result<(), Error> {
         let cluster = &self.context().cluster;
         let unreplaced = async {
             let ticket = cluster.draw_ticket();
-            cluster.prove_without_lease(self.incarnation, deadline).await.map_err(unavailable)?;
+            self.prove_now(deadline).await.map_err(unavailable)?;
             self.before_reply(Aspect::Settings, ticket, deadline).await
         };
         let confirmed = async {
-            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved())).await;
+            let needed = if self.is_mirrored() { Needed::LatestHead } else { Needed::Everything };
+            let confirmed =
+                Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved(needed))).await;
             confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
         };
         futures::try_join!(unreplaced, confirmed).map(drop)

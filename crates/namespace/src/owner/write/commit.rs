@@ -8,29 +8,24 @@
 //! unknown. Even a seal does not prove otherwise, since the entry may have landed, been replayed by a
 //! successor and been collected before a slower successor sealed its slot.
 //!
-//! A bucket may also lose a seal or the entry itself, or be a copy. So a stored entry is applied only
-//! after a second round trip, in which the roster and the pulse are read and the floor is raised.
-//! Each entry waits for that in its own task, and those that wait together share the requests.
+//! Each entry is [stored and confirmed](super::store) in its own task.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use freshet_bucket::{Bucket, Created};
-use freshet_host::{Lane, Task, planted, planted_cost};
+use freshet_host::{Lane, Task, planted};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
-use freshet_storage::errors::{damaged, unavailable};
+use freshet_storage::errors::damaged;
 use freshet_storage::head::Contents;
 use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
 use freshet_storage::paths::Part;
-use freshet_storage::position::Position;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 
 use super::queue::Reply;
 use super::sequencer::Draft;
-use crate::context::Context;
-use crate::failure::{no_longer_owner, unsettled};
+use super::store::store;
+use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::fence::{PROOF_LIMIT, Saved};
 use crate::owner::head_change::{HeadChange, change_head};
@@ -159,44 +154,9 @@ async fn append(
         let chunk = host.compute(Lane::Write, move || Chunk::new(&chunk_schema, changes)).await;
         chunk.map_err(|error| damaged(&key, error))
     };
-    // The marker goes first: if we died with only the entry stored, no sweep would ever find it.
-    let stored = async {
-        tenure.context.persist(|| collector.ensure_marker()).await?;
-        collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body)).await?;
-        Box::pin(confirm(&tenure, position)).await
-    };
+    let stored = Box::pin(store(&tenure, &collector, position, body));
     let ((), chunk) = futures::try_join!(stored, chunk)?;
     Ok(Committed { entry, schema, chunk, written_at })
-}
-
-/// Waits until the stored entry at `position` may be applied.
-async fn confirm(tenure: &Tenure, position: Position) -> Result<(), Error> {
-    // These further fences would hide a fault in the first.
-    if planted("no-seal")
-        || planted("collect-seals")
-        || planted("seal-tried-once")
-        || planted("ack-out-of-order")
-        || planted("overlap-without-successors-proof")
-    {
-        return Ok(());
-    }
-    tenure.floor.note_stored(position).await;
-    tenure.fence.before_acknowledging(Saved::Change).await
-}
-
-async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {
-    if planted_cost("one-more-get") {
-        let _ = bucket.get(key).await;
-    }
-    context
-        .persist(|| async {
-            match bucket.create(key, body.clone()).await {
-                Created::Ours(_) => Ok(()),
-                Created::Theirs(_) => Err(unsettled()),
-                Created::Unknown(error) => Err(unavailable(error)),
-            }
-        })
-        .await
 }
 
 async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> Result<(), Error> {

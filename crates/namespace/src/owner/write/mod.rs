@@ -18,6 +18,7 @@ mod lookups;
 mod queue;
 mod resolve;
 mod sequencer;
+mod store;
 mod unlogged;
 mod writer;
 

@@ -1,0 +1,123 @@
+//! Storing one entry, and showing that it counts.
+//!
+//! A bucket may lose the entry or a seal, or be a copy. So the entry goes under both keys of its slot, and
+//! the store is checked beside those PUTs. A roll call then shows that no successor came before them.
+//! That is one round trip to the bucket, in which no key is rewritten.
+//!
+//! A node without sponsors reads the roster in place of that roll call, and checks the store in that second
+//! round trip. Until the head says that the log is mirrored, there is one PUT, and the second round trip
+//! also raises the floor.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Created, FirstAttempt};
+use freshet_host::{planted, planted_cost};
+use freshet_model::Error;
+use freshet_storage::errors::unavailable;
+use freshet_storage::paths::Side;
+use freshet_storage::position::Position;
+use futures::future::{select_ok, try_join_all};
+
+use crate::context::Context;
+use crate::failure::unsettled;
+use crate::owner::collect::Collector;
+use crate::owner::fence::Saved;
+use crate::owner::tenure::Tenure;
+
+/// A PUT that took longer may have been held up on its way, until the endpoint led elsewhere.
+const MAX_TIME_BESIDE_CHECK: Duration = Duration::from_secs(1);
+
+/// Returns once the entry may be applied: it is in the bucket like all before it, and any successor will replay it.
+pub(super) async fn store(
+    tenure: &Tenure,
+    collector: &Collector,
+    position: Position,
+    body: Bytes,
+) -> Result<(), Error> {
+    let marker = tenure.context.persist(|| collector.ensure_marker());
+    // Taken now, since our own entry is in whichever store the endpoint leads to.
+    let previous = tenure.floor.last_stored();
+    let saved = if tenure.fence.is_mirrored() {
+        // If we die with only the entry stored, it was never acknowledged, and the census finds it.
+        let puts = Box::pin(put_mirrored(tenure, collector, (previous, position), body));
+        let ((), is_checked) = futures::try_join!(marker, puts)?;
+        Saved::Mirrored { previous, is_checked }
+    } else {
+        marker.await?;
+        let (key, first) = (Side::Primary.key(&tenure.name, position), FirstAttempt::default());
+        let put = |bucket| put(&tenure.context, bucket, key, body, &first);
+        Box::pin(collector.put_watched(put)).await?;
+        Saved::Change
+    };
+    // These further fences would hide a fault in the first.
+    if planted("no-seal")
+        || planted("collect-seals")
+        || planted("seal-tried-once")
+        || planted("seal-one-key")
+        || planted("ack-out-of-order")
+        || planted("overlap-without-successors-proof")
+    {
+        return Ok(());
+    }
+    tenure.floor.note_stored(position).await;
+    if planted("no-proof-after-puts") {
+        return Ok(());
+    }
+    Box::pin(tenure.fence.before_acknowledging(saved)).await
+}
+
+/// Stores the entry under both keys. Says whether a check of the store has covered those PUTs.
+async fn put_mirrored(
+    tenure: &Tenure,
+    collector: &Collector,
+    (previous, position): (Option<Position>, Position),
+    body: Bytes,
+) -> Result<bool, Error> {
+    let context @ Context { host, cluster, .. } = &*tenure.context;
+    let (began, pause) = (host.now(), cluster.last_pause());
+    let attempts = &Side::BOTH.map(|side| (side, FirstAttempt::default()));
+    let puts = collector.put_watched(|bucket| async move {
+        let puts = attempts.iter().map(|(side, first)| {
+            let key = side.key(&tenure.name, position);
+            Box::pin(put(context, bucket.clone(), key, body.clone(), first))
+        });
+        if planted("ack-on-either-key") {
+            return select_ok(puts).await.map(drop);
+        }
+        try_join_all(puts).await.map(drop)
+    });
+    if !cluster.has_sponsors() {
+        return puts.await.map(|()| false);
+    }
+    let check = async {
+        for (_, first) in attempts {
+            first.sent().await;
+        }
+        tenure.fence.check_store(previous).await
+    };
+    futures::try_join!(puts, check)?;
+    // An attempt that was sent after the check may have gone to another store.
+    let is_prompt = host.now() - began < MAX_TIME_BESIDE_CHECK && cluster.last_pause() == pause;
+    Ok(is_prompt && attempts.iter().all(|(_, first)| first.is_saved()))
+}
+
+async fn put(
+    context: &Context,
+    bucket: Bucket,
+    key: String,
+    body: Bytes,
+    first: &FirstAttempt,
+) -> Result<(), Error> {
+    if planted_cost("one-more-get") {
+        let _ = bucket.get(&key).await;
+    }
+    let create = || async {
+        match bucket.create_noting(&key, body.clone(), first).await {
+            Created::Ours(_) => Ok(()),
+            Created::Theirs(_) => Err(unsettled()),
+            Created::Unknown(error) => Err(unavailable(error)),
+        }
+    };
+    context.persist(create).await
+}

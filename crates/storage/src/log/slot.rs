@@ -1,0 +1,308 @@
+//! A slot's two keys, and what they mean together. Only this module reads or seals them one by one.
+//!
+//! An entry counts if either key holds it, whatever the other holds. It is acknowledged only once both
+//! have, so the loss of one loses nothing, and one seal is enough to prevent that acknowledgment.
+//! No key is ever overwritten.
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Created, Object};
+use freshet_format::envelope;
+use freshet_governor::StepCost;
+use freshet_host::{Host, Lane, planted};
+use freshet_model::{Error, Name};
+use futures::future::{Either, select, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::entry::{Form, encode_seal};
+use super::{Entry, Record, Room, SEAL_BYTES};
+use crate::errors::{
+    damaged, missing, read_twice_if_damaged, unavailable, unreachable, unreadable,
+};
+use crate::head::claims::Claims;
+use crate::head::old_entries::OldEntries;
+use crate::paths::{Part, Side};
+use crate::position::Position;
+
+/// Decoding less than this takes less time than handing it to another thread.
+const INLINE_DECODE_BYTES: usize = 32 << 10;
+
+/// Decoded, a stored byte of ordinary rows takes about one, and a byte of the tiniest values this many.
+const MOST_DECODED_PER_BYTE: u64 = 32;
+
+/// Entries read at once: ten seconds of a busy namespace's log in one round trip.
+const CONCURRENT_READS: usize = 256;
+
+/// What one key holds.
+type Held = Result<Option<Record>, Error>;
+
+/// What tells a namespace's own entries from those of another history. See [`Entry::check_claim`].
+pub type Lineage<'a> = (&'a Claims, &'a OldEntries);
+
+/// Reads the slots of one namespace.
+#[derive(Clone, Copy)]
+pub(crate) struct Slots<'a> {
+    pub host: &'a Host,
+    pub bucket: &'a Bucket,
+    pub name: &'a Name,
+    pub room: &'a Room,
+    /// If given, another history's entry counts as a damaged object.
+    pub lineage: Option<Lineage<'a>>,
+}
+
+/// What a slot's keys hold between them.
+#[derive(Debug, Default)]
+pub(crate) struct Reading {
+    /// The entry, if either key holds one. Failing that, the seal.
+    pub record: Option<Record>,
+    /// A key that holds nothing.
+    pub empty: Option<Side>,
+    /// What is wrong with one of the keys.
+    pub damage: Option<Error>,
+}
+
+impl Reading {
+    /// Of a slot that has only one key.
+    pub fn whole(record: Option<Record>) -> Self {
+        Self { record, ..Self::default() }
+    }
+
+    /// Fails if either key could not be read, or both are damaged.
+    fn of(keys: [Held; 2]) -> Result<Self, Error> {
+        let mut reading = Self::default();
+        for (side, held) in Side::BOTH.into_iter().zip(keys) {
+            match held {
+                Ok(None) => reading.empty = Some(side),
+                Ok(_) if reading.has_entry() => {}
+                Ok(record) => reading.record = record,
+                Err(damage @ Error::Damaged(_)) => match reading.damage {
+                    Some(first) => return Err(first),
+                    None => reading.damage = Some(damage),
+                },
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(reading)
+    }
+
+    pub fn has_entry(&self) -> bool {
+        matches!(self.record, Some(Record::Entry(_)))
+    }
+
+    /// Fails if a damaged object is all that there is.
+    pub fn into_record(self) -> Held {
+        match self {
+            Self { record: None, damage: Some(damage), .. } => Err(damage),
+            Self { record, .. } => Ok(record),
+        }
+    }
+}
+
+impl Slots<'_> {
+    /// What the slot holds, if anything. An entry under the first key does not wait for the second.
+    pub async fn read(self, position: Position) -> Held {
+        let read = || async move {
+            let first = Box::pin(self.read_key(position, Side::Primary));
+            let (first, start) = match select(first, Box::pin(self.peek_mirror(position))).await {
+                Either::Left((entry @ Ok(Some(Record::Entry(_))), _)) => return entry,
+                Either::Left((first, start)) => (first, start.await),
+                Either::Right((start, first)) => (first.await, start),
+            };
+            match first {
+                Ok(Some(Record::Entry(_))) => first,
+                _ => self.complete(position, first, start?).await?.into_record(),
+            }
+        };
+        read_twice_if_damaged(read).await
+    }
+
+    /// Looks at both keys side by side, but downloads an entry only once.
+    pub async fn read_both(self, position: Position) -> Result<Reading, Error> {
+        let (first, start) =
+            futures::join!(self.read_key(position, Side::Primary), self.peek_mirror(position));
+        self.complete(position, first, start?).await
+    }
+
+    /// Downloads and checks what both keys hold.
+    pub async fn check_both(self, position: Position) -> Result<Reading, Error> {
+        let read = |side| read_twice_if_damaged(move || self.read_key(position, side));
+        Reading::of(futures::join!(read(Side::Primary), read(Side::Mirror)).into())
+    }
+
+    /// Enough of the mirror to hold a seal, and to tell an entry from one.
+    async fn peek_mirror(self, position: Position) -> Result<Option<Bytes>, Error> {
+        let key = Side::Mirror.key(self.name, position);
+        self.bucket.get_range(&key, 0..SEAL_BYTES + 1).await.map_err(unreachable)
+    }
+
+    /// Goes on from what the `first` key holds and the mirror's `start`.
+    async fn complete(
+        self,
+        position: Position,
+        first: Held,
+        start: Option<Bytes>,
+    ) -> Result<Reading, Error> {
+        let mirror = match (&first, start) {
+            (Err(error), _) if !matches!(error, Error::Damaged(_)) => Ok(None),
+            (_, None) => Ok(None),
+            (Ok(Some(Record::Entry(_))), Some(_)) => return first.map(Reading::whole),
+            (_, Some(whole)) if whole.len() as u64 <= SEAL_BYTES => {
+                self.decode(position, Side::Mirror, whole).await.map(Some)
+            }
+            _ => Box::pin(self.read_key(position, Side::Mirror)).await,
+        };
+        Reading::of([first, mirror])
+    }
+
+    pub async fn read_key(self, position: Position, side: Side) -> Held {
+        match self.room.get(self.bucket, &side.key(self.name, position)).await? {
+            Some(Object { body, .. }) => self.decode(position, side, body).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Copies the slot's entry to its `empty` key. A seal that gets there first stays, and the entry still counts.
+    pub async fn repair(self, position: Position, empty: Side) -> Result<(), Error> {
+        let gone = || unavailable("a log entry has changed since it was read");
+        let original = self.room.get(self.bucket, &empty.other().key(self.name, position)).await?;
+        let Object { body, .. } = original.ok_or_else(gone)?;
+        let Ok(Record::Entry(_)) = self.decode(position, empty.other(), body.clone()).await else {
+            return Err(gone());
+        };
+        metrics::counter!("freshet_log_repairs_total").increment(1);
+        create(self.bucket, empty.key(self.name, position), body).await.map(drop)
+    }
+
+    async fn decode(self, position: Position, side: Side, body: Bytes) -> Result<Record, Error> {
+        let Self { host, name, room, lineage, .. } = self;
+        let unreadable = |error| unreadable(&side.key(name, position), error);
+        let checksum = envelope::checksum(&body);
+        let cost = |bytes: usize, copies: u64| StepCost {
+            likely_bytes: bytes as u64 * copies,
+            most_bytes: bytes as u64 * MOST_DECODED_PER_BYTE,
+        };
+        // A step goes with its computation, which outlasts a caller that gives up.
+        let (is_small, step) =
+            (body.len() < INLINE_DECODE_BYTES, room.step(cost(body.len(), 2)).await?);
+        let decode = move || (envelope::decode::<Form>(&body), drop(step)).0;
+        let form = if is_small { decode() } else { host.compute(Lane::Write, decode).await };
+        let form = form.map_err(unreadable)?;
+        let record = if form.is_plain() {
+            form.into_record(Some(name), position)
+        } else {
+            // A compressed entry may be far larger than it looks.
+            let (name, step) = (name.clone(), room.step(cost(form.compressed_bytes(), 3)).await?);
+            let expand = move || (form.into_record(Some(&name), position), step);
+            host.compute(Lane::Write, expand).await.0
+        };
+        let mut record = record.map_err(unreadable)?;
+        if let Record::Entry(entry) = &mut record {
+            entry.old_checksum = checksum.filter(|_| entry.namespace.is_none());
+            let checked =
+                lineage.map_or(Ok(()), |(claims, old)| entry.check_claim(name, claims, old));
+            if checked.is_err() && side == Side::Mirror {
+                return Err(damaged(&side.key(name, position), "it is from another history"));
+            }
+            checked?;
+        }
+        Ok(record)
+    }
+}
+
+/// What the slot holds, if anything. A seal may be one of two, beside which an entry can still come to count.
+pub async fn read_record(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+) -> Result<Option<Record>, Error> {
+    read_record_within(host, bucket, name, position, &Room::default()).await
+}
+
+/// The same, once there is `room` for it.
+pub async fn read_record_within(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    room: &Room,
+) -> Result<Option<Record>, Error> {
+    Slots { host, bucket, name, room, lineage: None }.read(position).await
+}
+
+/// Reads entries that are known to be committed. A mirror is read only if the first key fails.
+pub async fn read_entries(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    positions: Vec<Position>,
+    lineage: Option<Lineage<'_>>,
+) -> Result<Vec<Entry>, Error> {
+    let (bucket, room) = (&bucket.replaying(), &Room::default());
+    let slots = Slots { host, bucket, name, room, lineage };
+    let read = |position| async move {
+        let record = match slots.read_key(position, Side::Primary).await {
+            Ok(None | Some(Record::Seal(_))) | Err(Error::Damaged(_)) => {
+                Box::pin(slots.read(position)).await
+            }
+            first => first,
+        };
+        match record? {
+            Some(Record::Entry(entry)) => Ok(entry),
+            _ => Err(missing(&Part::Log(position).key(name))),
+        }
+    };
+    stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await
+}
+
+/// Whether either key of the slot holds anything.
+pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
+    for key in Part::Log(position).keys(name) {
+        if bucket.get_range(&key, 0..SEAL_BYTES).await.map_err(unreachable)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Puts a seal under each key of `position`. False if anything else got to one of them first.
+pub async fn seal(
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    mut is_mirrored: bool,
+) -> Result<bool, Error> {
+    if planted("seal-one-key") {
+        is_mirrored = false;
+    }
+    let seal = |side: &Side| create(bucket, side.key(name, position), encode_seal(name, position));
+    Ok(!try_join_all(Side::of_slot(is_mirrored).iter().map(seal)).await?.contains(&false))
+}
+
+/// Whether `key` came to hold `body`.
+async fn create(bucket: &Bucket, key: String, body: Bytes) -> Result<bool, Error> {
+    match bucket.create(&key, body).await {
+        Created::Ours(_) => Ok(true),
+        Created::Theirs(_) => Ok(false),
+        Created::Unknown(error) => Err(unreachable(error)),
+    }
+}
+
+/// Finds a slot's seals. Of an entry it reads only the first bytes, and then calls the slot damaged.
+pub(super) async fn read_seals(
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    is_mirrored: bool,
+) -> Result<Reading, Error> {
+    let read = |side: Side| async move {
+        let key = side.key(name, position);
+        let start = bucket.get_range(&key, 0..SEAL_BYTES).await.map_err(unreachable)?;
+        let seal = start.map(|bytes| Record::decode_stored(&bytes, name, position));
+        seal.transpose().map_err(|_| damaged(&key, "the entry was not read"))
+    };
+    if !is_mirrored {
+        return read(Side::Primary).await.map(Reading::whole);
+    }
+    let (first, mirror) = futures::try_join!(read(Side::Primary), read(Side::Mirror))?;
+    Reading::of([Ok(first), Ok(mirror)])
+}
