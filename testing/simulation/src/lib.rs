@@ -17,6 +17,7 @@ pub mod planted;
 pub mod reference;
 mod seeds;
 mod tally;
+mod upgrade;
 mod versions;
 mod wire;
 mod workload;

@@ -6,12 +6,13 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use freshet_host::planting;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use crate::tally::{Counters, Tally};
 use crate::workload::Workload;
 use crate::world::{self, Weather};
-use crate::{Plan, aftermath, faults};
+use crate::{Plan, aftermath, faults, upgrade};
 
 /// Deep futures are built on the stack before they are boxed.
 const STACK_BYTES: usize = 16 << 20;
@@ -22,6 +23,9 @@ pub const LONG_FAULTS_PERIOD: u64 = 20;
 /// One seed in so many has takeovers that keep failing. It is none of those, which take long enough.
 const FAILED_TAKEOVERS_PERIOD: u64 = 200;
 const FIRST_FAILED_TAKEOVERS: u64 = 110;
+/// One seed in so many begins with the newest feature off.
+const UPGRADES_PERIOD: u64 = 8;
+const FIRST_UPGRADE: u64 = 7;
 
 /// A run that passed.
 #[derive(Debug, PartialEq, Eq)]
@@ -48,6 +52,10 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     let outcome = world::run(seed, async |world| {
         let plan = Plan::draw(&world.dice);
         tracing::info!(?plan, "drawn");
+        let is_upgraded = seed % UPGRADES_PERIOD == FIRST_UPGRADE;
+        if is_upgraded {
+            upgrade::found_without_newest_feature(&world, &plan).await;
+        }
         let workload = Arc::new(Workload::prepare(&world, plan).await);
         let plan = &workload.client.fleet.plan;
         let end = world.now() + plan.length;
@@ -56,7 +64,8 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
             world.storage.set_weather(Weather::fair(plan.weather.latency_ms.clone()));
             tracing::info!("the faults are over");
         };
-        tokio::join!(biased; faults, workload.run(end));
+        let upgrade = is_upgraded.then(|| upgrade::turn_newest_feature_on(&world, plan.length));
+        tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end));
         workload.finish_follow_ups().await;
         workload.run_epilogue().await;
         if seed.is_multiple_of(LONG_FAULTS_PERIOD) {

@@ -132,15 +132,15 @@ impl Strike {
         follower.replica.read(|state| state.end()).ok()
     }
 
-    fn head(&self) -> Option<Head> {
+    pub(super) fn head(&self) -> Option<Head> {
         Head::decode(&self.world().storage.read(&paths::head(&self.name()))?).ok()
     }
 
-    fn name(&self) -> Name {
+    pub(super) fn name(&self) -> Name {
         Name::new(&self.namespace).expect("the name is valid")
     }
 
-    fn block(&self, steps: Vec<Step>, fails: bool) -> Obstructed {
+    pub(super) fn block(&self, steps: Vec<Step>, fails: bool) -> Obstructed {
         let (sender, phase) = (self.victim, Phase::Before);
         self.world().obstruct(Obstruction { sender, steps, key: None, phase, fails })
     }

@@ -9,6 +9,7 @@ mod links;
 pub(crate) mod long;
 mod moves;
 mod pauses;
+mod slots;
 mod sponsors;
 
 use std::sync::Arc;
@@ -64,6 +65,10 @@ pub(crate) enum Fault {
     Detour,
     /// An owner is paused with a write in hand, which it must drop.
     PauseWithWrite,
+    /// The bucket loses or damages one key of some log slots.
+    SpoilKeys,
+    /// The two keys of one slot fare differently, mostly while its owner is replaced.
+    SplitSlot,
     /// An owner without a lease is frozen in the instant of a roster read, and replaced.
     FreezeAtRead,
     /// An owner and some of its sponsors are cut off and frozen together.
@@ -92,7 +97,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 21] = [
+    pub(crate) const ALL: [Self; 22] = [
         Self::Crash,
         Self::CrashAll,
         Self::Stop,
@@ -114,6 +119,7 @@ impl Fault {
         Self::DeposeIntoAmbush,
         Self::Detour,
         Self::PauseWithWrite,
+        Self::SpoilKeys,
     ];
 }
 
@@ -177,6 +183,7 @@ impl Strike {
             Fault::Detour => self.at_owner().force_detour().await,
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
             Fault::FreezeAtRead => self.at_owner().freeze_at_read().await,
+            Fault::SplitSlot => self.at_owner().split_slot().await,
             Fault::Maroon => self.at_owner().maroon().await,
             Fault::Vanish => self.at_owner().vanish().await,
             Fault::StallHandover => self.stall_handover().await,
@@ -233,6 +240,7 @@ impl Strike {
                 fleet.computer(victim).inspect(|computer| computer.set_wall_error(error_ms));
             }
             Fault::DiskDamage => fleet.disk(victim).damage(),
+            Fault::SpoilKeys => self.spoil_keys().await,
             Fault::Zombie => self.zombie().await,
             Fault::Obstruct => self.obstruct().await,
             Fault::BadWeather => self.spoil_weather().await,
@@ -252,6 +260,7 @@ impl Strike {
             | Fault::Mislead
             | Fault::Detour
             | Fault::FreezeAtRead
+            | Fault::SplitSlot
             | Fault::Maroon
             | Fault::Vanish
             | Fault::StallHandover

@@ -9,6 +9,7 @@ mod themes;
 
 use std::time::Duration;
 
+use freshet_format::Feature;
 use freshet_namespace::Settings;
 
 pub(crate) use self::setup::Setup;
@@ -35,6 +36,8 @@ pub struct Plan {
     pub sponsors: usize,
     /// Whether evicted processes are soon taken for dead. No clock may then stand still.
     pub presumes_death: bool,
+    /// Those that every process has.
+    pub features: &'static [Feature],
     /// Every node's settings.
     pub settings: Settings,
     /// Every node's memory cache.
@@ -98,6 +101,7 @@ impl Default for Plan {
             lease: if sponsors.is_some() { Duration::ZERO } else { ms(1_000) },
             sponsors: sponsors.unwrap_or(0),
             presumes_death: false,
+            features: freshet_storage::features::ALL,
             settings: Settings::default(),
             cache_bytes: 64 << 20,
             has_disks: true,

@@ -14,12 +14,13 @@ use crate::world::{Dice, Step, Weather, ms};
 type Theme = fn(Plan, &Dice) -> Plan;
 
 /// Runs with no theme count twice, since only they mix many kinds of fault.
-const THEMES: [(&str, Theme); 12] = [
+const THEMES: [(&str, Theme); 13] = [
     ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
     ("takeovers", takeovers),
     ("sponsors", sponsors),
+    ("slots", slots),
     ("lifecycles", lifecycles),
     ("indexing", indexing),
     ("merging", merging),
@@ -43,6 +44,7 @@ pub(super) fn apply_any(plan: Plan, dice: &Dice) -> Plan {
     if plan.has_sponsors() && dice.chance(0.3) {
         plan.faults.push(dice.pick(&[Fault::Maroon, Fault::Maroon, Fault::Vanish]));
     }
+    plan.faults.extend(dice.chance(0.2).then_some(Fault::SpoilKeys));
     plan
 }
 
@@ -141,6 +143,20 @@ fn sponsors(plan: Plan, dice: &Dice) -> Plan {
         nodes: dice.pick(&[3, 4, 5]),
         max_faults_at_once: dice.pick(&[1, 1, 2]),
         move_gap: dice.chance(0.2).then_some(ms(2_000)),
+        ..plan
+    }
+}
+
+/// Log slots whose two keys are lost, damaged, late or in doubt, each by itself.
+fn slots(plan: Plan, dice: &Dice) -> Plan {
+    let mut plan = aimed_at(&[Step::Append, Step::Seal, Step::LogRead, Step::Publish], plan, dice);
+    plan.faults.extend([Fault::SplitSlot; 6]);
+    plan.faults.push(Fault::SpoilKeys);
+    Plan {
+        nodes: dice.pick(&[3, 4, 5]),
+        follow_gap: dice.chance(0.7).then_some(ms(500)),
+        max_faults_at_once: dice.pick(&[1, 1, 2]),
+        has_ballast: false,
         ..plan
     }
 }

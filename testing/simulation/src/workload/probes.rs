@@ -71,6 +71,12 @@ impl Workload {
         }
     }
 
+    /// The same, without waiting for the answer.
+    pub(crate) fn upsert_soon(self: &Arc<Self>, node: usize, namespace: &str) {
+        let (this, namespace) = (self.clone(), namespace.to_owned());
+        self.follow_ups.lock().spawn(async move { this.upsert_through(node, &namespace).await });
+    }
+
     /// Reads through `node`, without waiting for the answer.
     pub(crate) fn ask_soon(self: &Arc<Self>, node: usize, namespace: &str) {
         let (this, namespace) = (self.clone(), namespace.to_owned());

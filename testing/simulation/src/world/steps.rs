@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::{PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY};
-use freshet_storage::head::HeadSummary;
+use freshet_storage::head::{Head, HeadSummary};
 use freshet_storage::log::SEAL_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use super::{Verb, World};
+use super::{Verb, World, mirror_of};
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -257,10 +257,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
-    /// Likewise holds back the one entry at `key`.
+    /// Likewise holds back the one entry at `key`, and at its mirror.
     pub fn hold_append(self: &Arc<Self>, sender: usize, key: String) -> impl Sized + use<> {
-        let (steps, key) = (vec![Step::Append], Some(key));
-        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+        [mirror_of(&key).unwrap_or(key.clone()), key].map(|key| {
+            let (steps, key) = (vec![Step::Append], Some(key));
+            self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+        })
     }
 
     /// Likewise holds back its requests for markers.
@@ -391,7 +393,9 @@ impl World {
 
     fn classify_swap(&self, sender: usize, key: &str, body: &[u8]) -> Step {
         let (old, new) = (self.head(key), HeadSummary::decode(body).unwrap_or_default());
-        if new.revision == old.revision + 1 {
+        // A swap in a later epoch that only meets a head which was put back is refused.
+        let is_claim = Head::decode(body).is_ok_and(|it| it.claims.began_at(it.revision));
+        if new.revision == old.revision + 1 && (new.epoch == old.epoch || is_claim) {
             let least = old.generation.0 + u64::from(new.exists != old.exists);
             assert!(new.generation.0 >= least, "creation and deletion raise the generation");
         }

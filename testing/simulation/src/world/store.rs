@@ -24,6 +24,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use super::log::is_rubbish;
 use super::steps::Passage;
 use super::{Phase, Place, World, ms};
 use crate::versions::{self, Versions};
@@ -119,6 +120,8 @@ pub struct Storage {
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
     locked: Mutex<BTreeSet<String>>,
     throttle: Mutex<Throttle>,
+    /// The first keys of the log slots that a fault has harmed.
+    pub(super) spoilt_slots: Mutex<BTreeSet<String>>,
 }
 
 struct Upload {
@@ -172,6 +175,7 @@ impl Default for Storage {
             lies: Mutex::default(),
             locked: Mutex::default(),
             throttle: Mutex::default(),
+            spoilt_slots: Mutex::default(),
         }
     }
 }
@@ -232,8 +236,8 @@ impl Storage {
         Some(self.objects.get(key, None).now_or_never()?.ok()??.body)
     }
 
-    /// Replaces or removes an object, behind the cluster's back.
-    pub fn overwrite(&self, key: &str, body: Option<Bytes>) {
+    /// Replaces or removes just one object, behind the cluster's back.
+    pub fn overwrite_one(&self, key: &str, body: Option<Bytes>) {
         match body {
             Some(body) => drop(self.objects.put(key, body, Precondition::None).now_or_never()),
             None => drop(self.objects.delete(&[key.into()]).now_or_never()),
@@ -250,6 +254,9 @@ impl Storage {
         let plain = |key: &str, body: &[u8]| {
             let name = Name::new(key.split('/').nth(1)?).ok()?;
             let Part::Log(position) = Part::parse(&name, key)? else { return None };
+            if is_rubbish(body) {
+                return None;
+            }
             // Passing over an entry would hide the rows that it holds compressed.
             Some(Record::decode(body, position).expect("log entries are sound").encode())
         };
@@ -308,12 +315,19 @@ impl World {
 
     /// Evicts the process at `address` for no reason, as a failure detector is allowed to.
     pub fn evict(&self, address: usize) {
+        self.change_roster(|roster| {
+            let is_there = |member: &mut Member| member.address == address.to_string();
+            roster.former_members.extend(roster.members.extract_if(.., is_there));
+            roster.forget_fenced();
+            roster.has_lost_nodes = true;
+        });
+    }
+
+    /// Saves the next version of the roster, if there is one.
+    pub(crate) fn change_roster(&self, change: impl FnOnce(&mut Roster)) {
         let Some(mut roster) = self.storage.roster() else { return };
-        let is_there = |member: &mut Member| member.address == address.to_string();
-        roster.former_members.extend(roster.members.extract_if(.., is_there));
-        roster.forget_fenced();
+        change(&mut roster);
         roster.version.0 += 1;
-        roster.has_lost_nodes = true;
         roster.nonce = self.dice.bits();
         self.storage.overwrite(ROSTER_KEY, Some(envelope::encode(&roster)));
     }
