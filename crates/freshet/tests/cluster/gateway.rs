@@ -236,9 +236,19 @@ async fn blank_pages_in_place_of_a_log_are_not_damage() {
     table.check(&client).await;
 }
 
+/// A mirror is read by a range, and no such page passes for that.
+#[tokio::test]
+async fn pages_with_a_body_in_place_of_a_log_are_not_damage() {
+    answer_with_pages("GET /freshet/live/namespaces/orders/log/").await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "known bug page_with_a_body_is_damage")]
-async fn pages_with_a_body_in_place_of_a_log_are_not_damage() {
+async fn nor_are_they_in_place_of_a_head() {
+    answer_with_pages("GET /freshet/live/heads/orders").await;
+}
+
+async fn answer_with_pages(requests: &'static str) {
     let server = Server::start().await;
     let (proxy, bucket) = behind_proxy(&server).await;
     let cluster = Cluster::start_on(Some(bucket), 1, &[]).await;
@@ -247,7 +257,7 @@ async fn pages_with_a_body_in_place_of_a_log_are_not_damage() {
     let headers =
         "content-type: application/octet-stream\r\netag: \"e0aa021e21dddbd6d8cecec71e9cf564\"\r\n";
     let page = Forgery { status: 200, headers, body: "OK" };
-    proxy.forge("GET /freshet/live/namespaces/orders/log/", page);
+    proxy.forge(requests, page);
     cluster.restart_nodes(|_| ()).await;
     let (client, query) = (cluster.client(0), json!({"rank_by": ["id", "asc"], "top_k": 10}));
     let is_served = async || {

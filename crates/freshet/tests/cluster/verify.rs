@@ -10,10 +10,18 @@ use crate::tool::tool;
 
 /// Replaces the object at `key`, which starts with the bucket's name. `None` deletes it.
 pub async fn plant(cluster: &freshet_local::LocalCluster, key: &str, bytes: Option<Vec<u8>>) {
-    let (method, path) =
-        (if bytes.is_some() { "PUT" } else { "DELETE" }, format!("/_control/objects/{key}"));
-    cluster.control().send(method, &path, bytes.unwrap_or_default()).await.unwrap().ok().unwrap();
+    let method = if bytes.is_some() { "PUT" } else { "DELETE" };
+    // Harm to only one key of a log slot is no damage.
+    let mirror = key.contains("/log/0").then(|| key.replace("/log/", MIRRORS));
+    for key in mirror.as_deref().into_iter().chain([key]) {
+        let (path, bytes) = (format!("/_control/objects/{key}"), bytes.clone().unwrap_or_default());
+        cluster.control().send(method, &path, bytes).await.unwrap().ok().unwrap();
+    }
 }
+
+const MIRRORS: &str = "/log/mirror/";
+/// The first keys of the slots of [`stilled`].
+const SLOTS: &str = "namespaces/still/log/0";
 
 pub async fn read(cluster: &Cluster, key: &str) -> Vec<u8> {
     cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap().body.to_vec()
@@ -58,8 +66,9 @@ async fn damage_to_any_needed_object_is_found_and_named() {
     let cluster = stilled().await;
     let report = tool(&cluster, "verify still").await.ok().stdout;
     assert!(report.contains("1 segments, 3 log entries and 1 objects of receipts"), "{report}");
-    let last_entry = keys(&cluster, "namespaces/still/log/").await.pop().unwrap();
-    for key in [keys(&cluster, "heads/").await, keys(&cluster, "namespaces/").await].concat() {
+    let last_entry = keys(&cluster, SLOTS).await.pop().unwrap();
+    let all = [keys(&cluster, "heads/").await, keys(&cluster, "namespaces/").await].concat();
+    for key in all.into_iter().filter(|key| !key.contains(MIRRORS)) {
         let sound =
             cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap().body.to_vec();
         let flipped = |place: usize| {
@@ -142,7 +151,7 @@ async fn a_log_that_ends_before_its_head_says_is_damaged_until_it_is_restored() 
     client.send("PATCH", "/v1/namespaces/still/metadata", pinning).await.unwrap().ok().unwrap();
     node.kill().await;
 
-    let log = keys(&cluster, "namespaces/still/log/").await;
+    let log = keys(&cluster, SLOTS).await;
     let [.., older_entry, seal, last_entry] = &log[..] else { panic!("{log:?}") };
     for lost in [vec![last_entry], vec![older_entry, seal]] {
         let mut bodies = Vec::new();
@@ -183,8 +192,9 @@ async fn unused_objects_are_reported_and_nothing_is_changed() {
     let before = (cluster.objects("").await.unwrap(), head().await);
     let report = tool(&cluster, "verify --list-unused").await.ok().stdout;
     for (kind, key) in unused {
+        let total = if key.starts_with("log/") { "2 objects, 100 B" } else { "1 objects, 50 B" };
         assert!(
-            report.contains(&format!("{kind}: 1 objects, 50 B\n    namespaces/still/{key}")),
+            report.contains(&format!("{kind}: {total}\n    namespaces/still/{key}")),
             "{report}"
         );
     }

@@ -111,7 +111,7 @@ fn a_source_with_a_damaged_tail_gets_no_copy_until_it_is_repaired() {
             client.perform(NAME, upsert(client, 15..25, 1)).await;
             let rows = client.perform(NAME, READ).await;
             let stored = storage.objects.contents().into_keys();
-            let key = stored.filter(|key| key.contains("/log/")).max().unwrap();
+            let key = stored.filter(|key| key.contains(FIRST_KEY)).max().unwrap();
             let exact = storage.read(&key).unwrap();
             storage.overwrite(&key, Some(exact.slice(..exact.len() - 1)));
             drop(stall);
@@ -126,7 +126,7 @@ fn a_source_with_a_damaged_tail_gets_no_copy_until_it_is_repaired() {
 
 #[test]
 fn a_copy_of_a_source_that_cannot_be_opened_gets_a_500() {
-    for lost in ["heads/", "/log/"] {
+    for lost in ["heads/", FIRST_KEY] {
         tell(
             |_| {},
             async |client| {

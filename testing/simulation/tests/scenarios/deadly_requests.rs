@@ -319,7 +319,7 @@ fn a_small_write_whose_nodes_die_while_it_is_on_its_way_to_the_bucket_kills_no_t
                     for request in fleet.world.storage.take_requests() {
                         if let Some((epoch, _)) = request.key.rsplit_once('/')
                             && request.verb == Verb::Put
-                            && epoch.contains("deadly/log/")
+                            && epoch.contains(&format!("{DEADLY}{FIRST_KEY}"))
                             && !epochs.iter().any(|it| it == epoch)
                         {
                             epochs.push(epoch.to_owned());

@@ -5,6 +5,7 @@ mod absences;
 mod bodies;
 mod caches;
 mod clocks;
+mod commits;
 mod containment;
 mod copies;
 mod copy_sources;
@@ -45,11 +46,16 @@ use freshet_simulation::fleet::Fleet;
 use freshet_simulation::reference::{Answer, Batch, Operation, Query, Space, vector};
 use freshet_simulation::world::{self, Place, Verb, Weather, ms};
 use freshet_simulation::{BALLAST_ID, Plan};
+use freshet_storage::features;
 use futures::future::join_all;
 use tokio::time::sleep;
 
 const NAME: &str = "tenant";
 const READ: Operation = Operation::Read(Query::All);
+/// In the first key of a log slot, and not in its mirror's. Overwriting the first harms both.
+const FIRST_KEY: &str = "/log/0";
+/// Ample for the floor to follow the last entry.
+const FLOOR_LAG: Duration = ms(1_500);
 /// In the default plan.
 const INDEXER: usize = 3;
 
@@ -70,6 +76,12 @@ fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
         });
         told.unwrap_or_else(|reason| panic!("seed {seed}: {reason}"));
     }
+}
+
+/// For a cluster in which log slots still have one key.
+fn without_mirrors(plan: &mut Plan) {
+    let place = features::ALL.iter().position(|it| *it == features::FORMAT_6);
+    plan.features = &features::ALL[..place.unwrap()];
 }
 
 fn upsert(client: &Client, ids: impl IntoIterator<Item = u64>, score: u64) -> Operation {

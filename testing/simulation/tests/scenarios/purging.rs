@@ -129,21 +129,40 @@ fn a_dead_owners_entry_that_lands_after_the_sweep_is_collected() {
     });
 }
 
+/// Kills the owner of a new namespace while its first marker is refused.
+async fn die_without_a_marker(client: &Client) {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    let _refusals: Vec<_> = (0..INDEXER).map(|node| world.refuse_markers(node)).collect();
+    // The client gives up, and nobody asks for the namespace again.
+    let (attempt, _) = tokio::join!(
+        client.try_once(0, NAME, upsert(client, [7], 0), ms(3_000)),
+        await_request(client, Verb::Put, "chores/tenant/"),
+    );
+    assert_eq!(attempt, Attempt::Unknown);
+    fleet.kill(fleet.holders(NAME)[0]);
+    sleep(ms(1_000)).await;
+}
+
 #[test]
 fn an_owner_that_dies_before_its_marker_is_saved_leaves_no_entry_behind() {
-    tell(purge_soon, async |client| {
-        let (fleet, world) = (&client.fleet, &client.fleet.world);
-        let refusals: Vec<_> = (0..INDEXER).map(|node| world.refuse_markers(node)).collect();
-        // The client gives up, and nobody asks for the namespace again.
-        let (attempt, _) = tokio::join!(
-            client.try_once(0, NAME, upsert(client, [7], 0), ms(3_000)),
-            await_request(client, Verb::Put, "chores/tenant/"),
-        );
-        assert_eq!(attempt, Attempt::Unknown);
-        fleet.kill(fleet.holders(NAME)[0]);
-        sleep(ms(1_000)).await;
-        drop(refusals);
+    let adjust = |plan: &mut Plan| {
+        purge_soon(plan);
+        without_mirrors(plan);
+    };
+    tell(adjust, async |client| {
+        die_without_a_marker(client).await;
         expect_purge(client).await;
+    });
+}
+
+/// That entry is sent beside the marker. Its row must not stay in a namespace that no listing shows.
+#[test]
+fn a_mirrored_entry_that_it_leaves_is_indexed_and_listed_unprompted() {
+    tell(purge_soon, async |client| {
+        die_without_a_marker(client).await;
+        sleep(purge_deadline(&client.fleet.plan.settings)).await;
+        assert_eq!(traces(client), client.fleet.world.storage.named_segments(NAME));
+        assert_eq!(client.perform(NAME, Operation::Listed).await, Answer::Yes);
     });
 }
 

@@ -87,6 +87,7 @@ async fn delete_after_a_loss(
     client.await_index("broken").await;
     let stall = world.hold_log_reads(INDEXER);
     assert!(matches!(write.await, Attempt::Answered(_)));
+    sleep(FLOOR_LAG).await;
     let keys = storage.objects.contents().into_keys();
     storage.overwrite(&keys.filter(|key| key.contains(folder)).max().unwrap(), None);
     client.fleet.replace_all().await;
@@ -132,7 +133,7 @@ fn nor_one_whose_own_entry_was_lost() {
     tell(
         |_| {},
         async |client| {
-            let is_back = is_brought_back(client, "/log/", false).await;
+            let is_back = is_brought_back(client, FIRST_KEY, false).await;
             assert!(!is_back, "known bug deletion_forgets_receipts");
         },
     );
@@ -145,7 +146,7 @@ fn nor_does_a_first_attempt_that_arrives_after_the_deletion() {
     tell(
         |_| {},
         async |client| {
-            let is_back = is_brought_back(client, "/log/", true).await;
+            let is_back = is_brought_back(client, FIRST_KEY, true).await;
             assert!(!is_back, "known bug deletion_forgets_receipts");
         },
     );
@@ -160,7 +161,7 @@ fn but_it_is_dropped_if_its_client_has_closed_the_connection() {
             let write = upsert(client, [20], 0);
             delete_after_a_loss(
                 client,
-                "/log/",
+                FIRST_KEY,
                 client.send_numbered(0, "broken", &write, 1, CALM_PATIENCE),
             )
             .await;

@@ -20,8 +20,8 @@ fn a_deposed_owners_entry_is_not_acknowledged_after_collection() {
                 let keys = world.storage.objects.contents().into_keys();
                 assert_eq!(
                     keys.filter(|key| key.contains("/log/")).count(),
-                    1,
-                    "only the seal is left"
+                    2,
+                    "only the two keys of the seal are left"
                 );
                 drop(cut);
             };

@@ -134,6 +134,7 @@ fn a_floor_that_is_lost_or_damaged_under_its_owner_fails_no_write() {
             for body in [None, Some(Bytes::from("damaged"))] {
                 storage.overwrite(FLOOR, body.clone());
                 succeed(client, owner, upsert(client, [1], 0)).await;
+                sleep(FLOOR_LAG * 2).await;
                 assert_ne!(storage.read(FLOOR), body);
             }
         },
@@ -158,7 +159,7 @@ fn waiting_entries_share_swaps_of_the_floor_and_the_log_stays_pipelined() {
             requests.iter().filter(|it| it.verb == Verb::Put && it.key.contains(part)).count()
         };
         assert!(slowest < ms(700), "a turn and three round trips: {slowest:?}");
-        assert!(puts("/log/") >= 90 && puts(FLOOR) <= 45, "{} swaps", puts(FLOOR));
+        assert!(puts(FIRST_KEY) >= 90 && puts(FLOOR) <= 45, "{} swaps", puts(FLOOR));
     });
 }
 

@@ -42,7 +42,7 @@ fn a_namespace_that_is_damaged_again_after_its_deletion_keeps_its_new_receipts()
         assert_eq!(rig.delete(NAME).await, 200);
         rig.append(NAME, 3..5).await;
         assert_eq!(rig.try_write(NAME, &[5], &[], Some("later")).await, 200);
-        let log = rig.keys("namespaces/tenant/log/");
+        let log = rig.slots();
         rig.replace(log.iter().nth_back(1).unwrap(), Some("spoilt".into()));
         rig.restart_node().await;
         assert_eq!(rig.rows(NAME).await, Err(500));

@@ -1,7 +1,8 @@
 //! Every kind of object under every kind of damage, one at a time, in namespaces of several shapes.
 //!
 //! Each case must give the right answer, or an error that `verify` sees too. It must harm no other
-//! object and no other namespace, and both of the guide's repairs must work.
+//! object and no other namespace, and both of the guide's repairs must work. A log slot is harmed under
+//! both of its keys at once.
 
 use freshet_cluster::ROSTER_FLOOR_KEY;
 
@@ -108,8 +109,9 @@ pub(super) fn kind(key: &str) -> &str {
 pub(super) fn harms(sound: &Sound, key: &str) -> Vec<(&'static str, Option<Bytes>)> {
     let body = &sound.objects[key];
     let like = |name: &str| {
-        let is_like =
-            |other: &String| other != key && other.contains(name) && kind(other) == kind(key);
+        let is_like = |other: &String| {
+            sound.objects[other] != body && other.contains(name) && kind(other) == kind(key)
+        };
         sound.objects.iter().find(|(other, _)| is_like(other)).map(|(_, body)| body)
     };
     let foreign = sound.objects.get(&key.replace(NAME, TWIN)).or(like(TWIN));
@@ -185,14 +187,17 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
 /// `kinds` are those that the shape must have among its objects.
 fn try_all(shape: Shape, kinds: &[&str]) {
     let sound = tell_afresh(async |rig| build(rig, shape).await);
-    let keys = Vec::from_iter(sound.objects.keys().filter(|key| key.contains(NAME)));
+    let keys =
+        Vec::from_iter(sound.objects.keys().filter(|key| key.contains(NAME) && !is_mirror(key)));
     assert!(kinds.iter().all(|it| keys.iter().any(|key| kind(key) == *it)), "{keys:?}");
     let mut failures = Vec::new();
     for key in keys {
         for (harm, body) in harms(&sound, key) {
             let mut objects = sound.objects.clone();
-            objects.remove(key);
-            objects.extend(body.map(|body| (key.clone(), body)));
+            for key in mirror_of(key).into_iter().chain([key.clone()]) {
+                objects.remove(&key);
+                objects.extend(body.clone().map(|body| (key, body)));
+            }
             let put_back = async |rig: &Rig| use_and_put_back(rig, &sound, shape, key).await;
             let mut told = tell_from(1, &objects, put_back);
             // A deletion is a swap of the head, so it needs one.

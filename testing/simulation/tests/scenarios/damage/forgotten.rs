@@ -16,6 +16,7 @@ async fn fill(rig: &Rig) {
     for id in 2..5 {
         assert_eq!(attempt(rig, id, (Some(id), None)).await, 200);
     }
+    sleep(FLOOR_LAG).await;
 }
 
 /// One attempt to write the row `id`.
@@ -62,11 +63,11 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<
 #[test]
 fn resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts() {
     // The folder, which of its objects from the last, and the row whose receipt is in that.
-    for (folder, from_last, id) in [("log", 0, 4), ("log", 2, 2), ("receipts", 0, 1)] {
+    for (folder, from_last, id) in [(FIRST_KEY, 0, 4), (FIRST_KEY, 2, 2), ("/receipts/", 0, 1)] {
         for replacement in [None, Some(Bytes::from("spoilt"))] {
             tell_afresh(async |rig| {
                 fill(rig).await;
-                let keys = rig.keys(&format!("namespaces/tenant/{folder}/"));
+                let keys = rig.keys(&format!("namespaces/tenant{folder}"));
                 rig.replace(keys.iter().nth_back(from_last).unwrap(), replacement);
                 rig.restart_node().await;
                 assert_eq!(rig.delete(NAME).await, 200);
@@ -143,7 +144,7 @@ fn none_is_refused_if_the_deletion_could_keep_every_receipt() {
 fn nor_if_the_missing_receipts_would_have_expired() {
     tell_afresh(async |rig| {
         fill(rig).await;
-        rig.replace(rig.keys("namespaces/tenant/log/").last().unwrap(), None);
+        rig.replace(rig.slots().last().unwrap(), None);
         rig.restart_node().await;
         for _ in 0..80 {
             assert_eq!(rig.rows(NAME).await, Err(500));

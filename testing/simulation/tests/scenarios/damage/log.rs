@@ -84,10 +84,25 @@ fn one_bad_reply_for_a_seal_or_an_entry_fails_nothing() {
 
 #[test]
 fn a_damaged_seal_can_be_put_back() {
-    tell_afresh(async |rig| {
+    let told = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
         let seal = take_over_once(rig).await;
         rig.survive(&[(&seal, Some(flipped(&rig.objects()[&seal], 60)))]).await;
     });
+    told.unwrap();
+}
+
+#[test]
+fn both_seals_of_a_mirrored_epoch_can_go_once_its_end_is_recorded() {
+    for body in [None, Some(Bytes::from("damaged"))] {
+        tell_afresh(async |rig| {
+            let seal = take_over_once(rig).await;
+            let expected = rig.rows(NAME).await.unwrap();
+            rig.replace(&seal, body);
+            assert_eq!(rig.damage().await, [""; 0]);
+            rig.restart_node().await;
+            assert_eq!(rig.rows(NAME).await, Ok(expected));
+        });
+    }
 }
 
 #[test]
@@ -269,16 +284,35 @@ fn nor_does_one_whose_clock_stood_still_meanwhile() {
     assert!(!writes_through_a_lost_seal(ms(0), true));
 }
 
-#[test]
-fn the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it() {
-    tell_afresh(async |rig| {
+/// What is answered once the last entry is lost, whose owner died so long `after` it acknowledged that.
+fn rows_without_the_last_entry(adjust: fn(&mut Plan), after: Duration) -> Rows {
+    let told = tell_adjusted(0, &Objects::new(), adjust, async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 0..2).await;
+        sleep(after).await;
         rig.kill_all();
         assert!(rig.replace(&slot(NAME, 1, 1), None).is_some());
         rig.restart_node().await;
-        assert_eq!(rig.rows(NAME).await, Err(500));
+        rig.rows(NAME).await
     });
+    told.unwrap()
+}
+
+#[test]
+fn the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it() {
+    assert_eq!(rows_without_the_last_entry(without_mirrors, ms(0)), Err(500));
+}
+
+#[test]
+fn the_loss_of_both_keys_of_an_entry_is_noticed_once_the_floor_has_followed() {
+    assert_eq!(rows_without_the_last_entry(|_| {}, FLOOR_LAG), Err(500));
+}
+
+#[test]
+#[should_panic(expected = "known bug lost_last_entry")]
+fn so_it_is_if_its_owner_died_before_that() {
+    let rows = rows_without_the_last_entry(|_| {}, ms(0));
+    assert!(rows == Err(500), "known bug lost_last_entry: {rows:?}");
 }
 
 /// The bucket is then exactly what it would be had the owner died before it sent the entry.

@@ -9,6 +9,7 @@ mod forgotten;
 mod heads;
 mod leftovers;
 mod log;
+mod mirrors;
 mod pairs;
 mod recovery;
 mod ruled_out;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_model::Name;
-use freshet_simulation::world::{Computer, World};
+use freshet_simulation::world::{Computer, World, mirror_of};
 use freshet_storage::verify::{Verification, Verifier};
 use serde_json::{Value, json};
 
@@ -59,7 +60,7 @@ fn tell_adjusted<T>(
 ) -> Result<T, String> {
     world::run(seed, async |world| {
         for (key, body) in objects {
-            world.storage.overwrite(key, Some(body.clone()));
+            world.storage.overwrite_one(key, Some(body.clone()));
         }
         let mut plan = Plan::default();
         (plan.nodes, plan.settings.grace, plan.settings.checkpoint_lookups) = (1, ms(200), 1);
@@ -195,6 +196,11 @@ impl Rig {
         self.objects().into_keys().filter(|key| key.starts_with(prefix)).collect()
     }
 
+    /// The first key of each filled slot of `NAME`.
+    fn slots(&self) -> BTreeSet<String> {
+        self.keys(&format!("namespaces/{NAME}{FIRST_KEY}"))
+    }
+
     /// Gives what was there.
     fn replace(&self, key: &str, body: Option<Bytes>) -> Option<Bytes> {
         let before = self.world.storage.read(key);
@@ -232,6 +238,16 @@ fn slot(name: &str, epoch: u32, slot: u64) -> String {
     use freshet_storage::position::Epoch;
     let position = Epoch(epoch).start().advance(slot);
     freshet_storage::paths::Part::Log(position).key(&Name::new(name).unwrap())
+}
+
+/// Those of one of `NAME`'s slots.
+fn both_keys(epoch: u32, place: u64) -> [String; 2] {
+    let key = slot(NAME, epoch, place);
+    [key.clone(), mirror_of(&key).unwrap()]
+}
+
+fn is_mirror(key: &str) -> bool {
+    key.contains("/log/mirror/")
 }
 
 fn flipped(body: &Bytes, place: usize) -> Bytes {

@@ -234,6 +234,7 @@ impl Story<'_> {
             Ending::Hold => assert_eq!(rig.set_read_only(NAME, true).await, 200),
             Ending::Deletion => assert_eq!(rig.delete(NAME).await, 200),
         }
+        sleep(FLOOR_LAG).await;
         let rows = [rig.rows(NAME).await, rig.rows(TWIN).await];
         Sound { rows, objects: rig.objects(), earlier }
     }
@@ -242,7 +243,8 @@ impl Story<'_> {
     fn choose(&self, sound: &Sound, alien: &Objects, (target, harm): Damage) -> Option<Harmed> {
         let ours = |folder: &str| {
             let keys = sound.objects.keys().filter(|key| key.contains(NAME) && kind(key) == folder);
-            Vec::from_iter(keys.cloned())
+            // Replacing a slot's first key harms both.
+            Vec::from_iter(keys.filter(|key| !is_mirror(key)).cloned())
         };
         let is_seal = |key: &String| sound.objects[key].len() as u64 == SEAL_BYTES;
         let (seals, mut entries): (Vec<_>, Vec<_>) = ours("log").into_iter().partition(is_seal);

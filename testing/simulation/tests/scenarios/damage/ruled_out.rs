@@ -548,9 +548,10 @@ fn an_owner_that_believes_an_old_head_deletes_nothing_that_the_true_head_needs()
             }
             let kept = rig.keys("namespaces/");
             drop(unswept);
+            let seal = both_keys(2, 0);
             let needed = exact.keys().filter(|key| key.starts_with("namespaces/"));
             let lost = Vec::from_iter(needed.filter(|key| !kept.contains(*key)));
-            assert!(lost.iter().all(|key| **key == slot(NAME, 2, 0)), "{lost:?}");
+            assert!(lost.iter().all(|key| seal.contains(*key)), "{lost:?}");
             if is_released {
                 rig.restart_node().await;
             }

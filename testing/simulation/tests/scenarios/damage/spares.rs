@@ -50,7 +50,7 @@ fn verify_names_every_other_damage_to_a_spare_and_passes_a_sound_one() {
         client.perform(NAME, Operation::Delete).await;
         rig.kill_all_and_let_requests_land().await;
         assert_eq!(rig.damage().await, [""; 0]);
-        let entry = rig.keys("namespaces/tenant/log/").pop_last().unwrap();
+        let entry = rig.slots().pop_last().unwrap();
         for key in [entry, segments(client, NAME).remove(0)] {
             let exact = rig.world.storage.read(&key).unwrap();
             for harm in [None, Some(flipped(&exact, exact.len() / 2)), Some(exact.slice(1..))] {

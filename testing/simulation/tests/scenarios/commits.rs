@@ -1,0 +1,137 @@
+//! What a commit under two keys costs, and what is checked beside its PUTs.
+
+use freshet_bucket::Store;
+use freshet_cluster::ROSTER_KEY;
+use freshet_simulation::purge_deadline;
+
+use super::*;
+
+const ROUND_TRIP: Duration = ms(150);
+
+fn with_sponsors(plan: &mut Plan) {
+    (plan.lease, plan.sponsors, plan.weather) = (ms(0), 3, Weather::fair(150..=150));
+}
+
+/// The write is not recorded, so any effect that it has on the original bucket is a violation.
+async fn is_acknowledged(client: &Client, owner: usize) -> bool {
+    let attempt = client.attempt(owner, NAME, &remove(1), None, ms(3_000)).await;
+    let storage = &client.fleet.world.storage;
+    client.fleet.kill(owner);
+    sleep(ms(1_000)).await;
+    storage.lead_to(owner, storage.objects.clone());
+    matches!(attempt, Attempt::Answered(_))
+}
+
+#[test]
+fn a_write_to_an_open_namespace_takes_one_round_trip_however_long_that_has_been_quiet() {
+    tell(with_sponsors, async |client| {
+        let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+        for (id, quiet_ms) in (0..).zip([0, 100, 3_000, 30_000]) {
+            sleep(ms(quiet_ms)).await;
+            let began = world.now();
+            succeed(client, owner, remove(id)).await;
+            assert!(world.now() - began < ROUND_TRIP * 2, "after {quiet_ms} ms");
+        }
+    });
+}
+
+#[test]
+fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_second() {
+    tell(with_sponsors, async |client| {
+        let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+        sleep(ms(5_000)).await;
+        storage.take_requests();
+        let write = async |id: u64| {
+            sleep(ms(25 * id)).await;
+            // Neither changes a row, and the patch needs no entry.
+            let patch = Operation::Write(Batch { patches: vec![100 + id], ..Batch::default() });
+            let change = if id % 16 < 8 { remove(100 + id) } else { patch };
+            let attempt = client.attempt(owner, NAME, &change, None, ms(1_000)).await;
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+        };
+        join_all((0..380).map(write)).await;
+        let requests = storage.take_requests();
+        let count = |verb, key| {
+            requests
+                .iter()
+                .filter(|it| it.from == owner && it.verb == verb && it.key == key)
+                .count()
+        };
+        // An idle process reads the roster 50 times in those ten seconds.
+        let counts = (count(Verb::Get, ROSTER_KEY), count(Verb::Put, "floors/tenant"));
+        assert!(counts.0 <= 50 && counts.1 <= 15, "{counts:?}");
+    });
+}
+
+#[test]
+fn no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry() {
+    // By then the floor has the entry, and is read in its place.
+    for lag in [ms(0), ms(1_500)] {
+        tell(with_sponsors, async |client| {
+            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+            let copy = storage.copy();
+            succeed(client, owner, remove(2)).await;
+            sleep(lag).await;
+            for (key, body) in storage.objects.contents() {
+                if key.starts_with("roster") {
+                    copy.put(&key, body, freshet_bucket::Precondition::None).await.unwrap();
+                }
+            }
+            storage.lead_to(owner, copy);
+            assert!(!is_acknowledged(client, owner).await);
+        });
+    }
+}
+
+/// Switches the endpoint to an old copy while `hindrance` keeps a write's PUTs out, and the reads beside
+/// them have been answered. Says whether the write is acknowledged.
+async fn switch_amid_a_write<T>(client: &Client, hindrance: impl Fn(usize) -> T) -> bool {
+    let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+    let copy = storage.copy();
+    sleep(ms(3_000)).await;
+    let hindrance = hindrance(owner);
+    let switch = async {
+        sleep(ROUND_TRIP * 2).await;
+        storage.lead_to(owner, copy);
+        drop(hindrance);
+    };
+    tokio::join!(is_acknowledged(client, owner), switch).0
+}
+
+#[test]
+fn nor_on_a_copy_that_only_its_resent_puts_reach() {
+    tell(with_sponsors, async |client| {
+        assert!(!switch_amid_a_write(client, |it| client.fleet.world.refuse_appends(it)).await);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug endpoint_leads_to_copy")]
+fn nor_on_one_that_its_puts_reach_after_the_read_of_the_pulse_has_overtaken_them() {
+    tell(with_sponsors, async |client| {
+        let is_lost = switch_amid_a_write(client, |it| client.fleet.world.hold_appends(it)).await;
+        assert!(!is_lost, "known bug endpoint_leads_to_copy");
+    });
+}
+
+#[test]
+fn a_deletion_whose_owner_died_before_its_marker_landed_is_purged_unprompted() {
+    let adjust = |plan: &mut Plan| {
+        with_sponsors(plan);
+        (plan.settings.purge_within, plan.settings.idle_release) = (ms(120_000), ms(3_600_000));
+    };
+    tell(adjust, async |client| {
+        let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+        let has = |part: &str| world.storage.objects.contents().keys().any(|it| it.contains(part));
+        sleep(ms(500_000)).await;
+        let segment = world.storage.named_segments(NAME).remove(0);
+        let refused = world.refuse_markers(owner);
+        client.try_once(owner, NAME, remove(1), ms(500)).await;
+        client.fleet.kill(owner);
+        sleep(ms(1_000)).await;
+        assert!(has("/log/") && !has("chores/"), "only the entry was stored");
+        drop(refused);
+        sleep(purge_deadline(&client.fleet.plan.settings)).await;
+        assert!(!has(&segment), "the row is still in the bucket");
+    });
+}

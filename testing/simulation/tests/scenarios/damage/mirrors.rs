@@ -1,0 +1,126 @@
+//! The loss of one of a slot's two keys costs nothing.
+
+use freshet_cluster::{FORMAT_6, turn_on};
+
+use super::every_object::{EXTRA, Shape, build, harms, kind};
+use super::log::entry_of_another_cluster;
+use super::*;
+
+#[test]
+fn no_harm_to_any_one_object_of_a_log_fails_a_request_or_loses_a_row() {
+    let sound = tell_afresh(async |rig| build(rig, Shape::Sealed).await);
+    let keys =
+        Vec::from_iter(sound.objects.keys().filter(|it| it.contains(NAME) && kind(it) == "log"));
+    assert_eq!(keys.len(), 12, "five entries and a seal");
+    for (key, (harm, body)) in
+        keys.iter().flat_map(|it| std::iter::repeat(*it).zip(harms(&sound, it)))
+    {
+        let mut objects = sound.objects.clone();
+        objects.remove(key);
+        objects.extend(body.map(|body| (key.clone(), body)));
+        let told = tell_from(1, &objects, async |rig| {
+            assert_eq!(rig.damage().await, [""; 0]);
+            assert_eq!(rig.rows(NAME).await, sound.rows[0]);
+            rig.write(NAME, &[], &[EXTRA]).await;
+            rig.index(NAME).await;
+            sleep(SWEEPING_TIME).await;
+            rig.restart_node().await;
+            assert_eq!(rig.rows(NAME).await, sound.rows[0]);
+        });
+        told.unwrap_or_else(|reason| panic!("{key}, {harm}: {reason}"));
+    }
+}
+
+#[test]
+fn nor_to_the_last_entry_of_an_owner_that_died_as_it_acknowledged_it() {
+    let foreign = entry_of_another_cluster(&slot(NAME, 1, 1));
+    for body in [None, Some(Bytes::from("damaged")), foreign] {
+        for key in both_keys(1, 1) {
+            tell_afresh(async |rig| {
+                rig.append(NAME, 0..2).await;
+                rig.fleet.kill(NODE);
+                rig.world.storage.overwrite_one(&key, body.clone());
+                for _ in 0..2 {
+                    rig.restart_node().await;
+                    assert_eq!(rig.rows(NAME).await.unwrap()[1]["id"], 1);
+                    sleep(SWEEPING_TIME).await;
+                }
+                assert!(both_keys(1, 1).iter().all(|key| rig.world.storage.read(key).is_none()));
+            });
+        }
+    }
+}
+
+#[test]
+fn verify_names_a_lost_key_and_the_next_owner_puts_it_back() {
+    for key in both_keys(1, 1) {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..3).await;
+            sleep(FLOOR_LAG).await;
+            let exact = rig.world.storage.read(&key);
+            rig.world.storage.overwrite_one(&key, None);
+            let found = rig.verify().await.remove(0);
+            assert_eq!((found.entries, found.damage.len()), (3, 0));
+            assert_eq!(found.lost_safeguards, [format!("{key}: the object is missing")]);
+            rig.restart_node().await;
+            rig.rows(NAME).await.unwrap();
+            assert_eq!(rig.world.storage.read(&key), exact);
+        });
+    }
+}
+
+#[test]
+fn a_late_entry_in_place_of_one_lost_seal_never_counts_and_the_other_seal_stays() {
+    for lost in [0, 1] {
+        tell_afresh(async |rig| {
+            let (storage, keys) = (&rig.world.storage, both_keys(1, 1));
+            rig.kill_indexer();
+            rig.append(NAME, 0..1).await;
+            let held = rig.world.hold_append(NODE, keys[0].clone());
+            tokio::time::timeout(ms(500), rig.write(NAME, &[7], &[])).await.unwrap_err();
+            rig.restart_node().await;
+            let expected = rig.rows(NAME).await;
+            let seal = storage.read(&keys[lost]);
+            storage.overwrite_one(&keys[lost], None);
+            drop(held);
+            sleep(ms(10)).await;
+            assert!(storage.read(&keys[lost]).is_some_and(|entry| Some(entry) != seal));
+            for _ in 0..2 {
+                rig.restart_node().await;
+                assert_eq!(rig.rows(NAME).await, expected);
+                sleep(SWEEPING_TIME).await;
+                assert_eq!(storage.read(&keys[1 - lost]), seal);
+            }
+            assert_eq!(storage.read(&keys[lost]), seal, "it was collected, and then sealed again");
+        });
+    }
+}
+
+#[test]
+fn an_epoch_gains_its_mirrors_midway_once_the_feature_is_on() {
+    let older = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
+        rig.fleet.stop(NODE).await;
+        rig.fleet.stop(NODE + 1).await;
+        rig.objects()
+    });
+    let told = tell_from(1, &older.unwrap(), async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..3).await;
+        let host = rig.fleet.computer(NODE).unwrap().host();
+        turn_on(&host, &rig.world.bucket(OPERATOR, &host), FORMAT_6).await.unwrap();
+        rig.append(NAME, 3..6).await;
+        assert!(rig.keys("namespaces/tenant/log/mirror/").is_empty(), "no head says so yet");
+        for is_read_only in [true, false] {
+            assert_eq!(rig.set_read_only(NAME, is_read_only).await, 200);
+        }
+        rig.append(NAME, 6..9).await;
+        assert_eq!(rig.verify().await[0].lost_safeguards, [""; 0]);
+        let (expected, last) = (rig.rows(NAME).await, rig.slots().pop_last());
+        rig.world.storage.overwrite_one(&last.unwrap(), None);
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, expected);
+        assert_eq!(expected.unwrap()[8]["id"], 8);
+    });
+    told.unwrap();
+}
