@@ -66,6 +66,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The API: parsing, binding, and what the contract leaves open](api.md)
 - [The rest of the query language](query-language.md)
 - [Percentiles and distinct values](percentiles.md)
+- [Partial answers, and one query over many namespaces](partial-answers.md)
 - [A request that would lose part of itself is refused](nothing-lost.md)
 - [Kinds of index, and several vectors](index-kinds.md)
 - [Filter indexes](filter-indexes.md)

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use freshet_model::request::limits::MAX_SUBQUERIES;
 use freshet_model::request::{ComputeRequest, OutputRequest, PerGroup, Subquery};
-use freshet_model::{Answer, Computed, Error, Measure, Row, refuse};
+use freshet_model::{Answer, Computed, Error, Id, Measure, Name, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -96,7 +96,7 @@ impl Fusion {
         let mut found: BTreeMap<_, (Row, f64)> = BTreeMap::new();
         for (answer, weight) in answers.iter().zip(self.weights) {
             for (row, rank) in answer.rows().iter().zip(1u32..) {
-                let entry = found.entry(&row.document.id).and_modify(|(whole, _)| join(whole, row));
+                let entry = found.entry(identity(row)).and_modify(|(whole, _)| join(whole, row));
                 let (_, score) = entry.or_insert_with(|| (row.clone(), 0.0));
                 *score += weight / (self.rank_constant + f64::from(rank));
             }
@@ -106,7 +106,7 @@ impl Fusion {
         for tied in scored.chunk_by_mut(|better, worse| better.1 - worse.1 <= better.1 * ROUNDING) {
             let score = tied[0].1;
             tied.iter_mut().for_each(|it| it.1 = score);
-            tied.sort_by(|left, right| left.0.document.id.cmp(&right.0.document.id));
+            tied.sort_by(|left, right| identity(&left.0).cmp(&identity(&right.0)));
         }
         let mut counts = BTreeMap::new();
         scored.retain_mut(|(row, _)| {
@@ -120,6 +120,11 @@ impl Fusion {
                 .collect(),
         )
     }
+}
+
+/// Rows of different namespaces are different rows, even if they have one id.
+fn identity(row: &Row) -> (&Id, Option<&Name>) {
+    (&row.document.id, row.namespace())
 }
 
 /// Adds to `whole` the parts of the same row that only `other` has.

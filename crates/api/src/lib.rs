@@ -3,6 +3,7 @@
 //! There is no I/O here and no HTTP type. Any input gives a request or an error that names the
 //! field at fault, in time and memory proportional to its length.
 
+mod across;
 mod aggregate;
 mod computed;
 mod explain;
@@ -24,6 +25,7 @@ mod status;
 mod text;
 mod write;
 
+pub use across::{QueryAcross, Selection, parse_query_across, render_error_in};
 pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;

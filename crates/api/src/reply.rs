@@ -332,6 +332,7 @@ impl Buffer {
         match computed {
             Computed::Number(number) => self.measure(*number),
             Computed::Null | Computed::Group(_) => self.json(&()),
+            Computed::Namespace(name) => self.json(name.as_str()),
             Computed::Bool(value) => self.json(value),
             Computed::Fragments(fragments) => self.array(fragments, Self::fragment),
         }

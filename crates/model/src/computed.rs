@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::text::{Analysis, Fragmenting};
-use crate::{AttributeId, Field, Filter, Scalar, Score, Vector, VectorId};
+use crate::{AttributeId, Field, Filter, Name, Scalar, Score, Vector, VectorId};
+
+/// Names each row's [namespace](Computed::Namespace). No client's attribute can have that name.
+pub const NAMESPACE: &str = "$namespace";
 
 /// How one attribute is worked out.
 #[derive(Clone, Debug, PartialEq)]
@@ -83,7 +86,7 @@ pub enum OffsetUnit {
 
 /// A distance or a score, with the precision that it is ranked and shown in. All the scores of one
 /// ranking have the same kind.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Measure {
     /// A distance, or a score that reads no attribute.
     Single(f32),
@@ -119,7 +122,7 @@ impl Measure {
 }
 
 /// What a [`Computation`] gives for one row.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Computed {
     /// The distance of a vector that the row lacks.
     Null,
@@ -131,10 +134,12 @@ pub enum Computed {
     Fragments(Vec<Fragment>),
     /// The row's group under a fusion's `limit.per`. The fusion takes it out again.
     Group(Vec<Option<Scalar>>),
+    /// Where the row is, in a query across namespaces.
+    Namespace(Name),
 }
 
 /// A piece of a text that matches.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fragment {
     /// Trimmed of white space.
     pub text: String,

@@ -37,7 +37,7 @@ pub struct WriteOutcome {
 }
 
 /// One ranked document, cut down to the query's projection.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Row {
     /// The document.
     pub document: Document,
@@ -53,11 +53,18 @@ impl Row {
         Self { document, distance: distance.map(Measure::Single), computed: Vec::new() }
     }
 
+    /// Where it is, in a query across namespaces.
+    pub fn namespace(&self) -> Option<&Name> {
+        let mut computed = self.computed.iter();
+        computed
+            .find_map(|(_, it)| if let Computed::Namespace(name) = it { Some(name) } else { None })
+    }
+
     /// The size that billing counts.
     pub fn logical_bytes(&self) -> u64 {
         let bytes = |(_, computed): &(_, Computed)| match computed {
             Computed::Fragments(fragments) => fragments.iter().map(|it| it.text.len() as u64).sum(),
-            Computed::Group(_) => 0,
+            Computed::Group(_) | Computed::Namespace(_) => 0,
             Computed::Null | Computed::Number(_) | Computed::Bool(_) => size_of::<f32>() as u64,
         };
         self.document.logical_bytes() + self.computed.iter().map(bytes).sum::<u64>()

@@ -17,6 +17,18 @@ pub struct Query {
 }
 
 impl Query {
+    /// Every score that it works out: to rank rows by, and for their computed attributes.
+    pub fn scores(&self) -> impl Iterator<Item = &Score> {
+        let (ranking, computed) = match &self.output {
+            Output::Rows { ranking, projection, .. } => {
+                (Some(ranking.ungrouped()), &projection.computed[..])
+            }
+            _ => (None, &[][..]),
+        };
+        let ranked = if let Some(Ranking::Score(score)) = ranking { Some(score) } else { None };
+        ranked.into_iter().chain(computed.iter().filter_map(|(_, it)| it.score()))
+    }
+
     /// The vector attribute that it ranks by `ANN`, if it does.
     pub fn approximated(&self) -> Option<VectorId> {
         let Output::Rows { ranking, .. } = &self.output else { return None };

@@ -59,6 +59,10 @@ impl Number {
         self.nearest
     }
 
+    pub(crate) fn digits(self) -> [f64; 2] {
+        [self.nearest, self.rest]
+    }
+
     /// Whether it is where floats lie more than 1 apart.
     pub(crate) fn is_long(self) -> bool {
         self.nearest.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64

@@ -57,6 +57,12 @@ impl Worth {
         !self.is_long && self.lean == 0.0.into()
     }
 
+    /// Floats that order as it does, if the first decides and each of the others breaks ties.
+    pub fn digits(self) -> [f64; 4] {
+        let ([value, rest], [lean, rest_of_lean]) = (self.value.digits(), self.lean.digits());
+        [value, rest, lean, rest_of_lean]
+    }
+
     /// The sum of `parts`.
     pub fn sum(parts: impl Iterator<Item = Self>) -> Self {
         parts.fold(0.0.into(), |sum: Self, part| {

@@ -42,6 +42,7 @@ pub use owner::ending::Ending;
 pub use owner::fence::AskSuccessor;
 pub use owner::fence::floor_keeper::FirstFloor;
 pub use owner::leaving::Leaving;
+pub use owner::part::{Found, Part, Task};
 pub use owner::tenure::Tenure;
 pub use owner::write::FirstBinding;
 pub use receipts::identity::{Identity, KeyOrigin};

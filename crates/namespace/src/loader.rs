@@ -31,6 +31,8 @@ const MEMORY_PATIENCE: Duration = Duration::from_secs(4);
 const UNCHARGED_TURNS: u64 = 2;
 /// What each block or record takes while it is being fetched, in the lists that it passes through.
 const LISTED_PIECE_BYTES: u64 = 256;
+/// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
+const TYPICAL_BLOCKS: usize = 16;
 /// With this much memory for reads, which a node of 2 GiB has, the usual windows hardly pass those turns.
 const FULL_WINDOWS_FROM_BYTES: u64 = 384 << 20;
 
@@ -101,6 +103,11 @@ impl<'a> Loader<'a> {
     /// The same for an audit, which fails rather than read the bucket.
     pub fn for_audit(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
         Self { task: Task::Audit, ..Self::for_query(context, name, cache) }
+    }
+
+    /// Roughly the share of the blocks needed so far that did not have to come from the bucket.
+    pub fn cache_hit_ratio(&self) -> f64 {
+        1.0 - self.from_bucket as f64 / (self.fetched + TYPICAL_BLOCKS) as f64
     }
 
     /// A reader over what is in memory, for [`Self::run_rounds`].

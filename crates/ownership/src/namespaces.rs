@@ -15,7 +15,7 @@ use freshet_model::{
     PinningStatus, PurgeChange, PurgeStatus, QueryOutcome, Recall, Schema, Size, WriteOutcome,
 };
 use freshet_namespace::{
-    Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
+    Call, Context, Failure, FirstBinding, Identity, Part, Settings, no_longer_owner,
 };
 use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, unavailable};
@@ -211,13 +211,38 @@ impl Namespaces {
             }
         }
         let answer = async {
-            let intent = Intent { purpose: Purpose::Query, ..Intent::existing(call.may_claim) };
-            let owned = self.registry.open(&call.name, intent, call.deadline).await?;
-            owned.for_request().query(call, request, true).await
+            self.open_for_query(call).await?.for_request().query(call, request, true).await
         };
+        self.beside_dry_run(&call.name, request, answer).await
+    }
+
+    async fn open_for_query(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
+        let intent = Intent { purpose: Purpose::Query, ..Intent::existing(call.may_claim) };
+        self.registry.open(&call.name, intent, call.deadline).await
+    }
+
+    /// A fresh snapshot for a query across namespaces, and whether this one had to be opened first.
+    pub async fn part(&self, call: &Call) -> Result<(Part, bool), Failure> {
+        let (owned, was_cold) = match self.registry.serving(&call.name) {
+            Some(owned) => (owned, false),
+            None => {
+                self.registry.context.cluster.check_no_outage()?;
+                (Box::pin(self.open_for_query(call)).await?, true)
+            }
+        };
+        Ok((owned.for_request().part(call).await?, was_cold))
+    }
+
+    /// Awaits `answer`. If that opens the namespace, what `request` will need is fetched meanwhile.
+    pub async fn beside_dry_run<T>(
+        &self,
+        name: &Name,
+        request: &QueryRequest,
+        answer: impl Future<Output = T>,
+    ) -> T {
         // It goes on beside the real search, which then shares the reads that it has in flight.
         let dry_run = async {
-            if let Some(preview) = self.registry.preview(&call.name).await {
+            if let Some(preview) = self.registry.preview(name).await {
                 let _ = preview.dry_run(request).await;
             }
             std::future::pending().await

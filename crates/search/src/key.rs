@@ -92,7 +92,7 @@ pub(crate) fn float_of(number: u64) -> f64 {
 }
 
 /// A [`Key`] that borrows nothing.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum OwnedKey {
     Number(u64),
     Bytes(Box<[u8]>),

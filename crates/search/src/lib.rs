@@ -15,6 +15,7 @@
 
 mod bitmap;
 mod blocks;
+mod corpus;
 mod dictionary;
 mod doubt;
 mod filter;
@@ -41,6 +42,7 @@ pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
 pub use hidden::{Checkpoint, Hidden};
 pub use index::text::{text_bytes, text_room_bytes};
+pub use query::partial::{Counting, Hit, Merged, PartSearch, Partial, Seat, Shortlist, Statistics};
 pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{

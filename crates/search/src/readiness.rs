@@ -6,7 +6,7 @@
 //! An upgrade causes no such wait, since the index of an earlier build goes on serving.
 
 use freshet_model::text::Analysis;
-use freshet_model::{AttributeId, Computation, Error, Filter, Output, Query, Ranking, Score};
+use freshet_model::{AttributeId, Error, Filter, Query, Score};
 
 use crate::Snapshot;
 
@@ -20,13 +20,7 @@ pub fn check_text_is_indexed(snapshot: &Snapshot, query: &Query) -> Result<(), E
     }
     let mut texts = Vec::new();
     query.filter.iter().for_each(|filter| in_filter(filter, &mut texts));
-    if let Output::Rows { ranking, projection, .. } = &query.output {
-        if let Ranking::Score(score) = ranking.ungrouped() {
-            in_score(score, &mut texts);
-        }
-        let computed = projection.computed.iter().map(|(_, computation)| computation);
-        computed.filter_map(Computation::score).for_each(|score| in_score(score, &mut texts));
-    }
+    query.scores().for_each(|score| in_score(score, &mut texts));
     for (attribute, analysis) in texts {
         let segments = snapshot.live_segments().iter();
         let lacking = segments.filter(|live| live.segment.has_no_text_index(attribute, &analysis));

@@ -14,6 +14,7 @@ use freshet_format::{ObjectId, ReadError, Reader};
 use freshet_host::planted;
 use freshet_model::{Field, Id, Schema, Size, Vector, VectorId};
 
+use crate::corpus::Corpus;
 use crate::key::Key;
 use crate::segment::Split;
 use crate::segment::{IdLookups, LiveSegment, Lookup, Segment};
@@ -24,12 +25,15 @@ use crate::{Checkpoint, Hidden, Round, bitmap};
 #[derive(Clone)]
 pub struct Snapshot(Arc<Contents>);
 
+#[derive(Clone)]
 struct Contents {
     schema: Arc<Schema>,
     /// Oldest first.
     segments: Vec<LiveSegment>,
     tail: Tail,
     size: Size,
+    /// Set for one query, if its keywords are scored as in more rows than these.
+    corpus: Option<Arc<Corpus>>,
 }
 
 impl Snapshot {
@@ -41,7 +45,7 @@ impl Snapshot {
             let live_bytes = crate::prorate(bytes, live.live_rows(), rows);
             size.logical_bytes = size.logical_bytes.saturating_add(live_bytes);
         }
-        Self(Arc::new(Contents { schema, segments, tail, size }))
+        Self(Arc::new(Contents { schema, segments, tail, size, corpus: None }))
     }
 
     /// No documents.
@@ -71,6 +75,20 @@ impl Snapshot {
         });
         lookups.run(&mut live, wanted, reader)?;
         Ok(Self::new(schema, live, Tail::default()))
+    }
+
+    /// The same documents, under a schema that has grown from its own.
+    pub fn with_schema(&self, schema: Arc<Schema>) -> Self {
+        Self::new(schema, self.0.segments.clone(), self.0.tail.clone())
+    }
+
+    /// The same documents, as a part of `corpus`.
+    pub(crate) fn within(&self, corpus: Arc<Corpus>) -> Self {
+        Self(Arc::new(Contents { corpus: Some(corpus), ..Contents::clone(&self.0) }))
+    }
+
+    pub(crate) fn corpus(&self) -> Option<&Corpus> {
+        self.0.corpus.as_deref()
     }
 
     /// Its hidden rows, for a later [`Self::open`].

@@ -61,6 +61,7 @@ impl Authorized {
             is_token_old: false,
             may_be_copied: false,
             probes: None,
+            step: None,
             gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),
             accepts_gzip: gzip::is_accepted(&head.headers),
             body,

@@ -28,6 +28,8 @@ pub(crate) enum Operation {
     PurgeNow,
     SetPurge,
     PurgeCache,
+    /// One [step](crate::step) of a query across namespaces. No client asks for it by itself.
+    Part,
 }
 
 impl Operation {
@@ -44,6 +46,11 @@ impl Operation {
         )
     }
 
+    /// Whether it is a query, or a step of one.
+    pub(crate) fn searches(self) -> bool {
+        matches!(self, Self::Query | Self::Part)
+    }
+
     /// Purging costs a rewrite of the namespace, so it is not for every key that can write.
     fn is_about_purging(self) -> bool {
         matches!(self, Self::PurgeStatus | Self::PurgeNow | Self::SetPurge)
@@ -52,6 +59,7 @@ impl Operation {
     pub(crate) fn label(self) -> &'static str {
         match self {
             Self::Query => "query",
+            Self::Part => "part",
             Self::Write => "write",
             Self::Delete => "delete",
             Self::UpdateSchema => "update_schema",
@@ -71,6 +79,7 @@ impl Operation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Endpoint {
     Namespace(Name, Operation),
+    QueryAcross,
     List,
     Status,
 }
@@ -80,8 +89,9 @@ impl Endpoint {
         let Some((version, rest)) = path.split_once("/namespaces/") else {
             return match (path, method.as_str()) {
                 ("/v1/namespaces", "GET") => Ok(Self::List),
+                ("/v2/query", "POST") => Ok(Self::QueryAcross),
                 ("/admin/status", "GET") => Ok(Self::Status),
-                ("/v1/namespaces" | "/admin/status", _) => Err(wrong_method()),
+                ("/v1/namespaces" | "/v2/query" | "/admin/status", _) => Err(wrong_method()),
                 _ => Err(no_such_path()),
             };
         };
@@ -97,7 +107,7 @@ impl Endpoint {
             Self::Namespace(_, operation) if operation.changes_state() => Access::Write,
             // It changes no data, but it slows every reader down.
             Self::Namespace(_, Operation::PurgeCache) => Access::Write,
-            Self::Namespace(..) | Self::List => Access::Read,
+            Self::Namespace(..) | Self::QueryAcross | Self::List => Access::Read,
             Self::Status => Access::Monitor,
         }
     }
@@ -105,6 +115,7 @@ impl Endpoint {
     pub(crate) fn label(&self) -> &'static str {
         match self {
             Self::Namespace(_, operation) => operation.label(),
+            Self::QueryAcross => "query_across",
             Self::List => "list",
             Self::Status => "status",
         }

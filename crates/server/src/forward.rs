@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::endpoint::Operation;
 use crate::keys::{Grant, Tenant};
 use crate::reply::Reply;
+use crate::step::Step;
 
 /// A client's request to one namespace, already authorised.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +41,9 @@ pub(crate) struct Request {
     /// Set for a change whose router can probe its client's connection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) probes: Option<Probes>,
+    /// Set for [`Operation::Part`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) step: Option<Box<Step>>,
     pub(crate) gzipped: bool,
     pub(crate) accepts_gzip: bool,
     #[serde(skip)]
@@ -96,6 +100,8 @@ pub(crate) enum Message {
     Steps { request: u64 },
     /// Answered with the body of the deferred change that has this id, or with nothing if it is gone.
     HeldBody(Tenant, u64),
+    /// This run of a query across namespaces needs its snapshots no more. Answered with nothing.
+    Release(Tenant, u64),
 }
 
 /// How far a query has come.

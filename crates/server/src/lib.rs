@@ -8,6 +8,8 @@
 //!    A query may be `spread` to a follower instead;
 //! 3. `owner`: asks `admission`, parses the body, calls the namespace and renders the `reply`.
 //!
+//! A query across namespaces goes to `fanout` instead, which sends one such request for each.
+//!
 //! [`net`] puts a node or an indexer on a real port.
 
 mod admission;
@@ -17,6 +19,7 @@ mod changes;
 mod console;
 mod deferral;
 mod endpoint;
+mod fanout;
 mod forward;
 mod gzip;
 mod handler;
@@ -32,6 +35,7 @@ mod reply;
 mod routing;
 mod sender;
 mod status;
+mod step;
 
 pub use arriving::limit_arriving_messages;
 pub use indexer::IndexerNode;

@@ -20,6 +20,8 @@ const STACK_BYTES: usize = 16 << 20;
 const HANG_LIMIT: Duration = Duration::from_secs(300);
 /// A seed has long faults if it is a multiple of this.
 pub const LONG_FAULTS_PERIOD: u64 = 20;
+/// From this seed on, clients also send queries across namespaces.
+pub const FIRST_SEED_ACROSS: u64 = 10u64.pow(18);
 /// One seed in so many has takeovers that keep failing. It is none of those, which take long enough.
 const FAILED_TAKEOVERS_PERIOD: u64 = 200;
 const FIRST_FAILED_TAKEOVERS: u64 = 110;
@@ -50,7 +52,8 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     let counters = Counters::default();
     let _recording = metrics::set_default_local_recorder(&counters);
     let outcome = world::run(seed, async |world| {
-        let plan = Plan::draw(&world.dice);
+        let plan =
+            Plan { has_queries_across: seed >= FIRST_SEED_ACROSS, ..Plan::draw(&world.dice) };
         tracing::info!(?plan, "drawn");
         let is_upgraded = seed % UPGRADES_PERIOD == FIRST_UPGRADE;
         if is_upgraded {

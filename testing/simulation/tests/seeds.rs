@@ -16,6 +16,14 @@ fn the_first_seeds_pass() {
 }
 
 #[test]
+fn queries_across_namespaces_show_each_one_fresh_and_whole_under_faults() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let runs = run_seeds((freshet_simulation::FIRST_SEED_ACROSS..).take(50), threads);
+    let answered = runs.filter_map(|it| it.unwrap().tally.remove("queries across namespaces"));
+    assert!(answered.sum::<u64>() > 1_000);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 100..108 {
         let elsewhere = std::thread::spawn(move || run_seed(seed));

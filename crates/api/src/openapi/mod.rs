@@ -71,6 +71,9 @@ fn paths() -> Value {
         "/v2/namespaces/{namespace}/query": {
             "post": read("query", "Search, order or aggregate.", Some("Search"), "Found"),
         },
+        "/v2/query": {
+            "post": operation("queryAcross", "Query several namespaces as if they were one.", Some("SearchAcross"), "Found", &[]),
+        },
         "/v2/namespaces/{namespace}/explain_query": {
             "post": read("explain", "Say how a query is understood.", Some("Search"), "Explained"),
         },

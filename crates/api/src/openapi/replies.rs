@@ -49,6 +49,7 @@ fn found() -> Value {
     let row = object(&["id"], [
         ("id", named("Id"), "The document's id."),
         ("$dist", number(), "The true distance for ANN and kNN, or else the score."),
+        ("$namespace", named("Name"), "In a query across namespaces, the one that has the row."),
     ]);
     let range = || tuple(&[unsigned(), unsigned()]);
     let fragment = object(&["text"], [

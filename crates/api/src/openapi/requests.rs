@@ -1,10 +1,10 @@
 //! The schemas of request bodies.
 
 use freshet_model::request::limits::{
-    MAX_AGGREGATES, MAX_DIMENSIONS, MAX_FRAGMENTS, MAX_ID_BYTES, MAX_QUERY_ROWS,
-    MAX_RECALL_SAMPLES, MAX_ROW_TEXT_BYTES, MAX_SUBQUERIES,
+    MAX_AGGREGATES, MAX_DIMENSIONS, MAX_FRAGMENTS, MAX_ID_BYTES, MAX_QUERIED_NAMESPACES,
+    MAX_QUERY_ROWS, MAX_RECALL_SAMPLES, MAX_ROW_TEXT_BYTES, MAX_SUBQUERIES,
 };
-use freshet_model::{Metric, Operator, ScalarType};
+use freshet_model::{Metric, NAMESPACE, Operator, ScalarType};
 use serde_json::{Value, json};
 
 use super::shapes::*;
@@ -39,9 +39,10 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Encryption", record([("mode", one_of(&["default"]), "The bucket's own.")])),
         ("Sharding", sharding()),
         ("Write", either(&[named("Batch"), named("Copy"), named("Branch")])),
-        ("Query", object(&[], query_fields().into_iter().chain(request_fields()))),
+        ("Query", query()),
         ("MultiQuery", multi_query()),
         ("Search", either(&[named("Query"), named("MultiQuery")])),
+        ("SearchAcross", either(&[across(query()), across(multi_query())])),
         ("RecallTest", recall()),
         ("MetadataUpdate", metadata_update()),
         ("PurgeSettings", purge_settings()),
@@ -344,6 +345,10 @@ fn request_fields() -> [Property; 2] {
     ]
 }
 
+fn query() -> Value {
+    object(&[], query_fields().into_iter().chain(request_fields()))
+}
+
 fn multi_query() -> Value {
     let queries = with(array(object(&[], query_fields())), "minItems", 1);
     let queries = ("queries", with(queries, "maxItems", MAX_SUBQUERIES), "Run on one snapshot.");
@@ -356,6 +361,35 @@ fn multi_query() -> Value {
         ("rerank_by", fusion, "Fuses the rows into one list, which `limit` and `offset` then cut.");
     let fields = request_fields().into_iter().chain([queries, fusion]);
     object(&["queries"], fields.chain(cuts.into_iter().flatten()))
+}
+
+/// A `query` or a multi-query, with the fields that run it across namespaces.
+fn across(mut query: Value) -> Value {
+    let names = with(with(array(named("Name")), "minItems", 1), "maxItems", MAX_QUERIED_NAMESPACES);
+    let fields = [
+        ("namespaces", names, "The namespaces to search. This or `prefix` is required."),
+        ("prefix", string(), "Search all that start with this, and that the key may read."),
+        ("ignore_missing", boolean(), "Take a namespace that does not exist for an empty one."),
+    ];
+    let mut described = object(&[], fields.clone());
+    for (name, ..) in fields {
+        query["properties"][name] = described["properties"][name].take();
+    }
+    name_cursors(&mut query);
+    query
+}
+
+/// Adds `$namespace` to each cursor within `schema`.
+fn name_cursors(schema: &mut Value) {
+    match schema {
+        _ if schema["properties"]["$dist"].is_object() => {
+            schema["properties"][NAMESPACE] = named("Name");
+            schema["required"] = ["$dist", "id", NAMESPACE].into();
+        }
+        Value::Object(members) => members.values_mut().for_each(name_cursors),
+        Value::Array(elements) => elements.iter_mut().for_each(name_cursors),
+        _ => {}
+    }
 }
 
 #[rustfmt::skip]

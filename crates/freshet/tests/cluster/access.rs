@@ -224,6 +224,35 @@ async fn each_endpoint_answers_each_kind_of_key_as_it_should() {
 }
 
 #[tokio::test]
+async fn a_query_across_namespaces_is_checked_and_counted_for_each() {
+    let tenants = Tenants::start().await;
+    let reader = tenants.client(0, &tenants.mint("acme --access read --prefix acme-").await);
+    tenants.create(&["acme-a", "acme-b", "acorn-a"]).await;
+    let ask = async |client, mut body: Value| {
+        (body["top_k"], body["ignore_missing"]) = (9.into(), true.into());
+        send(client, "POST", "/v2/query", &body.to_string()).await
+    };
+    let own = json!([{"id": 1, "$namespace": "acme-a"}, {"id": 1, "$namespace": "acme-b"}]);
+    for allowed in [json!({"namespaces": ["acme-a", "acme-b"]}), json!({"prefix": "ac"})] {
+        assert_eq!(ask(&reader, allowed).await.ok().unwrap()["rows"], own);
+    }
+    assert_eq!(ask(&reader, json!({"prefix": "acorn"})).await.ok().unwrap()["rows"], json!([]));
+    let there = ask(&reader, json!({"namespaces": ["acme-a", "acorn-a"]})).await;
+    let not_there = ask(&reader, json!({"namespaces": ["acme-a", "acorn-z"]})).await;
+    assert_eq!((there.status, &there.body), (403, &not_there.body));
+    let stranger = tenants.client(0, "wrong");
+    assert_eq!(ask(&stranger, json!({"prefix": ""})).await.status, 401);
+
+    let key = tenants.mint("slow --access read --prefix slow- --max-requests-per-second 2").await;
+    let (slow, names) =
+        (tenants.client(0, &key), Vec::from_iter((0..400).map(|it| format!("slow-{it}"))));
+    ask(&slow, json!({"namespaces": names})).await.ok().unwrap();
+    // One request would have been paid for by now.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(slow.get("/v1/namespaces").await.unwrap().status, 429);
+}
+
+#[tokio::test]
 async fn listing_and_copying_show_nothing_of_other_tenants() {
     let tenants = Tenants::start().await;
     let key =

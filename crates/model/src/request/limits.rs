@@ -92,6 +92,8 @@ pub const MAX_WRITE_ROWS: usize = 2 << 20;
 pub const MAX_WRITE_VALUES: usize = 16 << 20;
 /// The JSON text of a `full_text_search` setting, which every head carries.
 pub const MAX_FULL_TEXT_SEARCH_BYTES: usize = 1024;
+/// The namespaces of one query across namespaces.
+pub const MAX_QUERIED_NAMESPACES: usize = 1000;
 /// Queries in one measurement of recall, each of which is an exact search.
 pub const MAX_RECALL_SAMPLES: usize = 1000;
 /// The rows of all the exact answers that one measurement of recall returns.

@@ -9,6 +9,7 @@ mod binder;
 mod computed;
 mod declaration;
 mod expression;
+mod joint;
 pub mod limits;
 mod literal;
 mod pattern;
@@ -27,6 +28,7 @@ pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType};
 pub use expression::{Expression, Operand};
+pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{

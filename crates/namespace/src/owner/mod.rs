@@ -12,6 +12,7 @@ pub(crate) mod fence;
 pub(crate) mod head_change;
 pub(crate) mod index;
 pub(crate) mod leaving;
+pub(crate) mod part;
 pub(crate) mod planted;
 pub(crate) mod purge;
 mod query;
@@ -107,6 +108,11 @@ impl Owner {
         was_cold: bool,
     ) -> impl Future<Output = Result<QueryOutcome, Failure>> {
         query::answer(&self.tenure, call, request, was_cold)
+    }
+
+    /// A fresh snapshot, for a query across namespaces.
+    pub async fn part(&self, call: &Call) -> Result<part::Part, Failure> {
+        part::Part::new(&self.tenure, call.deadline).await
     }
 
     /// Answers a follower's question exactly as it would a query.

@@ -30,7 +30,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 pub use self::query::Freshness;
-pub(crate) use self::query::bind;
+pub(crate) use self::query::{bind, lane_for, plan};
 pub(crate) use self::recall::measure_recall;
 use self::shared_scan::SharedScans;
 use self::summary::{Summarised, Summary};
@@ -110,6 +110,10 @@ impl Replica {
     /// The namespace.
     pub fn name(&self) -> &Name {
         &self.name
+    }
+
+    pub(crate) fn cache(&self) -> &NamespaceCache {
+        &self.cache
     }
 
     /// How much it is being used.

@@ -28,8 +28,6 @@ const _: () = assert!(Search::UNFORESEEN_COST.as_nanos() > BRIEF_SEARCH.as_nanos
 /// Planning that takes longer than this is done there too, and not within the request's task.
 const BRIEF_PLANNING: Duration = Duration::from_micros(500);
 
-/// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
-const TYPICAL_BLOCKS: usize = 16;
 /// For a proof, to a long query whose deadline has passed.
 const TIME_TO_LOOK_AGAIN: Duration = Duration::from_secs(2);
 
@@ -86,8 +84,7 @@ impl Replica {
             answers.push(answer);
             Account::note_step();
         }
-        let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;
-        let cache_hit_ratio = if was_cold { 0.0 } else { 1.0 - missed };
+        let cache_hit_ratio = if was_cold { 0.0 } else { loader.cache_hit_ratio() };
         Ok(QueryOutcome {
             schema: snapshot.schema().clone(),
             answers,
@@ -117,7 +114,7 @@ impl Replica {
         let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
         for query in bind(&self.context, request, &snapshot).await? {
             check_text_is_indexed(&snapshot, &query)?;
-            let mut search = plan(&self.context, snapshot.clone(), query).await;
+            let mut search = plan(&self.context, snapshot.clone(), query, Search::new).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
         }
         Ok(())
@@ -145,7 +142,7 @@ impl Replica {
         let _running = self.usage.begin_search();
         let (attribute, class) = (query.approximated(), audit::class_of(&query));
         let attribute = attribute.filter(|&it| snapshot.schema().vector(it).is_some());
-        let mut search = plan(&self.context, snapshot.clone(), query).await;
+        let mut search = plan(&self.context, snapshot.clone(), query, Search::new).await;
         let answer = if is_worth_sharing(snapshot) && may_share() {
             let round = |search, reader| async {
                 let (answer, search, reader) = self.scans.run(search, reader).await;
@@ -153,7 +150,7 @@ impl Replica {
             };
             Box::pin(loader.run_rounds(loader.reader(), search, round)).await
         } else {
-            let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
+            let lane = lane_for(search.cost());
             let replica = self.clone();
             let step = move |reader: &_| {
                 let answer = replica.usage.timed(&replica.context.host, || search.run(reader))?;
@@ -170,7 +167,7 @@ impl Replica {
 
     /// Another node's collector knows nothing of a request, and ours waits only so long. So what it
     /// failed to read of `snapshot` is damage only if a fresh state still has those segments.
-    pub(super) async fn check_not_collected(
+    pub(crate) async fn check_not_collected(
         &self,
         freshness: &impl Freshness,
         deadline: Instant,
@@ -200,10 +197,19 @@ pub(crate) async fn bind(
 
 /// Planning a very long filter where it is would hold up every task on that async thread.
 /// The plan is boxed so that the futures which pass it along stay small.
-async fn plan(context: &Context, snapshot: Snapshot, query: Query) -> Box<Search> {
+pub(crate) async fn plan<T: Send + 'static>(
+    context: &Context,
+    snapshot: Snapshot,
+    query: Query,
+    new: impl FnOnce(Snapshot, Query) -> T + Send + 'static,
+) -> Box<T> {
     if Search::planning_cost(&query) <= BRIEF_PLANNING {
-        return Box::new(Search::new(snapshot, query));
+        return Box::new(new(snapshot, query));
     }
-    Box::pin(context.host.compute(Lane::Query, move || Box::new(Search::new(snapshot, query))))
-        .await
+    Box::pin(context.host.compute(Lane::Query, move || Box::new(new(snapshot, query)))).await
+}
+
+/// Where a search runs that is forecast to take `cost`.
+pub(crate) fn lane_for(cost: Duration) -> Lane {
+    if cost > BRIEF_SEARCH { Lane::Query } else { Lane::Brief }
 }

@@ -16,7 +16,7 @@ pub struct Usage {
 }
 
 /// Counts a search as running until it is dropped.
-pub(super) struct Running<'a>(&'a Usage);
+pub(crate) struct Running<'a>(&'a Usage);
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
@@ -42,13 +42,13 @@ impl Usage {
         self.requests.fetch_add(1, Ordering::Relaxed);
     }
 
-    pub(super) fn begin_search(&self) -> Running<'_> {
+    pub(crate) fn begin_search(&self) -> Running<'_> {
         self.running.fetch_add(1, Ordering::Relaxed);
         Running(self)
     }
 
     /// Runs `search`, and counts the time that it takes.
-    pub(super) fn timed<T>(&self, host: &Host, search: impl FnOnce() -> T) -> T {
+    pub(crate) fn timed<T>(&self, host: &Host, search: impl FnOnce() -> T) -> T {
         let started = host.now();
         let output = search();
         self.search_nanos.fetch_add((host.now() - started).as_nanos() as u64, Ordering::Relaxed);

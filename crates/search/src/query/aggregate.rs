@@ -1,10 +1,11 @@
 //! Aggregates over all the matching rows, each of one field at most. A field is read as a stream.
 
-use freshet_format::{ReadError, Reader};
+use freshet_format::{Damaged, ReadError, Reader};
 use freshet_model::{Aggregate, Answer};
 
 use super::scope::{Scope, SegmentScope};
 use super::total::Total;
+use super::totals::Totals;
 use super::values::{Presence, ValueScan};
 use crate::{Round, Snapshot, bitmap};
 
@@ -44,6 +45,22 @@ impl Aggregates {
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Answer, ReadError> {
+        let finish = |label: &str, total: Total| Ok((label.into(), total.finish()?));
+        self.run_then(scope, reader, finish).map(Answer::Aggregates)
+    }
+
+    /// The same, in the form that can be merged.
+    pub fn totals(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Totals, ReadError> {
+        let totals = self.run_then(scope, reader, |_, total| Ok(total))?;
+        Ok(Totals { groups: [(Vec::new(), totals)].into(), more: false })
+    }
+
+    fn run_then<T>(
+        &mut self,
+        scope: &mut Scope,
+        reader: &Reader,
+        finish: impl Fn(&str, Total) -> Result<T, Damaged>,
+    ) -> Result<Vec<T>, ReadError> {
         let mut round = Round::default();
         for Accumulator { segments, .. } in &mut self.0 {
             for (index, progress) in segments.iter_mut().enumerate() {
@@ -62,9 +79,9 @@ impl Aggregates {
                 Aggregate::Count => total.add_rows(matches.count()),
                 _ => matches.documents(tail).for_each(|document| total.add_document(document)),
             }
-            numbers.push((label.clone(), total.finish()?));
+            numbers.push(finish(label, total)?);
         }
-        Ok(Answer::Aggregates(numbers))
+        Ok(numbers)
     }
 }
 

@@ -32,7 +32,9 @@ impl Resuming {
     ) -> Result<Vec<Ranked>, ReadError> {
         let ties = self.ties.run(&self.ranked, &Projection::default(), scope, reader)?;
         release(ties.iter().map(|(_, document)| document.resident_bytes()).sum());
-        page.offset += ties.partition_point(|(_, document)| document.id <= self.last_id);
+        let is_passed =
+            |id: &Id| *id < self.last_id || *id == self.last_id && !page.includes_cursor;
+        page.offset += ties.partition_point(|(_, document)| is_passed(&document.id));
         Ok(std::mem::take(&mut self.ranked))
     }
 }

@@ -7,19 +7,18 @@ use std::collections::BTreeMap;
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
 use freshet_governor::{hold, spend};
-use freshet_model::{Aggregate, Aggregated, Answer, Field, Grouping, Schema, Term};
+use freshet_model::{Aggregate, Answer, Field, Grouping, Schema, Term};
 
 use super::cells::{Need, RowValues, SegmentCells};
 use super::scope::{Scope, type_of_field};
 use super::total::Total;
+use super::totals::{Totals, answer_of};
 use crate::Snapshot;
 use crate::key::Key;
 
 /// Roughly what it takes to find a row's group, and to apply one function of an expression.
 const GROUP_NANOS: u64 = 100;
 const OPERATION_NANOS: u64 = 30;
-/// What a key or an aggregate of a group takes, in the table and in the answer, beside its texts.
-const LABELLED_BYTES: u64 = (size_of::<Total>() + size_of::<(String, Aggregated)>()) as u64;
 
 pub(super) struct Groups {
     grouping: Grouping,
@@ -37,6 +36,20 @@ impl Groups {
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Answer, ReadError> {
+        self.run_then(scope, reader, |table| table.finish())
+    }
+
+    /// The same, in the form that can be merged.
+    pub fn totals(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Totals, ReadError> {
+        self.run_then(scope, reader, |table| Ok(table.into_totals()))
+    }
+
+    fn run_then<T>(
+        &mut self,
+        scope: &mut Scope,
+        reader: &Reader,
+        finish: fn(Table<'_>) -> Result<T, Damaged>,
+    ) -> Result<T, ReadError> {
         let mut round = Round::default();
         for (index, cells) in self.segments.iter_mut().enumerate() {
             round.attempt(cells.read(&mut scope.segment(index, reader)))?;
@@ -48,7 +61,7 @@ impl Groups {
         let mut table = Table::new(&self.grouping, scope.snapshot.schema());
         self.segments.iter().flat_map(SegmentCells::rows).try_for_each(|row| table.add(&row))?;
         in_tail.documents(tail).try_for_each(|document| table.add(&document))?;
-        let answer = table.finish()?;
+        let answer = finish(table)?;
         self.segments.drain(..).for_each(SegmentCells::discard);
         Ok(answer)
     }
@@ -170,26 +183,19 @@ impl<'a> Table<'a> {
     }
 
     fn finish(self) -> Result<Answer, Damaged> {
-        let mut groups = Vec::new();
-        for (key, totals) in &self.groups {
-            let keys = self.grouping.keys.iter().map(|(label, _)| label);
-            let labels = keys.chain(self.grouping.aggregates.iter().map(|(label, _)| label));
-            let bytes = labels.map(|label| LABELLED_BYTES + label.len() as u64);
-            hold(bytes.chain(key.iter().flatten().map(|key| key.heap_bytes())).sum());
-            hold(totals.iter().map(Total::fixed_bytes).sum());
-            let mut group = Vec::new();
-            for ((label, term), key) in self.grouping.keys.iter().zip(key) {
-                let value = key.map(|key| key.to_scalar(term.scalar_type(self.schema)));
-                group.push((label.clone(), Aggregated::Value(value.transpose()?)));
-            }
-            for ((label, _), total) in self.grouping.aggregates.iter().zip(totals) {
-                group.push((label.clone(), total.finish()?));
-            }
-            groups.push(group);
-        }
-        if self.grouping.keys.is_empty() {
-            return Ok(Answer::Aggregates(groups.pop().expect("the group of all rows")));
-        }
-        Ok(Answer::Groups { groups, more: self.more })
+        let groups = self.groups.iter().map(|(key, totals)| (key.iter().copied(), totals));
+        answer_of(&self.grouping.keys, &self.grouping.aggregates, self.schema, groups, self.more)
+    }
+
+    fn into_totals(self) -> Totals {
+        let copy = |key: Key<'_>| {
+            hold(size_of::<Key<'_>>() as u64 + key.heap_bytes());
+            key.to_owned()
+        };
+        let groups = self.groups.into_iter().map(|(key, totals)| {
+            hold(totals.iter().map(|it| size_of::<Total>() as u64 + it.fixed_bytes()).sum());
+            (key.into_iter().map(|key| key.map(copy)).collect(), totals)
+        });
+        Totals { groups: groups.collect(), more: self.more }
     }
 }

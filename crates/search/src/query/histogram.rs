@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use freshet_governor::hold;
+use serde::{Deserialize, Serialize};
 
 /// The numbers in one bucket differ by less than one part in 2^7.
 const BUCKET_BITS: u32 = 7;
@@ -14,10 +15,10 @@ const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 1 - BUCKET_BITS;
 /// A tree's nodes may be half empty.
 const BUCKET_BYTES: u64 = 2 * size_of::<(i64, Bucket)>() as u64;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Histogram(BTreeMap<i64, Bucket>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Bucket {
     count: u64,
     least: f64,

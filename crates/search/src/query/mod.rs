@@ -13,14 +13,17 @@ mod histogram;
 mod lookup;
 mod nearest;
 mod ordered;
+pub(crate) mod partial;
 mod rows;
 mod scope;
 mod scored;
 mod snippet;
 mod staged;
 mod total;
+mod totals;
 mod values;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
@@ -151,6 +154,23 @@ impl Search {
             }
         };
         Self { scope: Scope::new(snapshot, filter), work, is_approximate: false }
+    }
+
+    /// Reads the `rows` of the page that `reading` has read, this time with `projection`.
+    fn rereading(
+        snapshot: Snapshot,
+        reading: &Reading,
+        rows: Range<usize>,
+        projection: Projection,
+    ) -> Self {
+        let work = if projection.computed.is_empty() {
+            Work::Reading(Box::new(reading.narrowed(rows, projection)))
+        } else {
+            let (computing, projection) = Computing::new(&snapshot, projection);
+            let search = Self::rereading(snapshot.clone(), reading, rows, projection);
+            Work::Computing(Box::new((computing, search, None)))
+        };
+        Self { scope: Scope::new(snapshot, None), work, is_approximate: false }
     }
 
     fn stage(snapshot: &Snapshot, staged: Staged) -> Work {

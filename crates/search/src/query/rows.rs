@@ -199,6 +199,10 @@ pub(super) struct ResultPage {
     pub projection: Projection,
     /// Whether its rows are chosen by another order than that of their distances.
     pub needs_sorting: bool,
+    /// Whether it is to be merged with others, and so stays in the order by which its rows were chosen.
+    pub is_partial: bool,
+    /// Whether a row that has the cursor's own distance and id counts as after it.
+    pub includes_cursor: bool,
 }
 
 impl ResultPage {
@@ -232,8 +236,17 @@ impl Reading {
             .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
         let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
         let cut_ties = Some(Documents::new(&ranked, tied));
-        let ResultPage { projection, needs_sorting, .. } = page;
+        let (projection, needs_sorting) = (page.projection, page.needs_sorting && !page.is_partial);
         Self { ranked, wanted, projection, needs_sorting, cut_ties, page: None, surplus_bytes }
+    }
+
+    /// Once it has run, a reading of only some `rows` of its page.
+    pub fn narrowed(&self, rows: Range<usize>, projection: Projection) -> Self {
+        let (offset, limit) = (self.wanted.start + rows.start, rows.len());
+        Self::new(
+            self.ranked.clone(),
+            ResultPage { offset, limit, projection, ..ResultPage::default() },
+        )
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {

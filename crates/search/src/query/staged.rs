@@ -20,7 +20,7 @@ const LEAST_ROWS_ASKED: usize = 32;
 const MOST_ROWS_ASKED: usize = FIRST_SURPLUS * MAX_QUERY_ROWS;
 
 pub(super) struct Staged {
-    page: ResultPage,
+    pub page: ResultPage,
     /// What each stage reads, which includes the fields that the rule looks at.
     projection: Projection,
     /// The query's own filter, and what the rule has added.
@@ -112,7 +112,9 @@ impl Staged {
             return None;
         }
         let mut rows = self.rows.split_off(self.page.offset.min(self.rows.len()));
-        if matches!(&self.rule, Rule::PerGroup(rule) if is_approximate(&rule.ranking)) {
+        if matches!(&self.rule, Rule::PerGroup(rule) if is_approximate(&rule.ranking))
+            && !self.page.is_partial
+        {
             // A later search may have found a nearer row than an earlier one did.
             sort_by_distance(&mut rows);
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use freshet_format::Damaged;
 use freshet_governor::{hold, release, spend};
 use freshet_model::{Aggregate, Aggregated, Document, ScalarType, Schema};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::histogram::Histogram;
@@ -21,9 +22,12 @@ const DISTINCT_BYTES: u64 = 2 * size_of::<OwnedKey>() as u64;
 /// The first node of a set or a histogram, which each of thousands of groups may have.
 const FIRST_NODE_BYTES: u64 = 400;
 
-#[derive(Clone)]
+/// One that has come from another node does not know its aggregate, and can only be [absorbed](Self::absorb).
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Total {
+    #[serde(skip, default = "any_aggregate")]
     aggregate: Aggregate,
+    #[serde(skip)]
     scalar_type: Option<ScalarType>,
     /// A count, or a sum of integers.
     integer: i128,
@@ -37,7 +41,12 @@ pub(super) struct Total {
     histogram: Histogram,
     distinct: BTreeSet<OwnedKey>,
     /// The size of those values, or of the longest that `extreme` has been.
+    #[serde(skip)]
     held_bytes: u64,
+}
+
+fn any_aggregate() -> Aggregate {
+    Aggregate::Count
 }
 
 impl Total {
@@ -70,9 +79,18 @@ impl Total {
         if has_tree(&self.aggregate) { FIRST_NODE_BYTES } else { 0 }
     }
 
+    /// Roughly all the memory that it takes.
+    pub fn resident_bytes(&self) -> u64 {
+        size_of::<Self>() as u64 + self.fixed_bytes() + self.charged_bytes()
+    }
+
+    fn charged_bytes(&self) -> u64 {
+        2 * self.held_bytes + self.histogram.charged_bytes()
+    }
+
     /// Gives back the memory that it was charged, as far as this computation may use it again.
     pub fn discard(self) {
-        release(2 * self.held_bytes + self.histogram.charged_bytes());
+        release(self.charged_bytes());
     }
 
     /// For a count.
@@ -203,8 +221,21 @@ fn has_tree(aggregate: &Aggregate) -> bool {
 
 /// An exact sum of floats, by Shewchuk's method: floats of ascending size that share no binary place.
 /// There are usually one or two, and never more than a float has places.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<f64>", into = "Vec<f64>")]
 struct FloatSum(SmallVec<[f64; 2]>);
+
+impl From<Vec<f64>> for FloatSum {
+    fn from(parts: Vec<f64>) -> Self {
+        Self(parts.into())
+    }
+}
+
+impl From<FloatSum> for Vec<f64> {
+    fn from(sum: FloatSum) -> Self {
+        sum.0.into_vec()
+    }
+}
 
 impl FloatSum {
     fn add(&mut self, mut value: f64) {

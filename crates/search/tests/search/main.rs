@@ -12,6 +12,7 @@ mod memory;
 mod operations;
 mod oracle;
 mod paging;
+mod parts;
 mod shaping;
 mod splitting;
 mod stored_format;

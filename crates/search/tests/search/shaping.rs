@@ -52,7 +52,7 @@ fn aggregates(generator: &mut Generator) -> Vec<(String, Aggregate)> {
     aggregates
 }
 
-fn query(generator: &mut Generator) -> Query {
+pub fn query(generator: &mut Generator) -> Query {
     let mut query = generator.query(false);
     if generator.random.random() {
         let depth = generator.pick(&[0, 1, 2]);
@@ -86,7 +86,7 @@ fn query(generator: &mut Generator) -> Query {
     query
 }
 
-fn start(seed: u64, ids: u32) -> (Generator, Table) {
+pub fn start(seed: u64, ids: u32) -> (Generator, Table) {
     println!("seed {seed}");
     let dimensions = seed.is_multiple_of(2).then_some(5);
     let mut generator = Generator::new(seed, ID_TYPES[seed as usize % 3], dimensions, ids);

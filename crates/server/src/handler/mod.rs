@@ -1,5 +1,7 @@
 //! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
+mod held;
+mod part;
 pub(crate) mod running;
 
 use std::collections::BTreeMap;
@@ -44,6 +46,7 @@ pub(crate) struct Owner {
     pub(crate) admission: Arc<Admission>,
     pub(crate) limits: Limits,
     pub(crate) running: Running,
+    pub(crate) parts: held::HeldParts,
     pub(crate) new_pins: NewPins,
 }
 
@@ -70,7 +73,10 @@ impl Owner {
     ) -> Outcome {
         let may_follow = attempt.known_replicas.is_some();
         let as_follower = may_follow && self.namespaces.is_ready_follower(&request.name);
-        if attempt.from_memory && !as_follower && !self.namespaces.is_likely_owner(&request.name) {
+        // A snapshot that is kept for a later step stays here, whoever owns its namespace by then.
+        let needs_owner =
+            !as_follower && request.step.as_ref().is_none_or(|it| it.handle.is_none());
+        if attempt.from_memory && needs_owner && !self.namespaces.is_likely_owner(&request.name) {
             if may_follow {
                 return Outcome::NotAReplica;
             }
@@ -97,6 +103,7 @@ impl Owner {
         // Boxed, they do not swell the future of every call between peers, pings and roll calls included.
         let reply = match request.operation {
             Operation::Query => self.query(&work).boxed().await,
+            Operation::Part => self.part(&work).boxed().await,
             operation if operation.changes_state() => {
                 share.scope(self.change(&mut work).boxed()).await
             }
@@ -167,7 +174,7 @@ impl Owner {
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         self.admission.admit(work.share, work.began)?;
-        let ((query, options), parsed) = self.parse(work, api::parse_query).await?;
+        let ((query, options), parsed) = self.parse(work.request, api::parse_query).await?;
         let mut renewed: Option<Box<Call>> = None;
         loop {
             let (is_long, call) = (renewed.is_some(), renewed.as_deref().unwrap_or(&work.call));
@@ -180,11 +187,15 @@ impl Owner {
                 Err(Stop::TooLong) if !is_long => {}
                 ended => return ended.map_err(refusal)?,
             }
-            // It may be past its deadline by now.
-            let deadline = work.call.deadline.max(self.host.now() + TIME_TO_RESTART);
-            renewed = Some(Box::new(Call { deadline, ..work.call.clone() }));
-            metrics::counter!("freshet_restarted_queries_total").increment(1);
+            renewed = Some(self.restart(work));
         }
+    }
+
+    /// The call for a query that is run again in a slower lane. It may be past its deadline by now.
+    fn restart(&self, work: &Work<'_>) -> Box<Call> {
+        metrics::counter!("freshet_restarted_queries_total").increment(1);
+        let deadline = work.call.deadline.max(self.host.now() + TIME_TO_RESTART);
+        Box::new(Call { deadline, ..work.call.clone() })
     }
 
     async fn answer(
@@ -240,7 +251,7 @@ impl Owner {
     }
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
-        let (write, parsed) = self.parse(work, api::parse_write).await?;
+        let (write, parsed) = self.parse(work.request, api::parse_write).await?;
         if let api::Write::Copy(CopyRequest { source, .. }) = &write
             && !work.request.grant.as_ref().is_some_and(|grant| grant.covers(source))
         {
@@ -307,14 +318,14 @@ impl Owner {
         let body = match work.request.operation {
             Operation::Delete => {
                 if !work.request.body.is_empty() {
-                    self.parse(work, api::check_deletion).await?;
+                    self.parse(work.request, api::check_deletion).await?;
                 }
                 self.check_writable(work)?;
                 namespaces.delete(call, self.identity(work).await).await?;
                 api::render_delete()
             }
             Operation::UpdateSchema => {
-                let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
+                let (update, _memory) = self.parse(work.request, api::parse_schema_update).await?;
                 if !work.request.may_delete() && update.removes() {
                     return Ok(Reply::may_not_delete());
                 }
@@ -324,7 +335,8 @@ impl Owner {
                 api::render_schema(&schema)
             }
             Operation::UpdateMetadata => {
-                let (update, _memory) = self.parse(work, api::parse_metadata_update).await?;
+                let (update, _memory) =
+                    self.parse(work.request, api::parse_metadata_update).await?;
                 // A legal hold must stand against the keys that it keeps from writing.
                 let is_admin =
                     work.request.grant.as_ref().is_some_and(|it| it.access == Access::Admin);
@@ -353,7 +365,7 @@ impl Owner {
                 api::render_purge(&asked.await?)
             }
             Operation::SetPurge => {
-                let (change, _memory) = self.parse(work, api::parse_purge_settings).await?;
+                let (change, _memory) = self.parse(work.request, api::parse_purge_settings).await?;
                 self.check_writable(work)?;
                 api::render_purge(
                     &namespaces.change_purging(call, change, self.identity(work).await).await?,
@@ -366,7 +378,7 @@ impl Owner {
                 namespaces.purge_cache(call).await.map(|()| api::render_purged_cache())?
             }
             Operation::Explain => {
-                let ((request, _), parsed) = self.parse(work, api::parse_query).await?;
+                let ((request, _), parsed) = self.parse(work.request, api::parse_query).await?;
                 let metadata = namespaces.metadata(call).await?;
                 let explain = move || api::render_explanation(&request, &metadata);
                 // A few bytes of patterns can take long to compile, so the body's size says nothing.
@@ -376,7 +388,7 @@ impl Owner {
             }
             Operation::Recall => {
                 self.admission.admit(work.share, work.began)?;
-                let (request, parsed) = self.parse(work, api::parse_recall).await?;
+                let (request, parsed) = self.parse(work.request, api::parse_recall).await?;
                 let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), true);
                 let measure = async {
                     let recall = namespaces.recall(call, &request).await?;
@@ -385,19 +397,22 @@ impl Owner {
                 };
                 account.run(work.share, measure.boxed()).await.map_err(refusal)??
             }
-            Operation::Query | Operation::Write => unreachable!("`attempt` does these itself"),
+            Operation::Query | Operation::Part | Operation::Write => {
+                unreachable!("`attempt` does these itself")
+            }
         };
         Ok(Reply::ok(body))
     }
 
     /// The parsed body, and the memory that stands for it while it is in use.
-    async fn parse<T: Send + 'static>(
+    pub(crate) async fn parse<T: Send + 'static>(
         &self,
-        work: &Work<'_>,
+        request: &Request,
         parser: fn(&[u8]) -> Result<T, Error>,
     ) -> Result<(T, Reservation), Error> {
-        let Request { body, gzipped, operation, tenant, .. } = work.request;
-        let (memory, is_write) = (self.reserve(work), *operation == Operation::Write);
+        let Request { body, gzipped, operation, tenant, name, .. } = request;
+        let memory = self.namespaces.memory().reserve(Pool::Requests, *tenant);
+        let is_write = *operation == Operation::Write;
         // Even a small body is charged, since thousands may be waiting for a proof or a thread.
         let body_bytes = body.len() as u64;
         let metered = move |body: &[u8], inflated_bytes: u64| {
@@ -426,7 +441,7 @@ impl Owner {
             metered(&body, if gzipped { body.len() as u64 } else { 0 })
         };
         let lane = if is_write { Lane::Write } else { Lane::Query };
-        Box::pin(work.share.scope(self.host.compute(lane, parse))).await
+        Box::pin(Share::new(*tenant, name.as_str()).scope(self.host.compute(lane, parse))).await
     }
 
     /// Counts the pins of all the namespaces here that the key reaches, whoever made them. If it allows

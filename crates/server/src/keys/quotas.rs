@@ -96,6 +96,13 @@ impl Usage {
     }
 
     /// Counts one request, or says how long that must wait.
+    /// Counts a request that has been let in as `more` further ones. The key's next must wait for those.
+    pub(crate) fn count_more(&self, tenant: Tenant, per_second: NonZeroU32, more: u32) {
+        if let Some(paid_until) = self.paid_until.lock().get_mut(&tenant) {
+            *paid_until = *paid_until + Duration::from_secs(more.into()) / per_second.get();
+        }
+    }
+
     fn pay(&self, tenant: Tenant, per_second: NonZeroU32, now: Instant) -> Result<(), Duration> {
         let mut paid_until = self.paid_until.lock();
         let paid_until = paid_until.entry(tenant).or_insert(now);

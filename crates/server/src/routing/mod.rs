@@ -149,8 +149,24 @@ impl Router {
         reply
     }
 
+    /// Makes one attempt at a request that only `node` can answer.
+    pub(crate) async fn ask_node(
+        &self,
+        request: &Request,
+        arrival: Arrival,
+        node: Incarnation,
+    ) -> Outcome {
+        let target = Target { node, may_claim: false, known_replicas: None };
+        self.attempt(request, &Progress::new(request, arrival), target, &self.owner.cluster.view())
+            .await
+    }
+
     /// Whether a query is one too many, for this node or for those that it would go to.
-    fn refuses_at_once(&self, Request { tenant, name, .. }: &Request, now: Instant) -> bool {
+    pub(crate) fn refuses_at_once(
+        &self,
+        Request { tenant, name, .. }: &Request,
+        now: Instant,
+    ) -> bool {
         self.door.refuses(*tenant, self.owner.admission.unread_requests(), now)
             || self.refusals.refuses(*tenant, name, now)
     }
@@ -396,8 +412,7 @@ impl Router {
             waited: now - progress.received,
             time_left: progress.deadline - now,
         };
-        let overrun =
-            if request.operation == Operation::Query { QUERY_OVERRUN } else { LONG_OVERRUN };
+        let overrun = if request.operation.searches() { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
         let mut is_local = view.me == Some(target.node);
         if planted("claim-while-evicted") && view.me.is_none() {
@@ -424,7 +439,7 @@ impl Router {
                 outcome = self.give_up(request, progress, (target.node, way), now..limit).boxed() => outcome,
             },
         };
-        if request.operation == Operation::Query && self.is_cut_short(&outcome, target.node) {
+        if request.operation.searches() && self.is_cut_short(&outcome, target.node) {
             progress.is_cut_short.store(true, Ordering::Relaxed);
         }
         outcome
@@ -439,8 +454,8 @@ impl Router {
         time: Range<Instant>,
     ) -> Outcome {
         let host = &self.owner.host;
-        let first_asking = Self::first_asking(time.start, time.end)
-            .filter(|_| request.operation == Operation::Query);
+        let first_asking =
+            Self::first_asking(time.start, time.end).filter(|_| request.operation.searches());
         let overdue = async {
             host.sleep_until(first_asking.unwrap_or(time.end)).await;
             if first_asking.is_some() {

@@ -87,6 +87,8 @@ pub struct Plan {
     pub(crate) writers: usize,
     pub(crate) write_gap: Duration,
     pub(crate) read_gap: Duration,
+    /// Whether most queries are sent as queries across namespaces.
+    pub(crate) has_queries_across: bool,
 }
 
 impl Default for Plan {
@@ -132,6 +134,7 @@ impl Default for Plan {
             writers: 2,
             write_gap: ms(100),
             read_gap: ms(50),
+            has_queries_across: false,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the clients do while the faults strike.
 
+mod across;
 mod backups;
 mod epilogue;
 mod followers;
@@ -216,6 +217,13 @@ impl Workload {
             _ => Operation::Read(Query::All),
         };
         let is_query = matches!(&operation, Operation::Read(query) if *query != Query::Size);
+        if let Operation::Read(query) = &operation
+            && is_query
+            && self.plan().has_queries_across
+            && dice.chance(0.6)
+        {
+            return self.read_across(node, namespace, query.clone(), patience).await;
+        }
         if is_query && client.fleet.followers(namespace).contains(&node) && dice.chance(0.9) {
             return self.read_follower(node, namespace, operation, patience).await;
         }

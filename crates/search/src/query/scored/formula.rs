@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use freshet_model::{Bm25, Curve, Field, Filter, Measure, Number, Score, Worth};
 
+use crate::corpus::Corpus;
 use crate::index::text::{Ceiling, Terms};
 
 /// The weights that a leaf can carry with no risk that its own arithmetic overflows or underflows.
@@ -190,10 +191,28 @@ impl TermScorer {
     pub fn for_query(query: &Bm25, weight: f64, parts: &[Terms]) -> Vec<Self> {
         let documents: f64 = parts.iter().map(|part| part.totals.documents as f64).sum();
         let length: f64 = parts.iter().map(|part| part.totals.length as f64).sum();
+        let holding = |term| parts.iter().map(|part| f64::from(part.live_count(term))).sum();
+        Self::with_counts(query, weight, documents, length, holding)
+    }
+
+    /// The same for a snapshot that is a part of `corpus`.
+    pub fn within(corpus: &Corpus, query: &Bm25, weight: f64) -> Vec<Self> {
+        let counts = corpus.counts(query);
+        let holding = |term: usize| counts.holding[term] as f64;
+        Self::with_counts(query, weight, counts.documents as f64, counts.length as f64, holding)
+    }
+
+    fn with_counts(
+        query: &Bm25,
+        weight: f64,
+        documents: f64,
+        length: f64,
+        holding: impl Fn(usize) -> f64,
+    ) -> Vec<Self> {
         let mean_length = length.max(1.0) / documents.max(1.0);
         let (k1, b, k3) = (query.parameters.k1, query.parameters.b, query.parameters.k3);
         let scorer = |(term, repeats): (usize, u32)| {
-            let holding: f64 = parts.iter().map(|part| f64::from(part.live_count(term))).sum();
+            let holding = holding(term);
             let rarity = (((documents - holding).max(0.0) + 0.5) / (holding + 0.5)).ln_1p();
             let emphasis = f64::from(repeats) * (k3 + 1.0) / (f64::from(repeats) + k3);
             Self {

@@ -22,9 +22,9 @@ use self::formula::{Formula, TermScorer};
 use self::leaf::Leaf;
 use self::maxscore::{MaxScore, Scratch};
 pub(super) use self::scorer::DocumentScorer;
-use self::terms::Gathering;
-pub(super) use self::text_cost::token_test_nanos;
-use self::text_cost::{SCORED_ROW_NANOS, ranking_nanos};
+pub(super) use self::terms::Gathering;
+use self::text_cost::SCORED_ROW_NANOS;
+pub(super) use self::text_cost::{ranking_nanos, token_test_nanos};
 use self::ties::Ties;
 use self::worths::Worths;
 use super::rows::{Ranked, rank};
@@ -127,7 +127,11 @@ impl ByScore {
         let mut terms = Vec::new();
         for ((query, weight), gathering) in queries.iter().zip(self.terms.drain(..)) {
             let parts = gathering.finish(query, snapshot, window)?;
-            terms.push((TermScorer::for_query(query, *weight, &parts), parts));
+            let scorers = match snapshot.corpus() {
+                Some(corpus) => TermScorer::within(corpus, query, *weight),
+                None => TermScorer::for_query(query, *weight, &parts),
+            };
+            terms.push((scorers, parts));
         }
         let allowed = Sets::new(snapshot, scope.filter.as_ref(), &scope.selections)?;
         let rows: u64 = snapshot.segments().map(|(it, _)| u64::from(it.rows())).sum();

@@ -1,7 +1,7 @@
 //! Scores single documents that are already in hand, exactly as a ranking would have.
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{Document, Filter, Measure, Scalar, Score};
+use freshet_model::{Document, Filter, Measure, Scalar, Score, Worth};
 
 use super::formula::{Formula, TermScorer};
 use super::terms::Gathering;
@@ -19,6 +19,12 @@ pub(crate) struct DocumentScorer {
 impl DocumentScorer {
     pub fn new(snapshot: &Snapshot, score: Score) -> Self {
         let (formula, filters) = Formula::new(score);
+        if let Some(corpus) = snapshot.corpus() {
+            let queries = formula.queries.iter();
+            let scorers =
+                queries.map(|(it, weight)| TermScorer::within(corpus, it, *weight)).collect();
+            return Self { formula, filters, terms: Vec::new(), scorers };
+        }
         let terms = formula.queries.iter().map(|_| Gathering::new(snapshot)).collect();
         Self { formula, filters, terms, scorers: Vec::new() }
     }
@@ -43,7 +49,22 @@ impl DocumentScorer {
 
     /// It must have been prepared.
     pub fn score(&self, document: &Document) -> Measure {
-        let Formula { queries, filter_weights, functions, .. } = &self.formula;
+        self.formula.measure(self.worth(document).to_f64())
+    }
+
+    /// The score by which `document` is ranked, if that may have more digits than are shown.
+    pub fn long_worth(&self, document: &Document) -> Option<Worth> {
+        self.worths(document).any(|worth| !worth.is_plain()).then(|| self.worth(document))
+    }
+
+    /// Those of the formula's functions.
+    fn worths(&self, document: &Document) -> impl Iterator<Item = Worth> {
+        let functions = self.formula.functions.iter();
+        functions.map(|it| it.worth(document.scalar(it.field).and_then(Scalar::to_number)))
+    }
+
+    fn worth(&self, document: &Document) -> Worth {
+        let Formula { queries, filter_weights, .. } = &self.formula;
         assert_eq!(self.scorers.len(), queries.len(), "statistics come before scores");
         let mut values = Vec::new();
         for ((query, _), scorers) in queries.iter().zip(&self.scorers) {
@@ -57,9 +78,6 @@ impl DocumentScorer {
         }
         let filters = self.filters.iter().zip(filter_weights);
         values.extend(filters.map(|(it, weight)| if it.matches(document) { *weight } else { 0.0 }));
-        let worths = Vec::from_iter(functions.iter().map(|function| {
-            function.worth(document.scalar(function.field).and_then(Scalar::to_number))
-        }));
-        self.formula.measure(self.formula.evaluate(&values, &worths).to_f64())
+        self.formula.evaluate(&values, &Vec::from_iter(self.worths(document)))
     }
 }

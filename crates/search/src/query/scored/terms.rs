@@ -16,7 +16,7 @@ use crate::{Hidden, Snapshot, bitmap};
 const COPIED_LENGTH_NANOS: u64 = 10;
 
 /// What each segment holds of one query's terms, which may take several rounds to get.
-pub(super) struct Gathering(Vec<SegmentTerms>);
+pub(in crate::query) struct Gathering(Vec<SegmentTerms>);
 
 impl Gathering {
     pub fn new(snapshot: &Snapshot) -> Self {

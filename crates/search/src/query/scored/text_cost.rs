@@ -12,7 +12,7 @@ const LOOKUP_NANOS: u64 = 500;
 const ANALYSED_ROW_NANOS: u64 = 10_000;
 const TERMS_PER_PREFIX: usize = 16;
 
-pub(super) fn ranking_nanos(snapshot: &Snapshot, query: &Bm25) -> u64 {
+pub(in crate::query) fn ranking_nanos(snapshot: &Snapshot, query: &Bm25) -> u64 {
     let terms = (query.terms.tokens.len() + query.terms.phrase_terms.len()) as u64;
     let with_index = |rows| terms * (LOOKUP_NANOS + rows / RANKED_ROWS_PER_NANO);
     text_nanos(snapshot, query.attribute, &query.analysis, false, with_index)

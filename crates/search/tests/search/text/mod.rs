@@ -2,6 +2,7 @@
 
 mod attributes;
 mod model;
+mod parts;
 mod readings;
 
 use std::sync::Arc;

@@ -1,0 +1,214 @@
+//! The schema under which one query reads several namespaces, as if their rows were in one.
+//!
+//! It has every attribute that any of them has, and the rows of the others are null there. Where two
+//! namespaces disagree about an attribute, a query is refused only if the difference matters to it.
+
+use super::limits::MAX_ATTRIBUTES_EVER;
+use super::{QueryRequest, excerpt};
+use crate::{
+    Attribute, Document, Error, Name, Output, Query, Schema, VectorAttribute, Vectors, refuse,
+};
+
+/// Together with one namespace's own, they must still have a [`VectorId`](crate::VectorId) each.
+const MAX_JOINT_VECTORS: usize = 128;
+
+/// The union of some namespaces' schemas.
+pub struct JointSchema {
+    /// It allows all that any of them does.
+    schema: Schema,
+    clashes: Vec<Clash>,
+}
+
+/// The first namespace to differ from those before it in one respect of one attribute.
+struct Clash {
+    attribute: String,
+    respect: Respect,
+    namespace: Name,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Respect {
+    Type,
+    Metric,
+    FullTextSearch,
+    Filterable,
+    Glob,
+    Regex,
+    Fuzzy,
+}
+
+impl JointSchema {
+    /// Joins the schemas of at least one namespace. It refuses ids of different types.
+    pub fn new(mut schemas: Vec<(&Name, &Schema)>) -> Result<Self, Error> {
+        // What an unsettled schema says of ids and metrics may be a stand-in.
+        schemas.sort_by_key(|(name, schema)| (schema.unsettled, schema.untyped_id, *name));
+        let (first, schema) = schemas[0];
+        let mut joint = Self { schema: schema.clone(), clashes: Vec::new() };
+        for &(name, other) in &schemas[1..] {
+            if other.id != schema.id && !other.untyped_id {
+                let (ours, theirs) = (schema.id, other.id);
+                refuse!("the schemas clash: `id` is {ours} in '{first}', but {theirs} in '{name}'");
+            }
+            other.live_attributes().for_each(|(_, it)| joint.add_attribute(name, it));
+            other
+                .vectors
+                .iter()
+                .for_each(|it| joint.add_vector(name, it, other.metric().is_some()));
+            if joint.schema.attributes.len() > MAX_ATTRIBUTES_EVER
+                || joint.schema.vectors.len() > MAX_JOINT_VECTORS
+            {
+                refuse!(
+                    "the namespaces of one query may have at most {MAX_ATTRIBUTES_EVER} different \
+                     attributes, and {MAX_JOINT_VECTORS} different vectors"
+                );
+            }
+        }
+        Ok(joint)
+    }
+
+    fn add_attribute(&mut self, namespace: &Name, theirs: &Attribute) {
+        freshet_governor::spend(self.schema.attributes.len() as u64);
+        let Some((id, _)) = self.schema.attribute(&theirs.name) else {
+            return match self.schema.vector_named(&theirs.name) {
+                Some(_) => self.note(namespace, &theirs.name, Respect::Type),
+                None => self.schema.attributes.push(theirs.clone()),
+            };
+        };
+        let ours = &mut self.schema.attributes[usize::from(id.0)];
+        if ours.untyped && theirs.array {
+            (ours.element, ours.untyped) = (theirs.element, theirs.untyped);
+        }
+        let searching = |it: &Attribute| it.text_options().map(|it| (it.analysis(), it.parameters));
+        let differences = [
+            (
+                Respect::Type,
+                ours.array != theirs.array || ours.element != theirs.element && !theirs.untyped,
+            ),
+            (Respect::FullTextSearch, searching(ours) != searching(theirs)),
+            (Respect::Filterable, ours.filterable != theirs.filterable),
+            (Respect::Glob, ours.glob != theirs.glob),
+            (Respect::Regex, ours.regex != theirs.regex),
+            (Respect::Fuzzy, ours.fuzzy != theirs.fuzzy),
+        ];
+        if ours.full_text_search.is_none() {
+            ours.full_text_search.clone_from(&theirs.full_text_search);
+        }
+        ours.filterable |= theirs.filterable;
+        ours.glob |= theirs.glob;
+        ours.regex |= theirs.regex;
+        ours.fuzzy |= theirs.fuzzy;
+        for (respect, _) in differences.into_iter().filter(|(_, differs)| *differs) {
+            self.note(namespace, &theirs.name, respect);
+        }
+    }
+
+    fn add_vector(&mut self, namespace: &Name, theirs: &VectorAttribute, has_metric: bool) {
+        let type_of = |it: &VectorAttribute| (it.dimensions, it.precision);
+        let respect = match self.schema.vector_named(&theirs.name) {
+            Some((_, ours)) if type_of(ours) != type_of(theirs) => Respect::Type,
+            Some((_, ours)) if ours.metric != theirs.metric && has_metric => Respect::Metric,
+            Some(_) => return,
+            None if self.schema.attribute(&theirs.name).is_some() => Respect::Type,
+            None => return self.schema.add_nullable_vector(theirs.clone()),
+        };
+        self.note(namespace, &theirs.name, respect);
+    }
+
+    fn note(&mut self, namespace: &Name, attribute: &str, respect: Respect) {
+        if !self.clashes.iter().any(|it| it.attribute == attribute && it.respect == respect) {
+            let (attribute, namespace) = (attribute.into(), namespace.clone());
+            self.clashes.push(Clash { attribute, respect, namespace });
+        }
+    }
+
+    /// Checks `request`, and refuses it if it relies on anything in which the namespaces differ.
+    pub fn bind(self, request: &QueryRequest) -> Result<(Schema, Vec<Query>), Error> {
+        let queries = request.bind(&self.schema)?;
+        let does_without = |count: &usize| {
+            let mut narrowed = self.schema.clone();
+            self.clashes[..*count].iter().for_each(|clash| clash.withdraw(&mut narrowed));
+            request.bind(&narrowed).is_ok()
+        };
+        let harmless = Vec::from_iter(1..=self.clashes.len()).partition_point(does_without);
+        let is_returned = |it: &&Clash| it.respect == Respect::Type && self.returns(&queries, it);
+        if let Some(clash) = self.clashes.get(harmless).or(self.clashes.iter().find(is_returned)) {
+            refuse!(
+                "the schemas clash: '{}' differs from another namespace in the {} of `{}`",
+                clash.namespace,
+                clash.respect.name(),
+                excerpt(&clash.attribute)
+            );
+        }
+        Ok((self.schema, queries))
+    }
+
+    fn returns(&self, queries: &[Query], Clash { attribute: name, .. }: &Clash) -> bool {
+        let (attribute, vector) = (self.schema.attribute(name), self.schema.vector_named(name));
+        queries.iter().any(|query| {
+            let Output::Rows { projection, .. } = &query.output else { return false };
+            attribute.is_some_and(|(id, _)| projection.attributes.contains(&id))
+                || vector.is_some_and(|(id, _)| projection.vectors.contains(&id))
+        })
+    }
+}
+
+impl Clash {
+    /// Takes out of `schema` what not all of the namespaces have.
+    fn withdraw(&self, schema: &mut Schema) {
+        if let Some((id, _)) = schema.vector_named(&self.attribute) {
+            schema.vectors.remove(usize::from(id.0));
+        }
+        let Some((id, _)) = schema.attribute(&self.attribute) else { return };
+        let attribute = &mut schema.attributes[usize::from(id.0)];
+        match self.respect {
+            Respect::Type | Respect::Metric => attribute.dropped = true,
+            Respect::FullTextSearch => attribute.full_text_search = None,
+            Respect::Filterable => attribute.filterable = false,
+            Respect::Glob => attribute.glob = false,
+            Respect::Regex => attribute.regex = false,
+            Respect::Fuzzy => attribute.fuzzy = false,
+        }
+    }
+}
+
+impl Respect {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Type => "type",
+            Self::Metric => "`distance_metric`",
+            Self::FullTextSearch => "`full_text_search` setting",
+            Self::Filterable => "`filterable` setting",
+            Self::Glob => "`glob` setting",
+            Self::Regex => "`regex` setting",
+            Self::Fuzzy => "`fuzzy` setting",
+        }
+    }
+}
+
+impl Schema {
+    /// This schema, grown by all that only `joint` has. What is stored reads the same under it.
+    pub fn extended_to(&self, joint: &Self) -> Self {
+        let lacks = |name| self.attribute(name).is_none() && self.vector_named(name).is_none();
+        let mut extended = self.clone();
+        let attributes = joint.live_attributes().map(|(_, it)| it);
+        extended.attributes.extend(attributes.filter(|it| lacks(&it.name)).cloned());
+        let vectors = joint.vectors.iter().filter(|it| lacks(&it.name));
+        vectors.for_each(|vector| extended.add_nullable_vector(vector.clone()));
+        extended
+    }
+
+    /// Gives the attributes of `document`, which is of the schema `own`, the numbers that they have here.
+    pub fn adopt(&self, document: &mut Document, own: &Self) {
+        document.attributes.retain_mut(|(id, _)| {
+            let ours =
+                own.attributes.get(usize::from(id.0)).and_then(|it| self.attribute(&it.name));
+            ours.inspect(|(ours, _)| *id = *ours).is_some()
+        });
+        document.attributes.sort_unstable_by_key(|(id, _)| *id);
+        for (id, vector) in std::mem::replace(&mut document.vectors, Vectors::NONE).iter() {
+            if let Some((ours, _)) = own.vector(id).and_then(|it| self.vector_named(&it.name)) {
+                document.vectors.set(ours, vector.clone());
+            }
+        }
+    }
+}

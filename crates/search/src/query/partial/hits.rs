@@ -1,0 +1,96 @@
+//! The first rows of a ranking, each with just enough to order it among those of other parts.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeMap;
+
+use freshet_governor::spend;
+use freshet_model::{Id, Measure, Ranking, Scalar};
+use serde::{Deserialize, Serialize};
+
+const MERGED_HIT_NANOS: u64 = 50;
+
+/// One ranked row of one part.
+#[derive(Serialize, Deserialize)]
+pub struct Hit {
+    /// Its id, which a row of another part may have too.
+    pub id: Id,
+    /// Its distance or its score, as it is shown.
+    pub distance: Option<Measure>,
+    /// The number of its part.
+    pub part: u32,
+    /// Its place in that part's [`Shortlist`](super::Shortlist).
+    pub position: u32,
+    pub(super) keys: Vec<SortKey>,
+    /// Its values for `limit.per`.
+    pub(super) group: Vec<Option<Scalar>>,
+}
+
+/// A distance, a score or an attribute, such that the lesser key ranks first.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum SortKey {
+    Ascending(Option<Scalar>),
+    Descending(Reverse<Option<Scalar>>),
+}
+
+impl SortKey {
+    pub fn new(value: Option<Scalar>, descending: bool) -> Self {
+        if descending { Self::Descending(Reverse(value)) } else { Self::Ascending(value) }
+    }
+
+    fn value(&self) -> &Option<Scalar> {
+        let (Self::Ascending(value) | Self::Descending(Reverse(value))) = self;
+        value
+    }
+}
+
+impl Hit {
+    fn compare(&self, other: &Self) -> Ordering {
+        (&self.keys, &self.id, self.part).cmp(&(&other.keys, &other.id, other.part))
+    }
+
+    fn resident_bytes(&self) -> u64 {
+        let values = self.keys.iter().map(SortKey::value).chain(&self.group).flatten();
+        let lists = size_of::<Self>() + size_of_val(&*self.keys) + size_of_val(&*self.group);
+        lists as u64 + values.chain([&self.id.0]).map(Scalar::logical_bytes).sum::<u64>()
+    }
+}
+
+/// In the order in which the ranking chooses them.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Hits(pub Vec<Hit>);
+
+impl Hits {
+    /// Keeps the first `count` of both lists.
+    ///
+    /// An approximate search may choose a row later than its distance says, so that its pages fit
+    /// together. To sort the rows would undo that, so each list keeps its own order.
+    pub fn merge(&mut self, other: Self, ranking: &Ranking, count: usize) {
+        let [mut ours, mut theirs] =
+            [std::mem::take(&mut self.0), other.0].map(|hits| hits.into_iter().peekable());
+        let merged = std::iter::from_fn(|| {
+            spend(MERGED_HIT_NANOS);
+            let is_first = |hit: &Hit| ours.peek().is_none_or(|ours| hit.compare(ours).is_lt());
+            theirs.next_if(is_first).or_else(|| ours.next())
+        });
+        // Other parts can only push a row further down, or out of its group. So a row that one part
+        // has left out is never needed, and neither is one that is left out here.
+        let mut counts = BTreeMap::new();
+        let has_room = |hit: &Hit| {
+            let Ranking::PerGroup { limit, .. } = ranking else { return true };
+            *counts.entry(hit.group.clone()).and_modify(|count| *count += 1).or_insert(1) <= *limit
+        };
+        self.0 = merged.filter(has_room).take(count).collect();
+    }
+
+    pub fn into_page(mut self, ranking: &Ranking, offset: usize) -> Vec<Hit> {
+        self.0.drain(..offset.min(self.0.len()));
+        if matches!(ranking.ungrouped(), Ranking::Nearest { exact: false, .. }) {
+            self.0.sort_by(Hit::compare);
+        }
+        self.0
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.0.iter().map(Hit::resident_bytes).sum()
+    }
+}

@@ -1,0 +1,74 @@
+//! Partial answers: what one *part* of the rows contributes to a query, in a form that can be merged.
+//!
+//! A part is any [`Snapshot`](crate::Snapshot), such as that of one namespace among several. The merged
+//! answer is the one that a single snapshot of all the rows would give. It takes up to three steps:
+//!
+//! 1. If the query has keywords, each part [counts](Counting) them, and the [`Statistics`] are summed.
+//! 2. Each part is [searched](PartSearch), and the [`Partial`]s are merged, in any order.
+//! 3. Each part that has rows in the answer [reads](Shortlist::fetch) their attributes.
+//!
+//! Nothing here knows where the parts are. All that passes between them can be sent to another node.
+
+mod hits;
+mod search;
+mod statistics;
+
+use freshet_format::{Damaged, packed};
+use freshet_model::{Answer, Output, Query, Schema};
+use serde::{Deserialize, Serialize};
+
+pub use self::hits::Hit;
+use self::hits::Hits;
+pub use self::search::{PartSearch, Seat, Shortlist};
+pub use self::statistics::{Counting, Statistics};
+use super::totals::Totals;
+
+/// The answer to one query over some of the parts. The default is that over none.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Partial {
+    #[serde(with = "packed")]
+    hits: Hits,
+    #[serde(with = "packed")]
+    totals: Totals,
+}
+
+/// What the partial answers of all the parts come to.
+pub enum Merged {
+    /// The rows of the answer, in order, whose attributes are still with their parts.
+    Hits(Vec<Hit>),
+    /// Aggregates or groups.
+    Answer(Answer),
+}
+
+impl Partial {
+    /// Adds the answer of other parts to one that began as the default. `query` may be bound to the
+    /// `schema` of any part.
+    pub fn merge(&mut self, other: Self, query: &Query, schema: &Schema) {
+        match &query.output {
+            Output::Rows { ranking, offset, limit, .. } => {
+                self.hits.merge(other.hits, ranking, offset.saturating_add(*limit));
+            }
+            Output::Aggregates(aggregates) => {
+                self.totals.merge(other.totals, aggregates, 1, schema)
+            }
+            Output::Groups(it) => self.totals.merge(other.totals, &it.aggregates, it.limit, schema),
+        }
+    }
+
+    /// Ends the merging.
+    pub fn finish(self, query: &Query, schema: &Schema) -> Result<Merged, Damaged> {
+        let (keys, aggregates) = match &query.output {
+            Output::Rows { ranking, offset, .. } => {
+                return Ok(Merged::Hits(self.hits.into_page(ranking, *offset)));
+            }
+            Output::Aggregates(aggregates) => (&[][..], aggregates),
+            Output::Groups(grouping) => (&grouping.keys[..], &grouping.aggregates),
+        };
+        self.totals.finish(keys, aggregates, schema).map(Merged::Answer)
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn resident_bytes(&self) -> u64 {
+        self.hits.resident_bytes() + self.totals.resident_bytes()
+    }
+}

@@ -1,0 +1,32 @@
+//! Keyword search over several parts, against that of one table with all their rows.
+
+use freshet_model::{Computation, Field, Output, Ranking};
+
+use super::{GROUP, TEXTS, World};
+use crate::parts::Parts;
+
+#[test]
+fn merged_scores_are_those_of_one_table_to_the_last_bit() {
+    let mut returned = 0;
+    for seed in 0..24 {
+        let mut world = World::indexed(seed, [20, 150, 900][seed as usize % 3]);
+        let mut parts = Parts::new(&world.table, [2, 3, 5, 11][seed as usize % 4], seed);
+        for _ in 0..50 {
+            let (mut query, ..) = world.query();
+            let Output::Rows { ranking, offset, projection, .. } = &mut query.output else {
+                unreachable!()
+            };
+            *offset = [0, 0, 4][world.below(3)];
+            if world.below(2) == 0 {
+                projection.attributes.push(TEXTS[0]);
+                projection.computed.push(("other".into(), Computation::Score(world.score())));
+            }
+            if world.below(4) == 0 {
+                let (fields, limit) = (vec![Field::Attribute(GROUP)], 1 + world.below(3));
+                *ranking = Ranking::PerGroup { ranking: Box::new(ranking.clone()), fields, limit };
+            }
+            returned += parts.check(&world.table, &query);
+        }
+    }
+    assert!(returned > 10_000);
+}

@@ -1,0 +1,136 @@
+//! `POST /v2/query`: one query over many namespaces, answered as if all their rows were in one.
+//!
+//! The node that gets the request *coordinates* it. Each namespace is a *part*, whose owner takes a fresh
+//! snapshot and keeps it for up to three [steps](crate::step): count the keywords, search, and read the
+//! rows that have won. The coordinator [merges](merging) what they return as it comes.
+//!
+//! A part's first step is routed like any query, so it waits out a change of owner. If a later one finds its
+//! snapshot gone, the whole [run] begins again. Any other failure of a part fails the query.
+
+mod merging;
+mod run;
+
+use std::sync::Arc;
+
+use freshet_api::{self as api, ListRequest, QueryAcross, Selection};
+use freshet_cluster::FORMAT_6;
+use freshet_governor::Pool;
+use freshet_host::{Lane, Share};
+use freshet_model::request::excerpt;
+use freshet_model::request::limits::MAX_QUERIED_NAMESPACES;
+use freshet_model::{Error, Name};
+use http::StatusCode;
+
+use self::run::{Plan, Run, Setback};
+use crate::admission::too_many_queries;
+use crate::forward::Request;
+use crate::handler::compress;
+use crate::keys::Grant;
+use crate::keys::quotas::Usage;
+use crate::limits::{SMALL_BODY_BYTES, sized};
+use crate::listing;
+use crate::reply::Reply;
+use crate::routing::{Arrival, Router};
+
+/// A query that has lost a snapshot so often is left for its client to send again.
+const MAX_RUNS: usize = 3;
+
+/// Stands for all of a query's namespaces, where the coordinator's own work needs a name.
+pub(crate) fn placeholder() -> Name {
+    Name::new("_").expect("it is a valid name")
+}
+
+/// Answers `request`, whose name is the [`placeholder`].
+pub(crate) async fn query(
+    router: &Router,
+    (grant, usage): (&Grant, &Usage),
+    request: Request,
+    arrival: Arrival,
+) -> Reply {
+    if router.refuses_at_once(&request, arrival.received) {
+        return too_many_queries().into();
+    }
+    let share = Share::new(request.tenant, request.name.as_str());
+    let (Ok(reply) | Err(reply)) =
+        share.scope(answer(router, grant, usage, request, arrival)).await;
+    reply
+}
+
+async fn answer(
+    router: &Router,
+    grant: &Grant,
+    usage: &Usage,
+    request: Request,
+    arrival: Arrival,
+) -> Result<Reply, Reply> {
+    let (owner, host, accepts_gzip) = (&router.owner, &router.owner.host, request.accepts_gzip);
+    let (QueryAcross { namespaces, ignore_missing, cursors, query }, _) =
+        owner.parse(&request, api::parse_query_across).await?;
+    let template = Request { body: query.into(), gzipped: false, accepts_gzip: false, ..request };
+    let ((request, options), parsed) = owner.parse(&template, api::parse_query).await?;
+    let names = select(router, grant, &namespaces).await?;
+    if !owner.cluster.view().roster.all_have(FORMAT_6) {
+        let reason = "a query across namespaces must wait until every member has been upgraded";
+        return Err(Error::Unsupported(reason.into()).into());
+    }
+    if let Some(rate) = grant.quotas.max_requests_per_second {
+        usage.count_more(grant.tenant, rate, names.len().saturating_sub(1) as u32);
+    }
+
+    // One that has been deleted since it was listed no longer has the prefix.
+    let skips_missing = ignore_missing || matches!(namespaces, Selection::Prefix(_));
+    let plan = Plan { template, request: Arc::new(request), names, cursors, skips_missing };
+    let reserve = || {
+        let memory = owner.namespaces.memory().reserve(Pool::Requests, grant.tenant);
+        Arc::new(memory.beside(parsed.request_bytes()))
+    };
+    let (began, mut runs) = (host.now(), 1..=MAX_RUNS);
+    let (outcome, memory) = loop {
+        runs.next().ok_or_else(|| Error::Unavailable("the query kept losing its nodes".into()))?;
+        let memory = reserve();
+        match Run::new(router, &plan, memory.clone()).answer().await {
+            Ok(outcome) => break (outcome, memory),
+            Err(Setback::Refused(reply)) => return Err(reply),
+            Err(Setback::Lost) => metrics::counter!("freshet_fanout_restarts_total").increment(1),
+        }
+    };
+    let outcome = match (outcome, namespaces) {
+        (Some(outcome), _) => outcome,
+        (None, Selection::Prefix(prefix)) if !ignore_missing => {
+            let message = format!("no namespace starts with '{}'", excerpt(&prefix));
+            return Err(Reply::refusal(StatusCode::NOT_FOUND, &message));
+        }
+        (None, _) => merging::outcome_of_nothing(&plan.request),
+    };
+
+    let timing =
+        api::Timing { execution: host.now() - began, total: host.now() - arrival.received };
+    let bytes = if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) { 0 } else { usize::MAX };
+    let render = move || memory.cover(|| api::render_query(&outcome, options, timing));
+    let body = sized(host, Lane::Query, bytes, render).await.map_err(Error::from)?;
+    Ok(compress(host, Reply::ok(body), accepts_gzip).await)
+}
+
+/// The names, in ascending order. A prefix selects just those that a listing would show the key.
+async fn select(router: &Router, grant: &Grant, selection: &Selection) -> Result<Vec<Name>, Reply> {
+    let prefix = match selection {
+        Selection::Names(names) if names.iter().all(|it| grant.covers(it)) => {
+            return Ok(names.clone());
+        }
+        Selection::Names(_) => return Err(Reply::forbidden()),
+        Selection::Prefix(prefix) => prefix.clone(),
+    };
+    let request = ListRequest { prefix, after: None, limit: MAX_QUERIED_NAMESPACES };
+    let page = listing::list(&router.owner.namespaces, grant, &request).await?;
+    if page.more && page.names.len() < MAX_QUERIED_NAMESPACES {
+        let reason = "listing the namespaces took too long: give a longer `prefix`, or their names";
+        return Err(Error::Unavailable(reason.into()).into());
+    }
+    if page.more {
+        return Err(Reply::from(Error::Invalid(format!(
+            "more than {MAX_QUERIED_NAMESPACES} namespaces start with '{}': give a longer `prefix`",
+            excerpt(&request.prefix)
+        ))));
+    }
+    Ok(page.names)
+}

@@ -1,0 +1,193 @@
+//! One run of a query across namespaces: the calls to its parts, a bounded number at a time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_cluster::{Ack, Incarnation, Role};
+use freshet_governor::Reservation;
+use freshet_host::Lane;
+use freshet_model::request::QueryRequest;
+use freshet_model::{Error, Name, QueryOutcome};
+use freshet_namespace::Task;
+use freshet_search::Seat;
+use futures::{FutureExt, StreamExt, stream};
+
+use super::merging::Merging;
+use crate::forward::{Message, Outcome, Request};
+use crate::limits::sized;
+use crate::reply::Reply;
+use crate::routing::{Arrival, Router};
+use crate::step::Step;
+
+/// A query has at most this many steps in flight, and so opens at most this many cold namespaces at once.
+const MAX_STEPS_IN_FLIGHT: usize = 128;
+/// Fewer go at once if their copies of a long query would come to more than this.
+const MAX_BYTES_IN_FLIGHT: usize = 16 << 20;
+/// Roughly what a call in flight takes beside its body.
+const CALL_BYTES: usize = 16 << 10;
+/// A node that is not told of a release within this time lets the snapshots expire.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What all runs of a query have in common.
+pub(super) struct Plan {
+    /// The request for a first step, but for its name and that step.
+    pub template: Request,
+    pub request: Arc<QueryRequest>,
+    /// In ascending order. A part's number is its place here.
+    pub names: Vec<Name>,
+    /// For each query that has a cursor, the namespace of that row.
+    pub cursors: Vec<Option<Name>>,
+    pub skips_missing: bool,
+}
+
+/// Why a run gave no answer.
+pub(super) enum Setback {
+    /// This is the client's answer.
+    Refused(Reply),
+    /// A part's snapshot is gone, or its node.
+    Lost,
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+/// Dropping it releases the parts' snapshots.
+pub(super) struct Run<'a> {
+    router: &'a Router,
+    plan: &'a Plan,
+    id: u64,
+    memory: Arc<Reservation>,
+    /// The nodes that keep snapshots, once every first step has ended. Until then any node may.
+    holders: Option<BTreeSet<Incarnation>>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(router: &'a Router, plan: &'a Plan, memory: Arc<Reservation>) -> Self {
+        Self { router, plan, id: router.owner.host.random(), memory, holders: None }
+    }
+
+    /// `None` if none of the namespaces exists.
+    pub async fn answer(mut self) -> Result<Option<QueryOutcome>, Setback> {
+        let Plan { request, names, template, .. } = self.plan;
+        let in_flight_bytes = self.width() * (template.body.len() + CALL_BYTES);
+        self.memory.grow(in_flight_bytes as u64).map_err(Error::from)?;
+        let merging = Box::new(Merging::new(request.clone(), names.clone(), self.memory.clone()));
+
+        let first = |part| (part, Task::CountOrSearch(self.seats(part)));
+        let merging = self.take_steps(merging, (0..names.len()).map(first).collect()).await?;
+        if self.holders.insert(merging.holders()).is_empty() {
+            return Ok(None);
+        }
+        let bytes = merging.joining_bytes();
+        let (merging, unsearched) = self.compute(merging, bytes, Merging::join_schemas).await?;
+        let again = |part| (part, Task::CountOrSearch(self.seats(part)));
+        let merging = self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;
+
+        let statistics = Arc::new(merging.statistics().clone());
+        let search = |part| (part, Task::Search(self.seats(part), statistics.clone()));
+        let searches = merging.counted_parts().map(search).collect();
+        let merging = self.take_steps(merging, searches).await?;
+
+        let (merging, winners) = self.compute(merging, 0, Merging::choose).await?;
+        let fetch = |(part, positions)| (part, Task::Fetch(positions, statistics.clone()));
+        let merging = self.take_steps(merging, winners.into_iter().map(fetch).collect()).await?;
+        Ok(Some(self.compute(merging, 0, Merging::finish).await?.1))
+    }
+
+    fn width(&self) -> usize {
+        let fitting = MAX_BYTES_IN_FLIGHT / self.plan.template.body.len().max(1);
+        fitting.min(self.plan.names.len()).clamp(1, MAX_STEPS_IN_FLIGHT)
+    }
+
+    fn seats(&self, part: usize) -> Vec<Seat> {
+        let seat = |cursor: &Option<Name>| Seat {
+            number: part as u32,
+            follows_cursor: cursor.as_ref().is_some_and(|name| *name < self.plan.names[part]),
+        };
+        self.plan.cursors.iter().map(seat).collect()
+    }
+
+    /// Has each part do its task, and takes the results in as they come.
+    async fn take_steps(
+        &self,
+        mut merging: Box<Merging>,
+        tasks: Vec<(usize, Task)>,
+    ) -> Result<Box<Merging>, Setback> {
+        let step = |(part, task)| (part, merging.step(self.id, part, task));
+        let steps = Vec::from_iter(tasks.into_iter().map(step));
+        let call = |(part, step)| self.call(part, step).map(move |it| (part, it)).boxed();
+        let mut replies = stream::iter(steps).map(call).buffer_unordered(self.width());
+        while let Some((part, reply)) = replies.next().await {
+            if let Some(body) = reply? {
+                let bytes = body.len();
+                (merging, ()) =
+                    self.compute(merging, bytes, move |it| it.absorb(part, &body)).await?;
+            }
+        }
+        Ok(merging)
+    }
+
+    /// The body of the part's reply, or `None` if the part is missing and may be.
+    async fn call(&self, part: usize, step: Step) -> Result<Option<Bytes>, Setback> {
+        let Plan { template, names, skips_missing, .. } = self.plan;
+        let (host, handle) = (&self.router.owner.host, step.handle);
+        let (id, name, step) = (host.random(), names[part].clone(), Some(Box::new(step)));
+        let request = Request { id, name, step, ..template.clone() };
+        // Each step has the time of a whole query, since it may have waited long for its turn.
+        let arrival = Arrival { connected: host.now(), received: host.now() };
+        let reply = match handle {
+            None => self.router.route(&request, arrival).await,
+            Some(handle) => {
+                let request = Request { body: Bytes::new(), retry_count: None, ..request };
+                match self.router.ask_node(&request, arrival, handle.node).await {
+                    Outcome::Replied(reply) => reply,
+                    _ => return Err(Setback::Lost),
+                }
+            }
+        };
+        match reply.status {
+            200 => Ok(Some(reply.body)),
+            404 if *skips_missing && handle.is_none() => Ok(None),
+            404 => Err(Setback::Refused(reply)),
+            _ => {
+                let body = freshet_api::render_error_in(&names[part], &reply.body).into();
+                Err(Setback::Refused(Reply { body, ..reply }))
+            }
+        }
+    }
+
+    /// Does `work`, which takes in `bytes` more: here if that is quick, and otherwise in the query lane.
+    async fn compute<T: Send + 'static>(
+        &self,
+        mut merging: Box<Merging>,
+        bytes: usize,
+        work: impl FnOnce(&mut Merging) -> Result<T, Error> + Send + 'static,
+    ) -> Result<(Box<Merging>, T), Error> {
+        let bytes = merging.working_bytes().saturating_add(bytes);
+        let work = move || work(&mut merging).map(|output| (merging, output));
+        sized(&self.router.owner.host, Lane::Query, bytes, work).await
+    }
+}
+
+impl Drop for Run<'_> {
+    fn drop(&mut self) {
+        let (owner, Request { tenant, name, .. }) = (&self.router.owner, &self.plan.template);
+        let view = owner.cluster.view();
+        let all = || view.ranked(name, Role::Node).iter().map(|it| it.incarnation).collect();
+        owner.parts.release((*tenant, self.id));
+        for node in self.holders.take().unwrap_or_else(all) {
+            if Some(node) != view.me {
+                let (cluster, message) =
+                    (owner.cluster.clone(), Message::Release(*tenant, self.id));
+                let (host, tell) =
+                    (owner.host.clone(), async move { cluster.ask::<Ack, _>(node, message).await });
+                owner.host.detach(async move { _ = host.timeout(RELEASE_TIMEOUT, tell).await });
+            }
+        }
+    }
+}
