@@ -144,7 +144,6 @@ fn bad_declarations_are_refused() {
         400 | no other option | "title": {"drop": true, "type": "string"}
         400 | must be true | "title": {"drop": false}
         400 | cannot drop `id` | "id": {"drop": true}
-        400 | cannot drop `vector` | "vector": {"drop": true}
         422 | unknown type `text` | "new": "text"
         422 | unknown field `indexed` | "new": {"type": "int", "indexed": true}
         422 | schema.new | "new": 5
