@@ -157,7 +157,7 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
     let mut entries = Map::new();
     let id_type = if schema.untyped_id { UNKNOWN_TYPE } else { schema.id.name() };
     entries.insert("id".into(), entry(id_type.into(), None, None));
-    for vector in &schema.vectors {
+    for (_, vector) in schema.live_vectors() {
         let mut described = entry(DeclaredType::from(vector).to_string(), None, None);
         described["ann"] = match vector.recall_target {
             Some(target) => json!({"recall_target": target.share()}),
@@ -193,7 +193,7 @@ pub fn summarise(schema: &Schema) -> Map<String, Value> {
     if schema.vectors.is_empty() {
         entries.insert(VECTOR.into(), json!({"type": UNKNOWN_TYPE, "ann": ann()}));
     }
-    for vector in &schema.vectors {
+    for (_, vector) in schema.live_vectors() {
         let mut ann = ann();
         if let Some(target) = vector.recall_target {
             ann["recall_target"] = target.share().into();

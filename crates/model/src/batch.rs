@@ -69,6 +69,8 @@ impl Patch {
         document.attributes.retain(|(id, _)| !patched(id) && !schema.is_dropped(*id));
         document.attributes.extend(self.values());
         document.attributes.sort_unstable_by_key(|(id, _)| *id);
+        let dropped = VectorId::all().zip(&schema.vectors).filter(|(_, vector)| vector.dropped);
+        dropped.for_each(|(id, _)| document.vectors.remove(id));
         for (id, vector) in &self.vectors {
             document.set_vector(schema, *id, vector.clone());
         }

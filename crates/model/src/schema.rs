@@ -2,7 +2,7 @@
 //! once it is dropped. An array gets the type of its elements with the first of them.
 //!
 //! So a segment or log entry that was written under an older schema reads the same under every later
-//! one, and changing the schema rewrites nothing. The id and the vectors can change only while the schema
+//! one, and changing the schema rewrites nothing. The id and the vectors' numbers can change only while the schema
 //! is [unsettled](Schema::unsettled), when nothing is stored under it.
 
 use std::fmt;
@@ -225,6 +225,9 @@ pub struct VectorAttribute {
     /// vector. Indexes hold stand-ins for the others, and a search is filtered by this attribute.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub presence: Option<AttributeId>,
+    /// As [`Attribute::dropped`]. Its `presence` is dropped with it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dropped: bool,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -239,7 +242,16 @@ impl VectorAttribute {
         metric: Metric,
     ) -> Self {
         let (name, unknown) = (name.into(), Unknown::NONE);
-        Self { name, dimensions, precision, metric, recall_target: None, presence: None, unknown }
+        Self {
+            name,
+            dimensions,
+            precision,
+            metric,
+            recall_target: None,
+            presence: None,
+            dropped: false,
+            unknown,
+        }
     }
 
     /// The filter that a document has it, unless every document does.
@@ -323,8 +335,7 @@ impl Schema {
 
     /// The size of the vectors that `document` lacks. Their stand-ins take that much in an index.
     pub fn null_bytes(&self, document: &Document) -> u64 {
-        let nulls =
-            self.vector_ids().zip(&self.vectors).filter(|it| document.vectors.get(it.0).is_none());
+        let nulls = self.live_vectors().filter(|it| document.vectors.get(it.0).is_none());
         nulls.map(|(_, vector)| u64::from(vector.dimensions) * size_of::<f32>() as u64).sum()
     }
 
@@ -334,6 +345,23 @@ impl Schema {
         let value_type = ValueType { element: ScalarType::Bool, array: false };
         self.attributes.push(Attribute::new(format!("{HIDDEN}{}", vector.name), value_type));
         self.vectors.push(VectorAttribute { presence, ..vector });
+    }
+
+    /// Takes away its name and its options. With those it loses its indexes too.
+    pub fn drop_attribute(&mut self, id: AttributeId) {
+        let attribute = &mut self.attributes[usize::from(id.0)];
+        let nameless = Attribute::new("", attribute.value_type());
+        *attribute = Attribute { dropped: true, filterable: false, ..nameless };
+    }
+
+    /// The same for a vector. Until the first upsert, none of it need be kept.
+    pub fn drop_vector(&mut self, id: VectorId) {
+        let vector = &mut self.vectors[usize::from(id.0)];
+        (vector.name, vector.recall_target, vector.dropped) = (String::new(), None, true);
+        if let Some(presence) = vector.presence {
+            self.drop_attribute(presence);
+        }
+        self.vectors.retain(|vector| !(vector.dropped && self.unsettled));
     }
 
     /// Whether the attribute has been dropped.
@@ -353,16 +381,21 @@ impl Schema {
 
     /// The vector attribute of that name.
     pub fn vector_named(&self, name: &str) -> Option<(VectorId, &VectorAttribute)> {
-        VectorId::all().zip(&self.vectors).find(|(_, vector)| vector.name == name)
+        self.live_vectors().find(|(_, vector)| vector.name == name)
     }
 
-    /// The id of each vector attribute, in ascending order.
-    pub fn vector_ids(&self) -> impl Iterator<Item = VectorId> + use<> {
-        VectorId::all().take(self.vectors.len())
+    /// The vector attributes that have not been dropped, in ascending order.
+    pub fn live_vectors(&self) -> impl Iterator<Item = (VectorId, &VectorAttribute)> {
+        VectorId::all().zip(&self.vectors).filter(|(_, vector)| !vector.dropped)
+    }
+
+    /// The id of each of those.
+    pub fn vector_ids(&self) -> impl Iterator<Item = VectorId> {
+        self.live_vectors().map(|(id, _)| id)
     }
 
     /// How many numbers all of a document's vectors have together.
     pub fn total_dimensions(&self) -> usize {
-        self.vectors.iter().map(|vector| vector.dimensions as usize).sum()
+        self.live_vectors().map(|(_, vector)| vector.dimensions as usize).sum()
     }
 }

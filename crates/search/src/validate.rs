@@ -4,7 +4,7 @@
 //! its declared type, so a document that does not is refused here as damaged, before it can cause a panic.
 
 use freshet_format::Damaged;
-use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value, VectorAttribute, VectorId};
+use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value, VectorAttribute};
 
 /// Checks everything about `changes` but that their ids are distinct.
 pub(crate) fn check_changes(schema: &Schema, changes: &Changes) -> Result<(), Damaged> {
@@ -18,7 +18,7 @@ pub(crate) fn check_changes(schema: &Schema, changes: &Changes) -> Result<(), Da
                 .map_or(!is_expected, |it| is_expected && vector_fits(attribute, &it.0))
         };
         let are_known = document.vectors.iter().all(|(id, _)| schema.vector(id).is_some());
-        if !are_known || !VectorId::all().zip(&schema.vectors).all(fits) {
+        if !are_known || !schema.live_vectors().all(fits) {
             return Err(Damaged::new("vector does not fit the schema"));
         }
         if !document.attributes.is_sorted_by(|left, right| left.0 < right.0) {

@@ -54,6 +54,8 @@ pub const MAX_SCORED_ATTRIBUTES: usize = 8;
 pub const MAX_HIGHLIGHTS: usize = 8;
 /// Attributes that a namespace has ever had, since a dropped one keeps its place in the schema.
 pub const MAX_ATTRIBUTES_EVER: usize = 4 * MAX_ATTRIBUTES;
+/// The same for vectors.
+pub const MAX_VECTORS_EVER: usize = 4 * MAX_VECTORS;
 /// Phrases in a `ContainsNear`.
 pub const MAX_NEAR_PHRASES: usize = crate::text::MAX_OPERANDS;
 /// The alternatives that may stand in the place of one of them.
@@ -100,6 +102,6 @@ pub const MAX_RECALL_SAMPLES: usize = 1000;
 pub const MAX_GROUND_TRUTH_ROWS: usize = 100_000;
 
 // An `AttributeId` has 16 bits and a `VectorId` has 8.
-const _: () = assert!(MAX_ATTRIBUTES_EVER <= 1 << 16 && MAX_VECTORS <= 1 << 8);
+const _: () = assert!(MAX_ATTRIBUTES_EVER <= 1 << 16 && MAX_VECTORS_EVER <= 1 << 8);
 // One query of a measurement of recall can always return its exact answer.
 const _: () = assert!(MAX_QUERY_ROWS <= MAX_GROUND_TRUTH_ROWS);

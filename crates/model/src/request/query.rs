@@ -128,7 +128,7 @@ impl QueryRequest {
 impl RecallRequest {
     /// Checks that the namespace has vectors, and that the request fits them.
     pub fn bind(&self, schema: &Schema) -> Result<RecallQuery, Error> {
-        if schema.vectors.is_empty() {
+        if schema.live_vectors().next().is_none() {
             refuse!("recall cannot be measured in a namespace without vectors");
         }
         let binder = &Binder::new(schema, Purpose::Query);

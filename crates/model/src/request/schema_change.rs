@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use super::limits::{MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS};
+use super::limits::{MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS, MAX_VECTORS_EVER};
 use super::settling::STAND_IN_METRIC;
 use super::table::Column;
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR};
@@ -136,7 +136,10 @@ impl Operations {
                 DeclaredType::from(attribute)
             );
         }
-        if schema.vectors.len() == MAX_VECTORS {
+        if schema.vectors.len() == MAX_VECTORS_EVER {
+            refuse!("cannot add `{name}`: with dropped ones, there are {MAX_VECTORS_EVER} vectors");
+        }
+        if schema.live_vectors().count() == MAX_VECTORS {
             refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
         }
         let Some((dimensions, precision)) = self.vector_type(name)? else {
@@ -260,14 +263,13 @@ fn settle_type(schema: &mut Arc<Schema>, name: &str, known: impl FnOnce() -> Opt
 }
 
 fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
-    if name == "id" || schema.vector_named(name).is_some() {
-        refuse!("cannot drop `{name}`: the id and the vectors stay for ever");
+    if name == "id" {
+        refuse!("cannot drop `id`: every row needs one");
     }
-    if let Some((id, attribute)) = schema.attribute(name) {
-        // With no name and no options, it has no index either.
-        let nameless = Attribute::new("", attribute.value_type());
-        let dropped = Attribute { dropped: true, filterable: false, ..nameless };
-        Arc::make_mut(schema).attributes[usize::from(id.0)] = dropped;
+    if let Some((id, _)) = schema.attribute(name) {
+        Arc::make_mut(schema).drop_attribute(id);
+    } else if let Some((id, _)) = schema.vector_named(name) {
+        Arc::make_mut(schema).drop_vector(id);
     }
     Ok(())
 }

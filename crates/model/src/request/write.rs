@@ -9,7 +9,7 @@ use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
 use crate::{
     Affected, AttributeId, Batch, Document, Error, Id, Metric, Name, Patch, ScalarType, Schema,
-    Selection, Value, Vector, VectorAttribute, VectorId, Vectors, WriteOutcome, refuse,
+    Selection, Value, Vector, VectorAttribute, Vectors, WriteOutcome, refuse,
 };
 
 /// The parts of a write, as the client gave them.
@@ -289,7 +289,7 @@ fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> 
     for_each_cell(table, schema, |row, attribute, value| {
         documents[row].attributes.extend(value.map(|value| (attribute, value)));
     })?;
-    for (id, attribute) in VectorId::all().zip(&schema.vectors) {
+    for (id, attribute) in schema.live_vectors() {
         let mut count = 0;
         for_each_vector(table, attribute, |row, vector| {
             count += usize::from(vector.is_some());
@@ -312,7 +312,7 @@ fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch
     }
     let mut patches = vec![Patch::default(); rows];
     for_each_cell(table, schema, |row, id, value| patches[row].attributes.push((id, value)))?;
-    for (id, attribute) in VectorId::all().zip(&schema.vectors) {
+    for (id, attribute) in schema.live_vectors() {
         for_each_vector(table, attribute, |row, vector| patches[row].vectors.push((id, vector)))?;
     }
     Ok(patches)

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_model::request::limits::MAX_VECTORS;
+use freshet_model::request::limits::MAX_VECTORS_EVER;
 use freshet_model::{MeasuredRecall, Schema, VectorAttribute, VectorId};
 use freshet_storage::head::Generation;
 use parking_lot::Mutex;
@@ -39,7 +39,7 @@ pub(crate) struct Subject {
 pub(crate) struct Measurements {
     /// What the evidence is about. Its lock is taken before an attribute's.
     generation: Mutex<Generation>,
-    attributes: [OnceLock<Box<Attribute>>; MAX_VECTORS],
+    attributes: [OnceLock<Box<Attribute>>; MAX_VECTORS_EVER],
 }
 
 struct Attribute {
@@ -123,7 +123,7 @@ impl Measurements {
                 audits,
             }
         };
-        VectorId::all().zip(&schema.vectors).map(describe).collect()
+        schema.live_vectors().map(describe).collect()
     }
 
     /// The lowest measured recall of the attributes that have had enough audits to tell.
@@ -141,7 +141,7 @@ impl Measurements {
             let trusted = learned.classes.iter().filter(|it| it.audits >= TRUSTED_AUDITS);
             trusted.map(|it| f64::from(it.recall) - vector.target().share()).reduce(f64::min)
         };
-        VectorId::all().zip(&schema.vectors).filter_map(of_attribute).fold(1.0, f64::min)
+        schema.live_vectors().filter_map(of_attribute).fold(1.0, f64::min)
     }
 
     fn known(&self, id: VectorId) -> Option<&Attribute> {

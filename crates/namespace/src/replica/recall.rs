@@ -97,10 +97,10 @@ async fn sample(
     snapshot: &Snapshot,
     count: usize,
 ) -> Result<Vec<(VectorId, Vector)>, Error> {
-    let attributes = snapshot.schema().vectors.len();
+    let attributes = snapshot.schema().vector_ids().count();
     let mut samples = Vec::new();
-    for attribute in snapshot.schema().vector_ids() {
-        let share = (usize::from(attribute.0)..count).step_by(attributes).len();
+    for (place, attribute) in snapshot.schema().vector_ids().enumerate() {
+        let share = (place..count).step_by(attributes).len();
         let (snapshot, seed) = (snapshot.clone(), replica.context.host.random());
         let read = move |reader: &_| snapshot.sample_vectors(attribute, share, seed, reader);
         let vectors = loader.run(Some(Lane::Query), read).await?;

@@ -37,7 +37,8 @@ type Passed = (Result<Answer, ReadError>, Box<Search>, Reader);
 type Waiting = (Box<Search>, Reader, oneshot::Sender<Passed>);
 
 pub(super) fn is_worth_sharing(snapshot: &Snapshot) -> bool {
-    let dimensions = snapshot.schema().vectors.iter().map(|it| it.dimensions).max().unwrap_or(0);
+    let dimensions =
+        snapshot.schema().live_vectors().map(|(_, it)| it.dimensions).max().unwrap_or(0);
     snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
 }
 

@@ -30,12 +30,14 @@ use self::vector::VectorIndexes;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Layout {
     Columns(<Columns as Kind>::Layout),
-    Vectors(<VectorIndexes as Kind>::Layout),
+    Vectors(Vec<freshet_vector::Directory>),
     /// Indexes under the earlier name have another layout. They are skipped, and so built again.
     #[serde(rename = "TextsV2")]
     Texts(<Texts as Kind>::Layout),
     /// Those that have more tokens than words, which older builds would take for damage.
     TextsWithReadings(<Texts as Kind>::Layout),
+    /// In the place of `Vectors`, if a dropped vector comes before another.
+    VectorsWithGaps(<VectorIndexes as Kind>::Layout),
 }
 
 /// All of a segment's indexes.
@@ -93,7 +95,8 @@ impl Kind for Indexes {
         for layout in layouts.0 {
             match layout {
                 Layout::Columns(layout) => columns = layout,
-                Layout::Vectors(layout) => vectors = layout,
+                Layout::Vectors(layout) => vectors = layout.into_iter().map(Some).collect(),
+                Layout::VectorsWithGaps(layout) => vectors = layout,
                 Layout::Texts(layout) | Layout::TextsWithReadings(layout) => texts.extend(layout),
             }
         }
@@ -158,7 +161,10 @@ impl Builder for Builders<'_> {
         let Self { columns, vectors, texts } = self;
         let mut layouts = vec![
             Layout::Columns(columns.finish(row_numbers, writer, prefetches)?),
-            Layout::Vectors(vectors.finish(row_numbers, writer, prefetches)?),
+            match vectors.finish(row_numbers, writer, prefetches)? {
+                some if some.iter().any(Option::is_none) => Layout::VectorsWithGaps(some),
+                all => Layout::Vectors(all.into_iter().flatten().collect()),
+            },
         ];
         let texts = texts.finish(row_numbers, writer, prefetches)?;
         let (newer, texts): (Vec<_>, Vec<_>) =

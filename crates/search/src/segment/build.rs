@@ -3,7 +3,7 @@
 //! The rows are borrowed from their sources, so little is held beside the input and the output.
 
 use freshet_format::{BlockWriter, Damaged, ObjectId, Unknown, envelope};
-use freshet_model::{AttributeId, Schema};
+use freshet_model::{AttributeId, Schema, VectorId};
 use freshet_vector::Rotation;
 
 use super::{Built, Directory, SegmentInfo, front};
@@ -65,11 +65,12 @@ pub(super) fn build(
         return Ok(None);
     }
     let rows = u32::try_from(ids.len()).map_err(Damaged::new)?;
-    let (mut attributes, mut logical_bytes) = survey(schema, &stored)?;
+    let is_kept = |id| schema.vector(id).is_some_and(|vector| !vector.dropped);
+    let (mut attributes, mut logical_bytes) = survey(schema, &stored, is_kept)?;
     let mut stripped = Vec::new();
     if attributes.iter().any(|attribute| schema.is_dropped(*attribute)) {
         stored = without_dropped(schema, &stored, &mut stripped)?;
-        (attributes, logical_bytes) = survey(schema, &stored)?;
+        (attributes, logical_bytes) = survey(schema, &stored, is_kept)?;
     }
     let seed = object.0 as u64;
     let new_rows = NewRows {
@@ -144,15 +145,18 @@ fn generous_size(schema: &Schema, rows: &[StoredRow<'_>]) -> usize {
     rows.iter().map(|row| fixed + 3 * row.0.len()).sum()
 }
 
-/// Checks `rows` against the schema. Gives the attributes that any holds, and their logical size.
+/// Checks `rows` against the schema. Gives the attributes that any holds, and their logical size
+/// with those of their vectors that `is_stored`.
 pub(super) fn survey(
     schema: &Schema,
     rows: &[StoredRow<'_>],
+    is_stored: impl Fn(VectorId) -> bool,
 ) -> Result<(Vec<AttributeId>, u64), Damaged> {
     let mut populated = vec![None; schema.attributes.len()];
     let vector_bytes = |presence: Option<AttributeId>| -> u64 {
-        let vectors = schema.vectors.iter().filter(|it| it.presence == presence);
-        vectors.map(|it| u64::from(it.dimensions) * size_of::<f32>() as u64).sum()
+        let vectors = VectorId::all().zip(&schema.vectors);
+        let vectors = vectors.filter(|(id, it)| it.presence == presence && is_stored(*id));
+        vectors.map(|(_, it)| u64::from(it.dimensions) * size_of::<f32>() as u64).sum()
     };
     let mut logical_bytes = rows.len() as u64 * vector_bytes(None);
     for row in rows {

@@ -87,7 +87,7 @@ pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(),
     versions.sort_unstable_by_key(|version| version.id);
     ensure(versions.is_sorted_by(|left, right| left.id < right.id), "an id is listed twice")?;
     let rows: Vec<_> = versions.iter().filter_map(|version| Some(version.document?.0)).collect();
-    let (_, logical_bytes) = survey(schema, &rows)?;
+    let (_, logical_bytes) = survey(schema, &rows, |id| input.segment.indexes().vectors.has(id))?;
     Ok(ensure(logical_bytes == input.segment.logical_bytes(), "rows differ from their total")?)
 }
 

@@ -275,9 +275,10 @@ impl Segment {
         searchable(schema).any(|(id, analysis)| self.outdated_text_index(id, &analysis).is_some())
     }
 
-    /// Whether it holds values of an attribute that `schema` has dropped.
+    /// Whether it holds values of an attribute or a vector that `schema` has dropped.
     pub fn holds_dropped_values(&self, schema: &Schema) -> bool {
         self.directory.attributes.iter().any(|attribute| schema.is_dropped(*attribute))
+            || self.indexes.vectors.has_dropped(schema)
     }
 
     pub(crate) fn through<'a>(&self, reader: &'a Reader) -> Blocks<'a> {

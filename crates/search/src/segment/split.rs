@@ -133,8 +133,8 @@ impl Segment {
             it.filterable && matches!(self.access(Field::Attribute(*id)), Access::Rows)
         });
         let factor = |is_array| if is_array { NEW_ARRAY_COLUMN_FACTOR } else { NEW_COLUMN_FACTOR };
-        let dimensions = schema.vectors.iter().filter(|it| it.presence.is_none());
-        let dimensions: u64 = dimensions.map(|it| u64::from(it.dimensions)).sum();
+        let dimensions = schema.live_vectors().filter(|(_, it)| it.presence.is_none());
+        let dimensions: u64 = dimensions.map(|(_, it)| u64::from(it.dimensions)).sum();
         let vector_bytes = u64::from(self.rows()) * dimensions * size_of::<f32>() as u64;
         let factor = lacking.map(|(it, _)| factor(it.array)).max().unwrap_or(0);
         self.logical_bytes().saturating_sub(vector_bytes) * factor

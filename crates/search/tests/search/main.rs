@@ -4,6 +4,7 @@
 mod cold;
 mod cursor;
 mod damage;
+mod dropped_vectors;
 mod following;
 mod generate;
 mod lookups;

@@ -10,7 +10,7 @@ use freshet_governor::{Pool, Reservation, UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Host, Lane, Share};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, Name, Schema, refuse};
-use freshet_storage::features::FORMAT_5;
+use freshet_storage::features::{FORMAT_5, FORMAT_6};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
@@ -42,7 +42,24 @@ pub(super) async fn bind(
 ) -> Outcome {
     let (memory, has_format_5) = (reserve(context, held_bytes), has_format_5(context));
     let bound = bind_within(&context.host, name, request, schema, memory).await?;
+    if let Some((old, bound)) = schema.as_ref().zip(bound.as_ref()) {
+        let has_format_6 = || context.cluster.view().roster.is_on(FORMAT_6);
+        check_dropped_vectors(old, &bound.batch.schema, has_format_6)?;
+    }
     fit_format(bound, request, schema.as_deref(), has_format_5)
+}
+
+/// Refuses to drop a vector while an older build could take the rows that lack it for damage.
+fn check_dropped_vectors(
+    old: &Schema,
+    new: &Schema,
+    has_format_6: impl FnOnce() -> bool,
+) -> Result<(), Error> {
+    let dropped = |schema: &Schema| schema.vectors.iter().filter(|it| it.dropped).count();
+    if dropped(new) > dropped(old) && !has_format_6() {
+        refuse!("a vector cannot be dropped until this cluster has enabled `format-6`");
+    }
+    Ok(())
 }
 
 fn has_format_5(context: &Context) -> bool {
@@ -138,8 +155,8 @@ impl FirstBinding {
 
 #[cfg(test)]
 mod tests {
-    use freshet_model::Metric;
     use freshet_model::request::{Declaration, DeclaredType, Literal, Operations, Table};
+    use freshet_model::{Metric, Precision, ScalarType, VectorAttribute, VectorId};
 
     use super::*;
 
@@ -165,6 +182,16 @@ mod tests {
             assert_eq!(is_left_unsettled(name, metric, false), without_format_5);
             assert_eq!(is_left_unsettled(name, metric, true), Some(true));
         }
+    }
+
+    #[test]
+    fn a_vector_is_dropped_only_once_no_older_build_can_read_it() {
+        let vector = VectorAttribute::new("vector", 2, Precision::F32, Metric::Cosine);
+        let old = Schema::new(ScalarType::Uint, vec![vector], Vec::new());
+        let mut new = old.clone();
+        new.drop_vector(VectorId::FIRST);
+        let passes = |old, has_format_6| check_dropped_vectors(old, &new, || has_format_6).is_ok();
+        assert!(!passes(&old, false) && passes(&old, true) && passes(&new, false));
     }
 
     #[test]

@@ -12,7 +12,7 @@ static ZEROS: [f32; MAX_DIMENSIONS] = [0.0; MAX_DIMENSIONS];
 
 pub(crate) struct VectorsBuilder<'a> {
     rows: NewRows<'a>,
-    /// By [`VectorId`]. The segment's rows take the order of the first.
+    /// In order of [`VectorId`], without the dropped vectors. The segment's rows take the order of the first.
     indexes: Vec<IndexBuilder<'a>>,
     /// The size of all of a row's full vectors, which are one record of the row table.
     record_bytes: u32,
@@ -21,14 +21,18 @@ pub(crate) struct VectorsBuilder<'a> {
 impl<'a> VectorsBuilder<'a> {
     pub fn new(
         rows: NewRows<'a>,
-        sources: &[Source<'a, Vec<AllVectors>>],
+        sources: &[Source<'a, Vec<Option<AllVectors>>>],
     ) -> Result<Self, Damaged> {
         let (mut indexes, mut record_bytes) = (Vec::new(), 0);
-        // Indexes are found by their place, so only the last ones can be left out.
-        let is_held =
-            |it: &VectorAttribute| it.presence.is_none_or(|id| rows.populated.contains(&id));
+        // Indexes are found by their place, and only a dropped vector may leave a gap: older builds
+        // could not read one.
+        let is_held = |it: &VectorAttribute| {
+            !it.dropped && it.presence.is_none_or(|id| rows.populated.contains(&id))
+        };
         let count = rows.schema.vectors.iter().rposition(is_held).map_or(0, |last| last + 1);
-        for (id, attribute) in VectorId::all().zip(&rows.schema.vectors[..count]) {
+        for (id, attribute) in
+            rows.schema.live_vectors().filter(|(id, _)| usize::from(id.0) < count)
+        {
             let vectors = gather(id, attribute, rows, sources)?;
             let mut index = IndexBuilder::new(attribute, &vectors, rows.seed, rows.rotation);
             record_bytes = index.place_in_record(record_bytes);
@@ -60,7 +64,7 @@ impl<'a> VectorsBuilder<'a> {
 }
 
 impl Builder for VectorsBuilder<'_> {
-    type Layout = Vec<Directory>;
+    type Layout = Vec<Option<Directory>>;
 
     fn write_front(&mut self, writer: &mut BlockWriter) {
         if let Some(first) = self.indexes.first_mut() {
@@ -73,7 +77,7 @@ impl Builder for VectorsBuilder<'_> {
         row_numbers: &[u32],
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
-    ) -> Result<Vec<Directory>, Damaged> {
+    ) -> Result<Vec<Option<Directory>>, Damaged> {
         // What is prefetched comes before all the large codes, so that it joins into one range.
         for index in self.indexes.iter_mut().skip(1) {
             let start = writer.offset();
@@ -93,7 +97,12 @@ impl Builder for VectorsBuilder<'_> {
             prefetches
                 .push(Prefetch { benefit: Benefit::Bulk { block_bytes }, range: cover(codes()) });
         }
-        Ok(layout)
+        let mut by_id = Vec::new();
+        for (id, directory) in self.rows.schema.vector_ids().zip(layout) {
+            by_id.resize_with(id.0.into(), || None);
+            by_id.push(Some(directory));
+        }
+        Ok(by_id)
     }
 }
 
@@ -102,14 +111,17 @@ fn gather<'a>(
     id: VectorId,
     attribute: &VectorAttribute,
     rows: NewRows<'a>,
-    sources: &[Source<'a, Vec<AllVectors>>],
+    sources: &[Source<'a, Vec<Option<AllVectors>>>],
 ) -> Result<Vec<&'a [f32]>, Damaged> {
     let of_document = |document: &'a Document| Some(&*document.vectors.get(id)?.0);
-    let of_source = |source: &Source<'a, Vec<AllVectors>>| match *source {
+    let of_source = |source: &Source<'a, Vec<Option<AllVectors>>>| match *source {
         Source::Log(documents) => documents.iter().map(of_document).collect(),
-        Source::Segment(loaded) => {
-            loaded.get(usize::from(id.0)).into_iter().flat_map(|all| all.iter().map(Some)).collect()
-        }
+        Source::Segment(loaded) => loaded
+            .get(usize::from(id.0))
+            .into_iter()
+            .flatten()
+            .flat_map(|all| all.iter().map(Some))
+            .collect(),
     };
     let sources: Vec<Vec<Option<&[f32]>>> = sources.iter().map(of_source).collect();
     let mut own = Vec::with_capacity(rows.origins.len());

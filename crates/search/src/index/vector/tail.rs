@@ -12,8 +12,9 @@ pub(crate) struct TailVectorIndexes(SmallVec<[Option<TailVectors>; 1]>);
 impl TailVectorIndexes {
     pub fn new(schema: &Schema, documents: &[Document]) -> Result<Self, Damaged> {
         let index = |(id, attribute): (_, &VectorAttribute)| {
-            if attribute.presence.is_some()
-                && documents.iter().all(|it| it.vectors.get(id).is_none())
+            if attribute.dropped
+                || attribute.presence.is_some()
+                    && documents.iter().all(|it| it.vectors.get(id).is_none())
             {
                 return Ok(None);
             }
@@ -29,7 +30,7 @@ impl TailVectorIndexes {
         VectorId::all().zip(&schema.vectors).map(index).collect::<Result<_, _>>().map(Self)
     }
 
-    /// `None` if the attribute is nullable, and none of the entry's rows has it.
+    /// `None` if the attribute is dropped, or is nullable and none of the entry's rows has it.
     pub fn get(&self, attribute: VectorId) -> Option<&TailVectors> {
         self.0.get(usize::from(attribute.0))?.as_ref()
     }
