@@ -146,5 +146,10 @@ def test_null_vectors_count_towards_the_backlog(namespace):
     namespace.try_write(upsert_columns={"id": list(range(20_000))}).refused(413)
 
 
-def test_one_bare_vector_as_a_column_is_refused_by_name(plain):
-    plain.try_write(upsert_columns={"id": [1], "vector": [-1, 0]}, **EUCLIDEAN).refused(400, saying="bare vector")
+def test_one_bare_vector_is_a_column_of_one(plain):
+    plain.write(upsert_columns={"id": [1], "vector": [-1, 0]}, **EUCLIDEAN)
+    plain.write(upsert_columns={"vector": packed([2, 3]), "id": [2]})
+    assert plain.rows() == [{"id": 1, "vector": [-1, 0]}, {"id": 2, "vector": [2, 3]}]
+    plain.try_write(upsert_columns={"id": [3, 4], "vector": [-1, 0]}).refused(400, saying="has 1 values")
+    for mixed in [[1, [1, 0]], [[1, 0], 1], [1, "0"], [1, None]]:
+        plain.try_write(upsert_columns={"id": [3], "vector": mixed}).refused(400, saying="`vector`")

@@ -95,7 +95,9 @@ fn mutate(requests: &[Value], rng: &mut StdRng) -> Vec<u8> {
 
 fn check_batch(batch: Batch, before: &Namespace) {
     let schema = &batch.schema;
-    let patches = batch.patches.iter().map(|(id, patch)| patch.as_row(id.clone()));
+    let blank =
+        |id| freshet_model::Document { id, vectors: Default::default(), attributes: vec![] };
+    let patches = batch.patches.iter().map(|(id, patch)| patch.as_row(&blank(id.clone())));
     let rows: Vec<Document> = batch.upserts.iter().cloned().chain(patches).collect();
     for row in &rows {
         assert_eq!(row.id.0.scalar_type(), schema.id);
