@@ -133,3 +133,9 @@ def test_broken_json_is_400_and_the_wrong_shape_is_422(plain):
     plain.try_write(upsert_rows={"id": 1}).refused(422, saying="invalid type: map, expected a sequence")
     plain.try_query(top_k=1, consistency="strong").refused(422, saying="expected struct Consistency")
     plain.try_query(top_k=1, consistency={"level": "x"}).refused(422, saying="unknown variant `x`")
+
+
+def test_a_clients_own_request_id_is_echoed_if_it_is_fit_for_a_log(plain):
+    for given, is_echoed in [("tpreq_abc", True), ("a" * 128, True), ("a" * 129, False), ("two words", False)]:
+        reply = send("GET", f"{plain.v1}/schema", headers={"X-Request-Id": given})
+        assert reply.headers["X-Request-Id"] == given if is_echoed else reply.headers["X-Request-Id"].isdigit()
