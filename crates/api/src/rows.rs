@@ -2,13 +2,13 @@
 
 use std::fmt;
 
-use freshet_model::request::{Literal, Table, VECTOR, unsupported};
-use freshet_model::{Error, refuse};
+use freshet_model::request::{Literal, Table, VECTOR, vector_from_base64, vector_from_numbers};
+use freshet_model::{Error, Vector, refuse};
 use serde::de::{DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use crate::json::{self, EachElement, EachMember, Text, abort};
+use crate::json::{self, EachElement, EachMember, Text, abort, inside_array, is_object};
 
 /// `[{"id": 1, "a": "x"}, ...]`
 #[derive(Default)]
@@ -28,7 +28,31 @@ fn cell(name: &str, raw: &RawValue) -> Result<Literal, Error> {
     if name == VECTOR && raw.get() != "null" {
         return json::vector(name, raw).map(Literal::Vector);
     }
-    json::literal(name, raw)
+    if is_object(raw) { edit(name, raw) } else { json::literal(name, raw) }
+}
+
+/// `{"$add": [...], "$remove": [...]}`. Binding refuses it anywhere but in a patch of an array.
+fn edit(name: &str, raw: &RawValue) -> Result<Literal, Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Edit<'a> {
+        #[serde(borrow, rename = "$add")]
+        add: Option<&'a RawValue>,
+        #[serde(borrow, rename = "$remove")]
+        remove: Option<&'a RawValue>,
+    }
+    let arrays = serde_json::from_str(raw.get()).map_or([None; 2], |it: Edit| [it.add, it.remove]);
+    if arrays.iter().all(Option::is_none)
+        || arrays.iter().flatten().any(|it| inside_array(it).is_none())
+    {
+        refuse!(
+            "`{name}` cannot be or hold an object: values are flat, though a patch may give an array \
+             {{\"$add\": [...], \"$remove\": [...]}}"
+        );
+    }
+    let [added, removed] =
+        arrays.map(|it| it.map_or(Ok(Literal::List([].into())), |it| json::literal(name, it)));
+    Ok(Literal::Edit(Box::new([added?, removed?])))
 }
 
 fn set_cell(table: &mut Table, row: usize, name: &str, raw: &RawValue) -> Result<(), Error> {
@@ -139,22 +163,44 @@ impl<'de> Visitor<'de> for NextColumn<'_> {
     }
 
     fn visit_some<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+
+    /// One bare vector stands for a column of one, in base64 here, and as numbers below.
+    fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<Self::Value, E> {
+        if self.name != VECTOR {
+            return Err(E::invalid_type(serde::de::Unexpected::Other("a string"), &self));
+        }
+        vector_from_base64(VECTOR, text).and_then(|it| set_bare(self.table, it)).map_err(abort)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, cells: A) -> Result<Self::Value, A::Error> {
         let Self { table, name } = self;
         let column = (name != "id").then(|| table.column(name)).transpose().map_err(abort)?;
-        let mut length = 0;
-        deserializer.deserialize_seq(EachElement::new(|raw: &RawValue| {
+        let (mut length, mut bare) = (0, String::new());
+        let each = EachElement::new(|raw: &RawValue| {
             length += 1;
             let is_number = || raw.get().starts_with(|it: char| it == '-' || it.is_ascii_digit());
             match column {
-                Some(_) if name == VECTOR && is_number() => {
-                    Err(unsupported("one bare vector in place of a list of vectors"))
+                Some(_) if !bare.is_empty() || length == 1 && name == VECTOR && is_number() => {
+                    // A text that grows is copied.
+                    freshet_governor::hold(2 * (1 + raw.get().len() as u64));
+                    bare.extend([",", raw.get()]);
+                    Ok(())
                 }
                 Some(column) => table.set(column, length - 1, cell(name, raw)?),
                 None => push_id(table, raw),
             }
-        }))?;
-        Ok(Some(length))
+        });
+        each.visit_seq(cells)?;
+        let Some(numbers) = bare.strip_prefix(',') else { return Ok(Some(length)) };
+        vector_from_numbers(VECTOR, numbers).and_then(|it| set_bare(table, it)).map_err(abort)
     }
+}
+
+fn set_bare(table: &mut Table, vector: Vector) -> Result<Option<usize>, Error> {
+    let column = table.column(VECTOR)?;
+    table.set(column, 0, Literal::Vector(vector)).map(|()| Some(1))
 }
 
 impl<'de> Deserialize<'de> for Ids {

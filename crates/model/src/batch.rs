@@ -3,13 +3,15 @@
 //! Conditions, patches and filters depend on the writes before this one, so they stay unresolved
 //! until the batch has its place in the log. Resolving them gives the [`Changes`](crate::Changes) to store.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_governor::spend;
 
 use crate::filter::comparing_nanos;
 use crate::{
-    AttributeId, Document, Field, Filter, Id, Operator, Schema, Value, Vector, VectorId, Vectors,
+    AttributeId, Document, Field, Filter, Id, Operator, Scalar, Schema, Value, Vector, VectorId,
+    Vectors,
 };
 
 /// Roughly what it takes to make one value an operand.
@@ -57,6 +59,8 @@ pub struct Selection {
 pub struct Patch {
     /// Attributes other than vectors.
     pub attributes: Vec<(AttributeId, Option<Value>)>,
+    /// Other attributes, whose arrays are changed and not replaced.
+    pub edits: Vec<(AttributeId, ArrayEdit)>,
     /// Nullable vectors.
     pub vectors: Vec<(VectorId, Option<Vector>)>,
 }
@@ -64,10 +68,13 @@ pub struct Patch {
 impl Patch {
     /// `document` with the patch applied, and without the values that `schema` has dropped.
     pub fn apply(&self, mut document: Document, schema: &Schema) -> Document {
-        let patched =
-            |id: &AttributeId| self.attributes.binary_search_by_key(id, |(id, _)| *id).is_ok();
+        let values = self.values(&document);
+        let patched = |id: &AttributeId| {
+            self.attributes.binary_search_by_key(id, |(id, _)| *id).is_ok()
+                || self.edits.binary_search_by_key(id, |(id, _)| *id).is_ok()
+        };
         document.attributes.retain(|(id, _)| !patched(id) && !schema.is_dropped(*id));
-        document.attributes.extend(self.values());
+        document.attributes.extend(values);
         document.attributes.sort_unstable_by_key(|(id, _)| *id);
         let dropped = VectorId::all().zip(&schema.vectors).filter(|(_, vector)| vector.dropped);
         dropped.for_each(|(id, _)| document.vectors.remove(id));
@@ -77,14 +84,58 @@ impl Patch {
         document
     }
 
-    /// The patch as the incoming row that a condition's `$ref_new` reads.
-    pub fn as_row(&self, id: Id) -> Document {
-        Document { id, vectors: Vectors::NONE, attributes: self.values().collect() }
+    /// The patch of `stored` as the incoming row that a condition's `$ref_new` reads.
+    pub fn as_row(&self, stored: &Document) -> Document {
+        Document { id: stored.id.clone(), vectors: Vectors::NONE, attributes: self.values(stored) }
     }
 
-    fn values(&self) -> impl Iterator<Item = (AttributeId, Value)> {
-        self.attributes.iter().filter_map(|(id, value)| Some((*id, value.clone()?)))
+    /// The values that it gives to `stored`, in ascending order of attribute.
+    fn values(&self, stored: &Document) -> Vec<(AttributeId, Value)> {
+        let set = self.attributes.iter().filter_map(|(id, value)| Some((*id, value.clone()?)));
+        let edited =
+            self.edits.iter().filter_map(|(id, edit)| Some((*id, edit.apply(stored.get(*id))?)));
+        let mut values = Vec::from_iter(set.chain(edited));
+        values.sort_unstable_by_key(|(id, _)| *id);
+        values
     }
+}
+
+/// `$remove`, and then `$add`. It takes an array for a set, so to apply it twice changes nothing more.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ArrayEdit {
+    added: Vec<Scalar>,
+    /// Ascending.
+    removed: Vec<Scalar>,
+}
+
+impl ArrayEdit {
+    /// Either list may have repeats.
+    pub fn new(added: Vec<Scalar>, mut removed: Vec<Scalar>) -> Self {
+        spend(searching_nanos(&removed, removed.len()));
+        removed.sort_unstable();
+        Self { added, removed }
+    }
+
+    /// A null stays one unless something is added.
+    fn apply(&self, stored: Option<&Value>) -> Option<Value> {
+        let old = stored.map(Value::elements).or((!self.added.is_empty()).then_some(&[]))?;
+        let among = self.added.len() + self.removed.len();
+        spend(2 * (searching_nanos(old, among) + searching_nanos(&self.added, among)));
+        let mut lacking = BTreeSet::from_iter(&self.added);
+        let mut elements = Vec::new();
+        for kept in old.iter().filter(|it| self.removed.binary_search(it).is_err()) {
+            lacking.remove(kept);
+            elements.push(kept.clone());
+        }
+        elements.extend(self.added.iter().filter(|it| lacking.remove(it)).cloned());
+        Some(Value::Array(elements.into()))
+    }
+}
+
+/// Roughly what it takes to find the place of each of `values` among so many others.
+fn searching_nanos(values: &[Scalar], among: usize) -> u64 {
+    let passes = u64::from(among.max(1).ilog2()) + 1;
+    values.len() as u64 * SORTED_VALUE_NANOS + passes * comparing_nanos(values)
 }
 
 /// A filter on the stored document whose operands may refer to the incoming row.
@@ -119,10 +170,7 @@ impl Condition {
             Self::Stored(filter) => filter.matches(stored),
             Self::Incoming { field, operator, source } => {
                 let operand = incoming.and_then(|row| row.field(*source)).unwrap_or_default();
-                let passes = u64::from(operand.len().max(1).ilog2()) + 1;
-                spend(
-                    operand.len() as u64 * SORTED_VALUE_NANOS + passes * comparing_nanos(operand),
-                );
+                spend(searching_nanos(operand, operand.len()));
                 operator.filter(*field, operand.to_vec()).matches(stored)
             }
         }

@@ -31,8 +31,9 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Score", score()),
         ("Computation", computation()),
         ("Expression", expression()),
-        ("Row", row()),
-        ("Columns", columns()),
+        ("PatchValue", patch_value()),
+        ("Row", row("Value")),
+        ("Columns", columns("Value")),
         ("Batch", batch()),
         ("Copy", copy()),
         ("Branch", branch()),
@@ -198,35 +199,42 @@ fn computation() -> Value {
     ])
 }
 
+fn patch_value() -> Value {
+    let elements = || array(either(&[string(), number(), boolean()]));
+    let remove = ("$remove", elements(), "Takes every copy of these out of an array.");
+    let add = ("$add", elements(), "Then appends those of these that it lacks.");
+    either(&[named("Value"), with(object(&[], [remove, add]), "minProperties", 1)])
+}
+
 #[rustfmt::skip]
-fn row() -> Value {
+fn row(value: &str) -> Value {
     let row = object(&["id"], [
         ("id", named("Id"), "Of one type throughout a namespace."),
         ("vector", named("Vector"), "Numbers, or base64 of little-endian f32."),
     ]);
-    with(row, "additionalProperties", named("Value"))
+    with(row, "additionalProperties", named(value))
 }
 
 #[rustfmt::skip]
-fn columns() -> Value {
+fn columns(value: &str) -> Value {
     let columns = object(&["id"], [
         ("id", array(named("Id")), "Every column has this one's length."),
-        ("vector", array(named("Vector")), "Numbers, or base64 of little-endian f32."),
+        ("vector", either(&[array(named("Vector")), named("Vector")]), "For one row, its vector may stand alone."),
     ]);
-    with(columns, "additionalProperties", array(named("Value")))
+    with(columns, "additionalProperties", array(named(value)))
 }
 
 #[rustfmt::skip]
 fn batch() -> Value {
     let patch_by_filter = record([
         ("filters", named("Filter"), "Which documents."),
-        ("patch", map(named("Value")), "The attributes to set, or with null to clear."),
+        ("patch", map(named("PatchValue")), "The attributes to set, or with null to clear."),
     ]);
     let batch = object(&[], [
         ("upsert_rows", array(named("Row")), "Whole documents, which replace any older version."),
         ("upsert_columns", named("Columns"), "The same, by column."),
-        ("patch_rows", array(named("Row")), "Attributes to set. Unknown ids are skipped."),
-        ("patch_columns", named("Columns"), "The same, by column."),
+        ("patch_rows", array(row("PatchValue")), "Attributes to set. Unknown ids are skipped."),
+        ("patch_columns", columns("PatchValue"), "The same, by column."),
         ("deletes", array(named("Id")), "Ids to delete."),
         ("delete_by_filter", named("Filter"), "Deletes what matches, before all else."),
         ("patch_by_filter", patch_by_filter, "Patches what matches, before the operations by id."),

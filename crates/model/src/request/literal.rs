@@ -22,7 +22,7 @@ const CONVERSION_NANOS: u64 = 50;
 /// The years 0000 to 9999 in UTC, which are those that the reply's format can hold.
 pub const DATETIME_RANGE_MS: std::ops::Range<i64> = -62_167_219_200_000..253_402_300_800_000;
 
-/// A JSON value other than an object.
+/// A JSON value. Only an edit is an object.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Literal {
     /// `null`
@@ -45,6 +45,8 @@ pub enum Literal {
     List(Box<[Literal]>),
     /// A value that was known to be a vector when it was read.
     Vector(Vector),
+    /// In a patch, the arrays of `$add` and of `$remove`.
+    Edit(Box<[Literal; 2]>),
 }
 
 impl Literal {
@@ -65,6 +67,11 @@ impl Literal {
         }
     }
 
+    /// Itself, or an edit's two arrays.
+    pub(super) fn parts(&self) -> &[Self] {
+        if let Self::Edit(arrays) = self { &arrays[..] } else { std::slice::from_ref(self) }
+    }
+
     /// The number of elements, if this is an array.
     pub(super) fn array_length(&self) -> Option<usize> {
         match self {
@@ -78,6 +85,7 @@ impl Literal {
     pub(super) fn inferred_type(&self) -> Option<ValueType> {
         let (element, array) = match self {
             Self::Null | Self::Vector(_) => return None,
+            Self::Edit(arrays) => return arrays.iter().find_map(Self::inferred_type),
             Self::Bool(_) => (ScalarType::Bool, false),
             Self::Unsigned(_) | Self::Negative(_) | Self::Huge(_) => (ScalarType::Int, false),
             Self::Float(_) => (ScalarType::Float, false),
@@ -166,6 +174,7 @@ impl Literal {
             Self::String(text) => 4 + text.len() as u64,
             Self::Numbers(text) => 4 * super::vector::count_numbers(text) as u64,
             Self::List(elements) => elements.iter().map(Self::logical_bytes).sum(),
+            Self::Edit(arrays) => arrays.iter().map(Self::logical_bytes).sum(),
             Self::Vector(vector) => size_of_val(&*vector.0) as u64,
         }
     }
@@ -189,6 +198,9 @@ impl fmt::Display for Literal {
                     elements.iter().take(QUOTED_ELEMENTS).map(Self::to_string).collect();
                 let more = if elements.len() > QUOTED_ELEMENTS { ", ..." } else { "" };
                 write!(formatter, "[{}{more}]", quoted.join(", "))
+            }
+            Self::Edit(arrays) => {
+                write!(formatter, "{{$add: {}, $remove: {}}}", arrays[0], arrays[1])
             }
             Self::Vector(_) => formatter.write_str("a vector"),
         }

@@ -1,10 +1,10 @@
-//! Refuses a row whose text no indexer could be relied on to index, under whatever options it gets later.
+//! Refuses a row that no indexer could be relied on to index, under whatever options it gets later.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use freshet_governor::{Scratch, spend};
 
-use super::limits::{MAX_ROW_TEXT_BYTES, MAX_ROW_WORDS};
+use super::limits::{MAX_ARRAY_ELEMENTS, MAX_ROW_TEXT_BYTES, MAX_ROW_WORDS};
 use crate::text::{Analysis, Tokenizer};
 use crate::{Document, Error};
 
@@ -29,6 +29,16 @@ pub fn check_row_text(row: &Document) -> Result<(), Error> {
         return Ok(());
     };
     Err(Error::TooLarge(format!("the strings of one row have more than {limit} {what}: split it")))
+}
+
+/// Checks a row against [`MAX_ARRAY_ELEMENTS`], which patches with `$add` could pass little by little.
+pub fn check_row_arrays(row: &Document) -> Result<(), Error> {
+    if row.attributes.iter().any(|(_, value)| value.elements().len() > MAX_ARRAY_ELEMENTS) {
+        return Err(Error::TooLarge(format!(
+            "an array may have at most {MAX_ARRAY_ELEMENTS} elements"
+        )));
+    }
+    Ok(())
 }
 
 /// A word counts once for each attribute that has it, since each has an index of its own.

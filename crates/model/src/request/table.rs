@@ -117,11 +117,14 @@ impl Table {
                 column.name
             );
         }
-        let values = 1 + if let Literal::List(elements) = &value { elements.len() } else { 0 };
+        let (mut values, mut numbers) = (1, 0);
+        for part in value.parts() {
+            let count = if let Literal::List(_) = part { &mut values } else { &mut numbers };
+            *count += part.array_length().unwrap_or(0);
+        }
         self.values += values;
         check_value_count(self.values)?;
-        let numbers = if let Literal::Numbers(_) = &value { value.array_length() } else { None };
-        let number_bytes = (numbers.unwrap_or(0) * size_of::<Scalar>()) as u64;
+        let number_bytes = (numbers * size_of::<Scalar>()) as u64;
         let logical_bytes = value.logical_bytes();
         count(logical_bytes, values as u64 * VALUE_BYTES + number_bytes);
         self.logical_bytes += logical_bytes;
@@ -193,6 +196,7 @@ fn grows_too_much(value: &Literal) -> bool {
     match value {
         Literal::String(text) => grows_by_more_than(text, MAX_NORMALIZED_GROWTH_BYTES),
         Literal::List(elements) => elements.iter().any(grows_too_much),
+        Literal::Edit(arrays) => arrays.iter().any(grows_too_much),
         _ => false,
     }
 }

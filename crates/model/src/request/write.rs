@@ -8,8 +8,8 @@ use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
 use crate::{
-    Affected, AttributeId, Batch, Document, Error, Id, Metric, Name, Patch, ScalarType, Schema,
-    Selection, Value, Vector, VectorAttribute, Vectors, WriteOutcome, refuse,
+    Affected, ArrayEdit, Attribute, AttributeId, Batch, Document, Error, Id, Metric, Name, Patch,
+    ScalarType, Schema, Selection, Value, Vector, VectorAttribute, Vectors, WriteOutcome, refuse,
 };
 
 /// The parts of a write, as the client gave them.
@@ -286,8 +286,9 @@ fn has_rows(list: &Option<Table>) -> bool {
 fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> {
     let blank = |id| Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
     let mut documents: Vec<_> = table.typed_ids(schema.id)?.into_iter().map(blank).collect();
-    for_each_cell(table, schema, |row, attribute, value| {
-        documents[row].attributes.extend(value.map(|value| (attribute, value)));
+    for_each_cell(table, schema, |row, (id, attribute), literal| {
+        documents[row].attributes.extend(typed(literal, attribute, row)?.map(|value| (id, value)));
+        Ok(())
     })?;
     for (id, attribute) in schema.live_vectors() {
         let mut count = 0;
@@ -311,7 +312,18 @@ fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch
         );
     }
     let mut patches = vec![Patch::default(); rows];
-    for_each_cell(table, schema, |row, id, value| patches[row].attributes.push((id, value)))?;
+    for_each_cell(table, schema, |row, (id, attribute), literal| {
+        match literal {
+            Literal::Edit(arrays) if attribute.array => {
+                let [added, removed] = arrays.each_ref().map(|it| typed(it, attribute, row));
+                let elements =
+                    |value: Option<Value>| value.map_or(Vec::new(), |it| it.elements().into());
+                patches[row].edits.push((id, ArrayEdit::new(elements(added?), elements(removed?))));
+            }
+            _ => patches[row].attributes.push((id, typed(literal, attribute, row)?)),
+        }
+        Ok(())
+    })?;
     for (id, attribute) in schema.live_vectors() {
         for_each_vector(table, attribute, |row, vector| patches[row].vectors.push((id, vector)))?;
     }
@@ -338,27 +350,29 @@ fn for_each_vector(
 fn for_each_cell(
     table: &Table,
     schema: &Schema,
-    mut visit: impl FnMut(usize, AttributeId, Option<Value>),
+    mut visit: impl FnMut(usize, (AttributeId, &Attribute), &Literal) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let columns = table.columns.iter();
     let mut columns: Vec<_> =
         columns.filter_map(|column| Some((schema.attribute(&column.name)?, column))).collect();
     columns.sort_unstable_by_key(|((id, _), _)| *id);
     let arrays = columns.iter().filter(|((_, attribute), _)| attribute.array);
-    let arrays = arrays.flat_map(|(_, column)| column.values());
+    let arrays = arrays.flat_map(|(_, column)| column.values()).flat_map(Literal::parts);
     check_value_count(arrays.filter_map(Literal::array_length).sum())?;
 
-    for ((id, attribute), column) in columns {
-        let (name, value_type) = (&attribute.name, attribute.value_type());
-        for (row, literal) in &column.cells {
-            let value = literal.to_value(value_type);
-            if value.is_none() && !matches!(literal, Literal::Null) {
-                let (shown, hint) =
-                    (DeclaredType::from(attribute), literal.hint(attribute.element));
-                refuse!("attribute `{name}` has type {shown}, but row {row} has {literal}{hint}");
-            }
-            visit(*row, id, value);
-        }
+    for (attribute, column) in columns {
+        column.cells.iter().try_for_each(|(row, literal)| visit(*row, attribute, literal))?;
     }
     Ok(())
+}
+
+/// The cell of that `row` as a value of `attribute`, unless it is null.
+fn typed(literal: &Literal, attribute: &Attribute, row: usize) -> Result<Option<Value>, Error> {
+    let value = literal.to_value(attribute.value_type());
+    if value.is_none() && !matches!(literal, Literal::Null) {
+        let (name, shown) = (&attribute.name, DeclaredType::from(attribute));
+        let hint = literal.hint(attribute.element);
+        refuse!("attribute `{name}` has type {shown}, but row {row} has {literal}{hint}");
+    }
+    Ok(value)
 }

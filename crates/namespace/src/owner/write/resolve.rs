@@ -8,7 +8,7 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
-use freshet_model::request::check_row_text;
+use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
     Affected, Batch, Condition, Document, Error, Id, ScalarType, Selection, WriteOutcome,
 };
@@ -333,8 +333,7 @@ impl Resolver<'_> {
         }
         for (id, patch) in patches {
             let Some(old) = stored() else { continue };
-            let holds =
-                |condition: &Condition| condition.holds(&old, Some(&patch.as_row(id.clone())));
+            let holds = |condition: &Condition| condition.holds(&old, Some(&patch.as_row(&old)));
             if patch_condition.as_ref().is_none_or(holds) {
                 self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)))?;
             }
@@ -368,6 +367,7 @@ impl Resolver<'_> {
             )));
         }
         // Patches can make a row larger than any one request was, so it is the result that is checked.
+        document.iter().try_for_each(check_row_arrays).map_err(Unresolved::Refused)?;
         document.iter().try_for_each(check_row_text).map_err(Unresolved::Refused)?;
         let affected = match kind {
             Kind::Upsert => &mut self.outcome.upserted,
