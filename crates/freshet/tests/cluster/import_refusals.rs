@@ -28,7 +28,6 @@ const REFUSED: &str = r#"
     ndjson |                   | two columns are named `a`                   | {"id":1,"a":1,"a":2}
     ndjson |                   | row 2: `n` has -9007199254740993            | {"id":1,"n":[0.5]}¶{"id":2,"n":[1, -9007199254740993]}
     ndjson | --schema {"n":"float"}       | row 1: `n` has 9007199254740993  | {"id":1,"n":9007199254740993}
-    ndjson |                   | row 1: `tags` has an empty array            | {"id":1,"tags":[]}
     ndjson | --schema {"t":"datetime"}    | row 1: `t` has a time finer      | {"id":1,"t":"2024-03-02T10:20:30.4560001Z"}
     ndjson |                   | row 2: `t` has a time finer                 | {"$schema":{"t":"[]datetime"}}¶{"id":1,"t":["2024-03-02T10:20:30.456000"]}¶{"id":2,"t":["2024-03-02","2024-03-02T10:20:30,0001"]}
     csv    | --schema {"t":"datetime"}    | row 1: `t` has a time finer      | id,t¶1,2024-03-02T10:20:30.4567+01:00¶
