@@ -51,9 +51,9 @@ enum Command {
     Key(keys::make::Arguments),
     /// List or revoke API keys.
     Keys(keys::Arguments),
-    /// Load a file into a namespace: NDJSON, Parquet, CSV or .npy.
+    /// Load files into namespaces: NDJSON, Parquet, CSV or .npy.
     Import(freshet_tools::import::Arguments),
-    /// Write a namespace to standard output, as NDJSON that `import` reads back exactly.
+    /// Write a namespace to standard output, or many to a folder, as NDJSON that `import` reads back exactly.
     Export(freshet_tools::export::Arguments),
     /// Show a cluster's nodes and open namespaces.
     Status(freshet_tools::status::Arguments),

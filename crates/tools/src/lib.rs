@@ -6,6 +6,7 @@
 
 pub mod export;
 pub mod import;
+mod many;
 pub mod progress;
 mod remote;
 mod source;

@@ -10,6 +10,8 @@ use bytes::Bytes;
 use freshet_client::{Client, Reply};
 use freshet_host::Backoff;
 use freshet_model::Name;
+use freshet_model::request::limits::MAX_PAGE_SIZE;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -57,7 +59,7 @@ pub(crate) struct Remote {
 impl Connection {
     /// Runs `work` against the cluster.
     pub fn run(&self, work: impl AsyncFnOnce(Remote) -> Result<()>) -> Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         runtime.block_on(async { work(self.open().await?).await })
     }
 
@@ -94,6 +96,39 @@ impl Remote {
         Ok(Some(body))
     }
 
+    pub async fn update_metadata(&self, name: &Name, update: &Value) -> Result<()> {
+        let (path, body) = (format!("/v1/namespaces/{name}/metadata"), update.to_string());
+        let reply = self.settle(&self.with_new_key(), "PATCH", &path, body.into()).await?;
+        let is_metadata = json_of(&reply)["schema"].is_object();
+        accepted(reply).with_context(|| format!("setting {update}"))?;
+        ensure!(is_metadata, NOT_A_NODE);
+        Ok(())
+    }
+
+    /// The names that start with `prefix`.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Name>> {
+        let escaped = |text: &str| utf8_percent_encode(text, NON_ALPHANUMERIC).to_string();
+        let first = format!("/v1/namespaces?page_size={MAX_PAGE_SIZE}&prefix={}", escaped(prefix));
+        let (mut names, mut path) = (Vec::new(), first.clone());
+        loop {
+            let page: Value =
+                serde_json::from_slice(&accepted(self.get(&path).await?)?).context(NOT_A_NODE)?;
+            for entry in page["namespaces"].as_array().context(NOT_A_NODE)? {
+                names.push(Name::new(entry["id"].as_str().context(NOT_A_NODE)?)?);
+            }
+            let Some(cursor) = page["next_cursor"].as_str() else { return Ok(names) };
+            let next = format!("{first}&cursor={}", escaped(cursor));
+            ensure!(next != path, "the list of namespaces does not advance");
+            path = next;
+        }
+    }
+
+    fn with_new_key(&self) -> Client {
+        self.client
+            .clone()
+            .with_header("idempotency-key", &format!("{:032x}", rand::random::<u128>()))
+    }
+
     pub async fn query(&self, name: &Name, query: &Value) -> Result<Reply> {
         let path = format!("/v2/namespaces/{name}/query");
         self.settle(&self.client, "POST", &path, query.to_string().into()).await
@@ -102,8 +137,7 @@ impl Remote {
     /// All attempts share one idempotency key, so none can land on top of a later write.
     /// A 413 is returned only if no attempt can have been applied, so its rows may go under other keys.
     pub async fn write(&self, name: &Name, body: Bytes) -> Result<Reply> {
-        let key = format!("{:032x}", rand::random::<u128>());
-        let client = self.client.clone().with_header("idempotency-key", &key);
+        let client = self.with_new_key();
         let path = format!("/v2/namespaces/{name}");
         // After a deletion that could not keep its receipts, a node applies only what cannot be a resend.
         // So the count is of the earlier attempts that may have been applied.

@@ -21,6 +21,7 @@ mod freshness;
 mod gateway;
 mod greedy;
 mod import_export;
+mod import_many;
 mod import_ordinary;
 mod import_refusals;
 mod key_lifecycle;

@@ -91,10 +91,10 @@ impl SeenIds {
 }
 
 /// Tells the user if rows replace each other, as when each of several files counts its ids from 0.
-pub(super) fn report_repeats(repeats: u64) {
+pub(super) fn report_repeats(repeats: u64, rows: &str) {
     if repeats > 0 {
         eprintln!(
-            "warning: at least {repeats} of them repeat the id of an earlier row, and replace it. \
+            "warning: at least {repeats} {rows} repeat the id of an earlier row, and replace it. \
              To keep every row, name another column with --id-column, or number them with --first-id"
         );
     }
@@ -105,6 +105,28 @@ pub(super) enum Ids {
     Column(String),
     /// The file's first row gets this one.
     CountedFrom(u64),
+}
+
+impl Ids {
+    pub fn own() -> Self {
+        Self::Column("id".into())
+    }
+
+    /// Gives its `id` to the row that has this `number` in the file.
+    pub fn give(&self, record: &mut Record, number: u64) -> Result<()> {
+        let id = match self {
+            Ids::Column(name) => record.remove(name),
+            Ids::CountedFrom(first) => {
+                Some(to_raw_value(&first.checked_add(number).context("its id is too large")?)?)
+            }
+        };
+        ensure!(
+            !record.contains_key("id"),
+            "it has an `id` of its own: leave that out with --drop-column"
+        );
+        record.extend(id.map(|id| ("id".into(), id)));
+        Ok(())
+    }
 }
 
 pub(super) struct Batcher {
@@ -138,7 +160,8 @@ impl Batcher {
             return Ok(None);
         }
         let pushed = self
-            .identify(&mut record, number)
+            .ids
+            .give(&mut record, number)
             .and_then(|()| self.open.push(&record, self.types.has_uuid_ids, &mut self.seen));
         pushed.with_context(|| format!("row {}", number + 1))?;
         self.open.gives_type |= self.types.note(&record, number + 1);
@@ -157,21 +180,6 @@ impl Batcher {
         }
         let next = Batch { span: self.open.span.end..self.open.span.end, ..Batch::default() };
         Ok(Some(std::mem::replace(&mut self.open, next)).filter(|batch| !batch.is_blank()))
-    }
-
-    fn identify(&self, record: &mut Record, number: u64) -> Result<()> {
-        let id = match &self.ids {
-            Ids::Column(name) => record.remove(name),
-            Ids::CountedFrom(first) => {
-                Some(to_raw_value(&first.checked_add(number).context("its id is too large")?)?)
-            }
-        };
-        ensure!(
-            !record.contains_key("id"),
-            "it has an `id` of its own: leave that out with --drop-column"
-        );
-        record.extend(id.map(|id| ("id".into(), id)));
-        Ok(())
     }
 }
 

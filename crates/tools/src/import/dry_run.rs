@@ -5,25 +5,30 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use freshet_api::{Write, parse_write, summarise_schema};
 use freshet_model::{Name, Schema};
-use indicatif::HumanCount;
 use serde_json::Value;
 use tokio::sync::mpsc;
 
-use super::batch::{Batch, report_repeats};
+use super::batch::Batch;
 use super::preamble::{Preamble, body, overlay};
-use crate::source::Declarations;
 
-/// Prints the schema that the namespace would have, which now has the `existing` one.
+pub(super) struct Outcome {
+    /// The one that the namespace would have.
+    pub schema: Option<Value>,
+    pub rows: u64,
+    pub repeats: u64,
+}
+
+/// Checks `batches` for the namespace that now has this `metadata`.
 pub(super) async fn run(
     name: &Name,
-    existing: Declarations,
-    is_settled: bool,
+    metadata: &Value,
     mut preamble: Preamble,
     mut batches: mpsc::Receiver<Result<Batch>>,
-) -> Result<()> {
+) -> Result<Outcome> {
+    let is_settled = metadata["awaits_first_upsert"] != true;
     let (mut schema, mut rows, mut repeats) = (None, 0, 0);
-    if !existing.is_empty() {
-        let present = Preamble { of_file: existing, given: Declarations::new(), metric: None };
+    if let Some(existing) = metadata["schema"].as_object() {
+        let present = Preamble { of_file: existing.clone(), ..Preamble::default() };
         schema = bind(name, None, &present, &[])?;
         schema.iter_mut().filter(|_| is_settled).try_for_each(|it| Arc::make_mut(it).settle())?;
     }
@@ -37,12 +42,7 @@ pub(super) async fn run(
         rows += batch.span.end - batch.span.start;
         repeats += batch.repeats;
     }
-    if let Some(schema) = schema {
-        println!("{:#}", Value::from(summarise_schema(&schema)));
-    }
-    eprintln!("would import {} rows", HumanCount(rows));
-    report_repeats(repeats);
-    Ok(())
+    Ok(Outcome { schema: schema.map(|it| summarise_schema(&it).into()), rows, repeats })
 }
 
 /// The schema after a write of `rows`.

@@ -1,4 +1,4 @@
-//! `freshet import`: files into a namespace, in parallel batches and bounded memory.
+//! `freshet import`: files into namespaces, in parallel batches and bounded memory.
 //!
 //! The result is that of writing the rows one by one, in order: a batch waits for any in flight
 //! that shares an id with it. After a failure a known number of the first rows is in the namespace,
@@ -6,46 +6,52 @@
 
 mod batch;
 mod dry_run;
+mod many;
+mod one;
 mod preamble;
+mod sender;
+mod split;
 mod types;
 mod vector;
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::path::PathBuf;
+use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
-use freshet_api::UNKNOWN_TYPE;
+use anyhow::Result;
 use freshet_model::Name;
 use indicatif::{HumanCount, ProgressBar};
-use serde_json::Value;
-use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 
-use self::batch::{Batch, Batcher, Ids};
-use self::preamble::{Preamble, overlay, parse_schema};
+use self::batch::{Ids, report_repeats};
+use self::one::{Import, Options, Rows};
+use self::split::Split;
 use self::vector::Start;
+use crate::many::Jobs;
 use crate::progress;
-use crate::remote::{Connection, Remote, accepted};
-use crate::source::{Declarations, Declared, Input, Record, Source, vector_declaration};
-
-/// A node allows any body this long. Batches that share a narrow link for longer could all be refused.
-const TIME_IN_FLIGHT: Duration = Duration::from_secs(15);
+use crate::remote::{Connection, Remote};
+use crate::source::{Declarations, Input, Record, Source, vector_declaration};
 
 /// The flags of `freshet import`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The namespace to write to, which is created if need be.
-    #[arg(value_parser = Name::new)]
-    namespace: Name,
+    /// The namespace to write to, which is created if need be. With --namespace-column, the start
+    /// of each name, which may be ''.
+    #[arg(required_unless_present = "all")]
+    namespace: Option<String>,
     #[command(flatten)]
     input: Input,
-    /// How to measure distance. A new namespace with vectors needs it, unless the file is an export.
-    #[arg(long, value_parser = ["cosine_distance", "euclidean_squared"])]
-    metric: Option<String>,
-    /// Types and options, as in a write's `schema`: JSON, or a file of it. It overrides the file's.
-    #[arg(long, value_parser = parse_schema, value_name = "JSON|FILE")]
-    schema: Option<Declarations>,
+    /// Write each row to the namespace whose name is NAMESPACE followed by this column's value.
+    #[arg(long, value_name = "NAME", conflicts_with = "skip")]
+    namespace_column: Option<String>,
+    /// Import every namespace that `export --to` wrote to this folder, with its settings. After a
+    /// stop, the same command goes on where it was.
+    #[arg(long, value_name = "DIR", conflicts_with_all = [
+        "namespace", "paths", "format", "attributes", "vector_column", "drop_column", "id_column",
+        "lossy", "flatten", "Dialect", "namespace_column", "first_id", "skip", "dry_run",
+    ])]
+    all: Option<PathBuf>,
+    /// Where --all notes its progress until it has finished [default: in its folder].
+    #[arg(long, value_name = "FILE", conflicts_with = "namespace")]
+    progress_file: Option<PathBuf>,
     /// Number the rows from this id [default for a .npy file with no ids: 0].
     #[arg(long, value_name = "ID")]
     first_id: Option<u64>,
@@ -55,70 +61,76 @@ pub struct Arguments {
     /// Write nothing: check every row, and print the schema that the namespace would have.
     #[arg(long)]
     dry_run: bool,
-    /// The size of a batch.
-    #[arg(long, default_value_t = 2 << 20, value_name = "BYTES")]
-    batch_bytes: u64,
-    /// How many batches may be in flight.
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
-    concurrency: u16,
+    #[command(flatten)]
+    options: Options,
+    #[command(flatten)]
+    jobs: Jobs,
     #[command(flatten)]
     connection: Connection,
 }
 
-/// Imports the file.
+/// Imports the files.
 pub fn run(arguments: Arguments) -> Result<()> {
-    arguments.connection.run(async |remote| {
-        let (started, bar) = (Instant::now(), progress::bar("importing"));
-        let metadata = remote.metadata(&arguments.namespace).await?.unwrap_or_default();
-        let existing = metadata["schema"].as_object().cloned().unwrap_or_default();
-        let mut typed = existing.clone();
-        typed.retain(|_, declaration| declaration["type"] != UNKNOWN_TYPE);
-        let (preamble, batches) = start_reading(&arguments, &typed, &bar)?;
-        if arguments.dry_run {
-            let is_settled = metadata["awaits_first_upsert"] != true;
-            return dry_run::run(&arguments.namespace, existing, is_settled, preamble, batches)
-                .await;
-        }
-        let (in_flight, window_bytes, done_rows, repeats) = Default::default();
-        let mut sender = Sender {
-            remote,
-            arguments: &arguments,
-            bar,
-            in_flight,
-            window_bytes,
-            done_rows,
-            repeats,
-        };
-        let sent = sender.send_all(preamble, batches).await;
-        sender.bar.finish_and_clear();
-        let (done, resends) = (sender.done_rows, sender.remote.resends());
-        match sent {
-            Err(error) if done > 0 => {
+    let (options, jobs) = (arguments.options.clone(), arguments.jobs);
+    let name = arguments.namespace.as_deref().unwrap_or_default();
+    if let Some(folder) = &arguments.all {
+        let progress_file = arguments.progress_file.as_deref();
+        return arguments.connection.run(async |remote| {
+            many::of_folder(remote, options, jobs, folder, progress_file).await
+        });
+    }
+    if let Some(column) = &arguments.namespace_column {
+        return arguments.connection.run(async |remote| {
+            let rows = open(&arguments, Declarations::new(), &progress::bar("reading"))?;
+            let split = Split::new(rows, name, column)?;
+            many::of_split(remote, options, jobs, split, arguments.dry_run).await
+        });
+    }
+    let name = Name::new(name)?;
+    arguments.connection.run(async |remote| into_one(&arguments, &remote, &name).await)
+}
+
+async fn into_one(arguments: &Arguments, remote: &Remote, name: &Name) -> Result<()> {
+    let (started, bar) = (Instant::now(), progress::bar("importing"));
+    let mut import = Import::new(remote, name, &arguments.options).await?;
+    import.skip = arguments.skip;
+    let rows = open(arguments, import.typed(), &bar)?;
+    if arguments.dry_run {
+        let outcome = import.dry_run(rows).await?;
+        bar.finish_and_clear();
+        outcome.schema.iter().for_each(|schema| println!("{schema:#}"));
+        eprintln!("would import {} rows", HumanCount(outcome.rows));
+        report_repeats(outcome.repeats, "of them");
+        return Ok(());
+    }
+    let mut sender = import.sender(rows)?;
+    loop {
+        let sent = sender.advance().await;
+        match (sent, sender.done_rows) {
+            (Ok(false), _) => break,
+            (Ok(true), done) => bar.set_message(format!(
+                "{} rows, {} requests resent",
+                HumanCount(done),
+                remote.resends()
+            )),
+            (Err(error), 0) => return Err(error),
+            (Err(error), done) => {
                 return Err(error
                     .context(format!("the first {done} rows are in; go on with --skip {done}")));
             }
-            sent => sent?,
         }
-        let rows = HumanCount(done.saturating_sub(arguments.skip));
-        eprintln!(
-            "imported {rows} rows in {:.1?}, with {resends} requests resent",
-            started.elapsed()
-        );
-        batch::report_repeats(sender.repeats);
-        Ok(())
-    })
+    }
+    bar.finish_and_clear();
+    let (rows, took) = (HumanCount(sender.done_rows - arguments.skip), started.elapsed());
+    eprintln!("imported {rows} rows in {took:.1?}, with {} requests resent", remote.resends());
+    report_repeats(sender.repeats, "of them");
+    Ok(())
 }
 
-/// Opens the file, and starts a thread that stays one batch ahead of the sender.
-fn start_reading(
-    arguments: &Arguments,
-    existing: &Declarations,
-    bar: &ProgressBar,
-) -> Result<(Preamble, mpsc::Receiver<Result<Batch>>)> {
-    let (given, id_column) =
-        (arguments.schema.clone().unwrap_or_default(), &arguments.input.id_column);
-    let mut declared = Declared { all: existing.clone(), by_user: given.clone() };
-    overlay(&mut declared.all, &given)?;
+/// Opens the files, for a namespace that has the `existing` attributes.
+fn open(arguments: &Arguments, existing: Declarations, bar: &ProgressBar) -> Result<Rows> {
+    let (mut declared, id_column) =
+        (arguments.options.declared(existing)?, &arguments.input.id_column);
     for declarations in [&mut declared.all, &mut declared.by_user] {
         if let Some(id) = declarations.get("id").cloned() {
             declarations.insert(id_column.clone(), id);
@@ -128,8 +140,6 @@ fn start_reading(
     // The node infers every other type of id.
     let uuid = implied.remove(id_column).filter(|id| id["type"] == "uuid");
     implied.extend(uuid.map(|id| ("id".to_owned(), id)));
-    // What a namespace already says of an attribute is better than a guess from the format.
-    implied.retain(|name, _| existing.get(name).is_none_or(Value::is_null));
 
     let may_count = arguments.input.is_matrix();
     if !may_count && arguments.first_id.is_none() {
@@ -137,124 +147,11 @@ fn start_reading(
         records = Box::new(records.filter(|record| !record.as_ref().is_ok_and(Record::is_empty)));
     }
     let start = Start::peek(&mut records)?;
-    let vector = start.find_vector(&declared.all, &implied, arguments.metric.is_some())?;
+    let vector = start.find_vector(&declared.all, &implied, arguments.options.metric.is_some())?;
     implied.extend(vector.map(|name| (name, vector_declaration())));
     let counts =
         may_count && id_column == "id" && start.row.is_some_and(|it| !it.contains_key("id"));
     let first_id = arguments.first_id.or(counts.then_some(0));
     let ids = first_id.map_or_else(|| Ids::Column(id_column.clone()), Ids::CountedFrom);
-    let mut batcher = Batcher::new(ids, arguments.batch_bytes, arguments.skip);
-    let mut settled = implied.clone();
-    settled.extend(declared.all.into_iter().filter(|(_, it)| it["type"].is_string()));
-    batcher.types.may_cut_times = arguments.input.lossy;
-    batcher.types.declare(&settled);
-
-    let (sender, batches) = mpsc::channel(1);
-    std::thread::spawn(move || {
-        let read = || {
-            let mut closed =
-                records.filter_map(|record| record.and_then(|it| batcher.add(it)).transpose());
-            closed.try_for_each(|batch| sender.blocking_send(batch).ok())?;
-            sender.blocking_send(batcher.close().transpose()?).ok()
-        };
-        // The Parquet library panics on some damaged files, which must not pass for their end.
-        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(read)).is_err() {
-            let _ = sender.blocking_send(Err(anyhow!("the file is damaged")));
-        }
-    });
-    Ok((Preamble { of_file: implied, given, metric: arguments.metric.clone() }, batches))
-}
-
-struct Sender<'a> {
-    remote: Remote,
-    arguments: &'a Arguments,
-    bar: ProgressBar,
-    /// Oldest first. Each task gives the window that its own time suggests.
-    in_flight: VecDeque<(Arc<Batch>, JoinHandle<Result<u64>>)>,
-    /// How much may be in flight. A larger batch goes alone.
-    window_bytes: u64,
-    /// The file's rows before this one are acknowledged, or were skipped.
-    done_rows: u64,
-    /// How many of those are known to repeat an id.
-    repeats: u64,
-}
-
-impl Sender<'_> {
-    async fn send_all(
-        &mut self,
-        mut preamble: Preamble,
-        mut batches: mpsc::Receiver<Result<Batch>>,
-    ) -> Result<()> {
-        let mut is_first = true;
-        while let Some(batch) = batches.recv().await {
-            let batch = match batch {
-                Ok(batch) => Arc::new(batch),
-                Err(error) => return self.wait_until_at_most(0).await.and(Err(error)),
-            };
-            // A write that settles types goes alone, so that they do not depend on a race.
-            let alone = std::mem::take(&mut is_first) || batch.schema.is_some() || batch.gives_type;
-            if let Some(schema) = &batch.schema {
-                overlay(&mut preamble.of_file, schema)?;
-            }
-            let mut newest_first = self.in_flight.iter().rev();
-            let unrelated =
-                newest_first.position(|(earlier, _)| alone || batch.shares_an_id_with(earlier));
-            self.wait_until_at_most(
-                unrelated.unwrap_or(usize::from(self.arguments.concurrency) - 1),
-            )
-            .await?;
-            while !self.in_flight.is_empty() && self.bytes_with(&batch) > self.window_bytes {
-                self.wait_until_at_most(self.in_flight.len() - 1).await?;
-            }
-            self.start(batch, preamble.render()?);
-            if alone {
-                self.wait_until_at_most(0).await?;
-            }
-        }
-        self.wait_until_at_most(0).await
-    }
-
-    fn bytes_with(&self, next: &Batch) -> u64 {
-        self.in_flight.iter().map(|(batch, _)| batch.bytes_to_send()).sum::<u64>()
-            + next.bytes_to_send()
-    }
-
-    fn start(&mut self, batch: Arc<Batch>, start: String) {
-        let (remote, name, sent) =
-            (self.remote.clone(), self.arguments.namespace.clone(), batch.clone());
-        let (bytes, began) = (self.bytes_with(&batch), Instant::now());
-        let task = tokio::spawn(async move {
-            write(&remote, &name, &start, &sent.rows).await?;
-            Ok((bytes as f64 * TIME_IN_FLIGHT.div_duration_f64(began.elapsed())) as u64)
-        });
-        self.in_flight.push_back((batch, task));
-    }
-
-    async fn wait_until_at_most(&mut self, batches: usize) -> Result<()> {
-        while self.in_flight.len() > batches
-            && let Some((batch, task)) = self.in_flight.pop_front()
-        {
-            let span = &batch.span;
-            self.window_bytes = task
-                .await?
-                .with_context(|| format!("writing rows {} to {}", span.start + 1, span.end))?;
-            self.done_rows = span.end;
-            self.repeats += batch.repeats;
-            let (rows, resends) = (HumanCount(span.end), self.remote.resends());
-            self.bar.set_message(format!("{rows} rows, {resends} requests resent"));
-        }
-        Ok(())
-    }
-}
-
-/// Rows that are too much for one request go in halves.
-async fn write(remote: &Remote, name: &Name, start: &str, rows: &[String]) -> Result<()> {
-    let reply = remote.write(name, preamble::body(start, rows)).await?;
-    if reply.status != 413 || rows.len() < 2 {
-        return accepted(reply).map(drop);
-    }
-    for half in rows.chunks(rows.len().div_ceil(2)) {
-        Box::pin(write(remote, name, start, half)).await?;
-    }
-    Ok(())
+    Ok(Rows { implied, records, ids, may_cut_times: arguments.input.lossy })
 }

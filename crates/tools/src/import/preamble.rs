@@ -37,11 +37,13 @@ pub(super) fn overlay(base: &mut Declarations, over: &Declarations) -> Result<()
     Ok(())
 }
 
+#[derive(Default)]
 pub(super) struct Preamble {
     /// From the format and the schema lines so far.
     pub of_file: Declarations,
     pub given: Declarations,
     pub metric: Option<String>,
+    pub sharding: Option<Value>,
 }
 
 impl Preamble {
@@ -61,7 +63,11 @@ impl Preamble {
             }
         }
         let (schema, metric) = (Value::from(schema), json!(self.metric));
-        Ok(format!(r#"{{"create_namespace":true,"distance_metric":{metric},"schema":{schema}"#))
+        let sharding =
+            self.sharding.as_ref().map_or(String::new(), |it| format!(r#""sharding":{it},"#));
+        Ok(format!(
+            r#"{{"create_namespace":true,{sharding}"distance_metric":{metric},"schema":{schema}"#
+        ))
     }
 }
 

@@ -1,11 +1,12 @@
 //! What the node will take each column for, as far as it decides whether a value is kept.
 //!
-//! A write rounds a long integer that goes into a `float`, cuts a `datetime` to milliseconds, and stores
-//! an empty array as null until its attribute has a type. An import must not, so it follows the types and stops first.
+//! A write refuses a long integer that a `float` would round, and cuts a `datetime` to milliseconds.
+//! An import follows the types, so that it can stop first and name the row.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
+use freshet_api::UNKNOWN_TYPE;
 
 use crate::source::{Declarations, Record};
 
@@ -26,8 +27,8 @@ pub(super) struct Types {
     counted_time: Option<(String, u64)>,
     /// For each column, the first integer that a float would round, and its row.
     long_integers: BTreeMap<String, (String, u64)>,
-    /// For each column without a type, the first row with an empty array.
-    empty_arrays: BTreeMap<String, u64>,
+    /// The columns that have had only empty arrays.
+    empty_arrays: BTreeSet<String>,
     /// The columns of arrays that nobody has declared, each with the type of its first element.
     inferred_arrays: BTreeMap<String, &'static str>,
     /// Those of them that have an empty array too.
@@ -38,7 +39,8 @@ impl Types {
     /// Takes in declarations, each of which is a type or an object.
     pub fn declare(&mut self, declarations: &Declarations) {
         for (name, declaration) in declarations {
-            let Some(declared) = declaration.as_str().or(declaration["type"].as_str()) else {
+            let declared = declaration.as_str().or(declaration["type"].as_str());
+            let Some(declared) = declared.filter(|it| !is_unknown(it)) else {
                 continue;
             };
             self.has_uuid_ids |= name == "id" && declared == "uuid";
@@ -86,9 +88,9 @@ impl Types {
                 continue;
             }
             if elements.is_empty() {
-                self.empty_arrays.entry(name.clone()).or_insert(number);
+                self.empty_arrays.insert(name.clone());
             } else {
-                self.to_declare.extend(self.empty_arrays.remove(name).map(|_| name.clone()));
+                self.to_declare.extend(self.empty_arrays.take(name));
                 if value.starts_with('[') {
                     self.inferred_arrays.insert(name.clone(), type_of_first(elements));
                 }
@@ -129,13 +131,13 @@ impl Types {
                 "row {row}: `{name}` has a time finer than a millisecond: declare it `string`, or cut it with --lossy"
             );
         }
-        if let Some((name, row)) = self.empty_arrays.first_key_value() {
-            bail!(
-                "row {row}: `{name}` has an empty array, and no type yet: declare it with --schema"
-            );
-        }
         Ok(())
     }
+}
+
+/// Whether the first real value has yet to settle this type.
+pub(super) fn is_unknown(type_name: &str) -> bool {
+    type_name.trim_start_matches("[]") == UNKNOWN_TYPE
 }
 
 /// Whether `json`, a time or an array of them, has a fraction of a second that goes beyond three digits.

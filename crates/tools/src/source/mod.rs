@@ -28,7 +28,7 @@ use self::record::{
 pub(crate) struct Input {
     /// The files or folders to read, all of one format; `-` is JSON on standard input. JSON and
     /// CSV may be compressed, as .gz.
-    #[arg(required = true, value_name = "PATH")]
+    #[arg(required_unless_present = "all", value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// The files' format [default: by their extension].
     #[arg(long)]
@@ -180,6 +180,11 @@ impl Input {
     fn vector_names(&self) -> Vec<String> {
         if self.vector_column.is_empty() { vec![VECTOR.into()] } else { self.vector_column.clone() }
     }
+}
+
+/// The schema lines and the rows that `freshet export` wrote.
+pub(crate) fn open_export(path: &Path) -> Result<Records> {
+    (ndjson::survey(&[path], &[], false)?.open)(path, &ProgressBar::hidden())
 }
 
 /// Gives a row the values of its file's `partition`. Takes what is `dropped` out of a row or a schema line.

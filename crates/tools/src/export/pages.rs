@@ -1,12 +1,7 @@
-//! `freshet export`: a namespace as NDJSON, in the order of its ids.
-//!
-//! Values are copied as the node wrote them, so no number is rounded on the way. Each row comes
-//! after a schema line that describes it. Pages are separate queries, so the whole is not a
-//! snapshot.
+//! One namespace's export, a page at a time.
 
 use std::collections::BTreeMap;
-use std::io::{BufWriter, Write};
-use std::time::Instant;
+use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -14,15 +9,14 @@ use base64::engine::general_purpose::STANDARD;
 use freshet_model::Name;
 use freshet_model::request::limits::MAX_ATTRIBUTES;
 use freshet_model::request::parse_datetime;
-use indicatif::HumanCount;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use crate::progress;
-use crate::remote::{Connection, Remote, accepted};
-use crate::source::{EXPORT_FAILED, SCHEMA_KEY};
+use crate::many::folder::Settings;
+use crate::remote::{Remote, accepted};
+use crate::source::SCHEMA_KEY;
 
 /// Pages start small, and then take as many rows as come to about this size.
 const PAGE_BYTES: usize = 16 << 20;
@@ -34,22 +28,6 @@ const MAX_CHANGES_PER_PAGE: usize = 1000;
 /// The type of an attribute that has held only empty arrays. It may become that of any array.
 const UNSETTLED_ARRAY: &str = "[]unknown";
 
-/// The flags of `freshet export`.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The namespace to read.
-    #[arg(value_parser = Name::new)]
-    namespace: Name,
-    /// Write vectors as base64 of little-endian f32, which is about half the size.
-    // Vectors take about half the room, and a write of them parsed in 31 µs instead of 550 at 768
-    // dimensions (journal/api.md); the export's own speed was not compared. It is off because most
-    // programs read only numbers. Turn it on for a file that `freshet import` will read.
-    #[arg(long)]
-    base64: bool,
-    #[command(flatten)]
-    connection: Connection,
-}
-
 /// Sorted by name, so that equal namespaces give equal files.
 type Row<'a> = BTreeMap<String, &'a RawValue>;
 
@@ -59,75 +37,101 @@ struct Page<'a> {
     rows: Vec<Row<'a>>,
 }
 
-/// Writes the namespace to standard output.
-pub fn run(arguments: Arguments) -> Result<()> {
-    let mut output = BufWriter::new(std::io::stdout());
-    let exported = arguments.connection.run(async |remote| {
-        let started = Instant::now();
-        let rows = export(&remote, &arguments, &mut output).await?;
-        output.flush()?;
-        eprintln!("exported {} rows in {:.1?}", HumanCount(rows), started.elapsed());
-        Ok(())
-    });
-    // A pipeline can hide the status, so the file itself says that it is not whole.
-    exported.inspect_err(|_| drop(writeln!(output, "\n{EXPORT_FAILED}")))
+/// How far an export has come. Between two pages it can be stored, and taken up by another process.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Export {
+    created_at: Value,
+    schemas: Schemas,
+    last_id: Option<Value>,
+    page_rows: usize,
+    pub is_whole: bool,
 }
 
-async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write) -> Result<u64> {
-    let name = &arguments.namespace;
-    let metadata =
-        async || remote.metadata(name).await?.context(format!("there is no namespace {name}"));
-    let first = metadata().await?;
-    for setting in ["read_only", "pinning", "sharding"] {
-        if !matches!(first[setting], Value::Null | Value::Bool(false)) {
-            eprintln!("an export does not hold `{setting}`, which is {}", first[setting]);
+/// Those that are set, in the form in which the API takes them.
+pub(super) fn settings_of(metadata: &Value) -> Settings {
+    let names = ["read_only", "pinning", "retention_seconds", "sharding"];
+    let mut settings = Settings::from_iter(names.map(|name| (name.into(), metadata[name].clone())));
+    settings.retain(|_, value| !matches!(value, Value::Null | Value::Bool(false)));
+    settings.get_mut("pinning").and_then(|it| it.as_object_mut()?.remove("status"));
+    settings
+}
+
+impl Export {
+    pub fn new(metadata: &Value) -> Self {
+        Self {
+            created_at: metadata["created_at"].clone(),
+            schemas: Schemas::default(),
+            last_id: None,
+            page_rows: FIRST_PAGE_ROWS,
+            is_whole: metadata["awaits_first_upsert"] == true,
         }
     }
-    let bar = progress::bar("exporting");
-    bar.set_length(first["approx_row_count"].as_u64().unwrap_or_default());
-    let mut query = json!({"rank_by": ["id", "asc"], "include_attributes": true});
-    let (mut page_rows, mut rereads, mut schemas) = (FIRST_PAGE_ROWS, 0, Schemas::default());
-    schemas.update(&first["schema"], output)?;
-    if first["awaits_first_upsert"] == true {
-        return Ok(0);
+
+    /// Whether `metadata` is that of the same namespace, and not of another by its name.
+    pub fn is_of(&self, metadata: &Value) -> bool {
+        self.created_at == metadata["created_at"]
     }
-    loop {
-        // A reply packs a vector's own element type, but an import reads base64 as `f32`. So narrower
-        // vectors are asked for as numbers, and packed here.
-        let packs_here = arguments.base64 && has_narrow_vector(&schemas.latest);
-        query["vector_encoding"] =
-            if arguments.base64 && !packs_here { "base64" } else { "float" }.into();
-        query["top_k"] = page_rows.into();
-        let reply = remote.query(name, &query).await?;
-        if reply.status == 413 && page_rows > 1 {
-            page_rows /= 2;
-            continue;
+
+    /// Writes the schema, unless the last such line still holds.
+    pub fn begin(&mut self, metadata: &Value, output: &mut impl Write) -> Result<()> {
+        self.schemas.update(&metadata["schema"], output).map(drop)
+    }
+
+    /// Writes the next page, if there is one, and gives its count of rows.
+    pub async fn write_page(
+        &mut self,
+        remote: &Remote,
+        name: &Name,
+        base64: bool,
+        output: &mut impl Write,
+    ) -> Result<u64> {
+        let filter = self.last_id.as_ref().map(|id| json!(["id", "Gt", id]));
+        let mut query =
+            json!({"rank_by": ["id", "asc"], "include_attributes": true, "filters": filter});
+        let mut rereads = 0;
+        while !self.is_whole {
+            // A reply packs a vector's own element type, but an import reads base64 as `f32`. So narrower
+            // vectors are asked for as numbers, and packed here.
+            let packs_here = base64 && has_narrow_vector(&self.schemas.latest);
+            query["vector_encoding"] =
+                if base64 && !packs_here { "base64" } else { "float" }.into();
+            query["top_k"] = self.page_rows.into();
+            let reply = remote.query(name, &query).await?;
+            if reply.status == 413 && self.page_rows > 1 {
+                self.page_rows /= 2;
+                continue;
+            }
+            let body = accepted(reply)?;
+            let latest =
+                remote.metadata(name).await?.context(format!("there is no namespace {name}"))?;
+            ensure!(self.is_of(&latest), "{name} was replaced meanwhile");
+            let Page { rows } = serde_json::from_slice(&body)?;
+            // Attributes come and go, so the schema must be the same before and after a page. Even so
+            // the page may have one that came and went in between.
+            if self.schemas.update(&latest["schema"], output)?
+                || !describes(&self.schemas.latest, &rows)
+            {
+                rereads += 1;
+                ensure!(rereads <= MAX_CHANGES_PER_PAGE, "the schema keeps changing");
+                continue;
+            }
+            write_rows(&rows, packs_here.then_some(&self.schemas.latest), output)?;
+            self.is_whole = rows.len() < self.page_rows;
+            if let Some(last) = rows.last() {
+                self.last_id =
+                    Some(serde_json::to_value(last.get("id").context("a row has no id")?)?);
+            }
+            // Short rows say little of those that follow.
+            let most_rows = MAX_PAGE_ROWS.min(2 * self.page_rows);
+            self.page_rows = (self.page_rows * PAGE_BYTES / body.len()).clamp(1, most_rows);
+            return Ok(rows.len() as u64);
         }
-        let body = accepted(reply)?;
-        let latest = metadata().await?;
-        ensure!(latest["created_at"] == first["created_at"], "{name} was replaced meanwhile");
-        let Page { rows } = serde_json::from_slice(&body)?;
-        // Attributes come and go, so the schema must be the same before and after a page. Even so
-        // the page may have one that came and went in between.
-        if schemas.update(&latest["schema"], output)? || !describes(&schemas.latest, &rows) {
-            rereads += 1;
-            ensure!(rereads <= MAX_CHANGES_PER_PAGE, "the schema keeps changing");
-            continue;
-        }
-        write_rows(&rows, packs_here.then_some(&schemas.latest), output)?;
-        rereads = 0;
-        bar.inc(rows.len() as u64);
-        bar.set_message(format!("{} rows", HumanCount(bar.position())));
-        let Some(last) = rows.get(page_rows - 1) else { return Ok(bar.position()) };
-        query["filters"] = json!(["id", "Gt", last.get("id").context("a row has no id")?]);
-        // Short rows say little of those that follow.
-        page_rows =
-            (page_rows * PAGE_BYTES / body.len()).clamp(1, MAX_PAGE_ROWS.min(2 * page_rows));
+        Ok(0)
     }
 }
 
 /// The schema lines so far.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Schemas {
     latest: Value,
     /// Of every attribute that any of them had.

@@ -1,0 +1,155 @@
+//! Imports into many namespaces: those of an export's folder, or those that a column names.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use freshet_model::Name;
+use indicatif::{HumanCount, ProgressBar};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::batch::{Ids, report_repeats};
+use super::one::{Import, Options, Rows};
+use super::split::Split;
+use crate::many::Jobs;
+use crate::many::folder::{Exported, Manifest, file_of};
+use crate::many::journal::Journal;
+use crate::remote::Remote;
+use crate::source::{Declarations, open_export};
+
+const PROGRESS_FILE: &str = "_import.jsonl";
+
+/// How far one namespace has come.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    /// It tells that namespace from one of the same name in another cluster, or made again.
+    created_at: Value,
+    /// So many of the file's first rows are in.
+    rows: u64,
+    /// Only the settings may be left, after which the namespace may refuse writes.
+    has_all_rows: bool,
+}
+
+struct Folder {
+    path: PathBuf,
+    remote: Remote,
+    options: Options,
+    journal: Journal,
+}
+
+/// Imports every namespace of the export in `path`.
+pub(super) async fn of_folder(
+    remote: Remote,
+    options: Options,
+    jobs: Jobs,
+    path: &Path,
+    progress_file: Option<&Path>,
+) -> Result<()> {
+    let (started, mut files) = (Instant::now(), Manifest::read(path)?.namespaces);
+    for (name, Exported { bytes, .. }) in &files {
+        let file = file_of(path, name);
+        let found = file.metadata().with_context(|| format!("reading {}", file.display()))?.len();
+        ensure!(found == *bytes, "{} has {found} bytes, but {bytes} were exported", file.display());
+    }
+    let progress_file = progress_file.map_or_else(|| path.join(PROGRESS_FILE), Into::into);
+    let (journal, lines) = Journal::open(&progress_file)
+        .context("keeping the progress, which --progress-file can put elsewhere")?;
+    let mut earlier: BTreeMap<Name, Progress> = lines.into_iter().collect();
+    let folder = Arc::new(Folder { path: path.into(), remote, options, journal });
+    let (count, names) = (files.len(), Vec::from_iter(files.keys().cloned()));
+    let job = |name, rows| {
+        let file = files.remove(&name).expect("each name has a file");
+        let progress = earlier.remove(&name).unwrap_or_default();
+        folder.clone().import(name, file, progress, rows)
+    };
+    let rows = HumanCount(jobs.run("importing", names, job).await?);
+    std::fs::remove_file(progress_file)?;
+    eprintln!("imported {rows} rows into {count} namespaces in {:.1?}", started.elapsed());
+    Ok(())
+}
+
+impl Folder {
+    async fn import(
+        self: Arc<Self>,
+        name: Name,
+        Exported { mut settings, .. }: Exported,
+        mut progress: Progress,
+        counter: ProgressBar,
+    ) -> Result<()> {
+        let mut import = Import::new(&self.remote, &name, &self.options).await?;
+        if import.metadata["created_at"] != progress.created_at {
+            progress = Progress::default();
+        }
+        (import.skip, import.sharding) = (progress.rows, settings.remove("sharding"));
+        if !progress.has_all_rows {
+            let records = open_export(&file_of(&self.path, &name))?;
+            let rows = Rows {
+                implied: Declarations::new(),
+                records,
+                ids: Ids::own(),
+                may_cut_times: false,
+            };
+            let mut sender = import.sender(rows)?;
+            while sender.advance().await? {
+                if progress.created_at.is_null() {
+                    let mut metadata =
+                        self.remote.metadata(&name).await?.context("it was deleted meanwhile")?;
+                    progress.created_at = metadata["created_at"].take();
+                }
+                counter.inc(sender.done_rows - progress.rows);
+                progress.rows = sender.done_rows;
+                self.journal.append(&(&name, &progress))?;
+            }
+            progress.has_all_rows = true;
+            self.journal.append(&(&name, &progress))?;
+        }
+        if !settings.is_empty() {
+            tokio::task::block_in_place(|| self.journal.sync())?;
+            self.remote.update_metadata(&name, &settings.into()).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Imports each part of `split` into its namespace.
+pub(super) async fn of_split(
+    remote: Remote,
+    options: Options,
+    jobs: Jobs,
+    mut split: Split,
+    is_dry_run: bool,
+) -> Result<()> {
+    let (started, names) = (Instant::now(), split.names());
+    let count = names.len();
+    let job = |name: Name, counter: ProgressBar| {
+        let (remote, options, rows) = (remote.clone(), options.clone(), split.take(&name));
+        async move {
+            let import = Import::new(&remote, &name, &options).await?;
+            let repeats = if is_dry_run {
+                let outcome = import.dry_run(rows).await?;
+                println!(
+                    "{}",
+                    serde_json::json!({"namespace": name, "rows": outcome.rows, "schema": outcome.schema})
+                );
+                counter.inc(outcome.rows);
+                outcome.repeats
+            } else {
+                let (mut sender, mut counted) = (import.sender(rows)?, 0);
+                while sender.advance().await? {
+                    counter
+                        .inc(sender.done_rows - std::mem::replace(&mut counted, sender.done_rows));
+                }
+                sender.repeats
+            };
+            report_repeats(repeats, &format!("rows of {name}"));
+            Ok(())
+        }
+    };
+    let rows = HumanCount(jobs.run("importing", names, job).await?);
+    let verb = if is_dry_run { "would import" } else { "imported" };
+    eprintln!("{verb} {rows} rows into {count} namespaces in {:.1?}", started.elapsed());
+    Ok(())
+}

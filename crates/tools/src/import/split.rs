@@ -1,0 +1,124 @@
+//! Sorts rows by the namespace that a column names, through one temporary file.
+//!
+//! The rows of thousands of namespaces may come in any order. Sent as they come they would make tiny
+//! writes, and gathered in memory they would not fit. The file has no name, so a kill leaves nothing.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use freshet_model::Name;
+use serde_json::Value;
+
+use super::batch::Ids;
+use super::one::Rows;
+use crate::source::{Declarations, Record, SCHEMA_KEY};
+
+/// What all the namespaces hold in memory together, and what one does.
+const BUFFER_BYTES: usize = 64 << 20;
+const EXTENT_BYTES: usize = 1 << 20;
+
+pub(super) struct Split {
+    implied: Declarations,
+    may_cut_times: bool,
+    /// They apply to every namespace.
+    schema_lines: Vec<Record>,
+    parts: BTreeMap<Name, Part>,
+    file: Arc<File>,
+}
+
+/// One namespace's rows as JSON, in their order.
+#[derive(Default)]
+struct Part {
+    extents: Vec<Range<u64>>,
+    unwritten: Vec<u8>,
+}
+
+impl Split {
+    /// Each row goes to the namespace whose name is `prefix` and then its `column`.
+    pub fn new(
+        Rows { implied, records, ids, may_cut_times }: Rows,
+        prefix: &str,
+        column: &str,
+    ) -> Result<Self> {
+        let file = tempfile::tempfile().context("making a file in TMPDIR")?;
+        let (mut parts, mut schema_lines) = (BTreeMap::<_, Part>::new(), Vec::new());
+        let (mut number, mut buffered_bytes) = (0, 0);
+        for record in records {
+            let mut record = record?;
+            if record.contains_key(SCHEMA_KEY) {
+                schema_lines.push(record);
+                continue;
+            }
+            let name = name_of(&record, prefix, column)
+                .and_then(|name| ids.give(&mut record, number).map(|()| name));
+            number += 1;
+            let part = parts.entry(name.with_context(|| format!("row {number}"))?).or_default();
+            let row = serde_json::to_vec(&record)?;
+            buffered_bytes += row.len();
+            part.unwritten.extend(row);
+            if part.unwritten.len() >= EXTENT_BYTES {
+                part.write(&file)?;
+            }
+            if buffered_bytes >= BUFFER_BYTES {
+                buffered_bytes = 0;
+                parts.values_mut().try_for_each(|part| part.write(&file))?;
+            }
+        }
+        parts.values_mut().try_for_each(|part| part.write(&file))?;
+        Ok(Self { implied, may_cut_times, schema_lines, parts, file: Arc::new(file) })
+    }
+
+    pub fn names(&self) -> Vec<Name> {
+        self.parts.keys().cloned().collect()
+    }
+
+    pub fn take(&mut self, name: &Name) -> Rows {
+        let (part, file) = (self.parts.remove(name).unwrap_or_default(), self.file.clone());
+        let rows = part.extents.into_iter().flat_map(move |extent| match read(&file, extent) {
+            Ok(records) => records.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        });
+        let records = Box::new(self.schema_lines.clone().into_iter().map(Ok).chain(rows));
+        Rows {
+            implied: self.implied.clone(),
+            records,
+            ids: Ids::own(),
+            may_cut_times: self.may_cut_times,
+        }
+    }
+}
+
+impl Part {
+    fn write(&mut self, mut file: &File) -> Result<()> {
+        let bytes = std::mem::take(&mut self.unwritten);
+        if !bytes.is_empty() {
+            let start = file.metadata()?.len();
+            file.write_all(&bytes).context("writing a file in TMPDIR")?;
+            self.extents.push(start..start + bytes.len() as u64);
+        }
+        Ok(())
+    }
+}
+
+fn read(file: &File, extent: Range<u64>) -> Result<Vec<Record>> {
+    let mut bytes = vec![0; (extent.end - extent.start) as usize];
+    file.read_exact_at(&mut bytes, extent.start)?;
+    Ok(serde_json::Deserializer::from_slice(&bytes).into_iter().collect::<Result<_, _>>()?)
+}
+
+fn name_of(record: &Record, prefix: &str, column: &str) -> Result<Name> {
+    let value = record
+        .get(column)
+        .with_context(|| format!("it has no `{column}` to name its namespace"))?;
+    let name = match serde_json::from_str(value.get())? {
+        Value::String(text) if !text.is_empty() => format!("{prefix}{text}"),
+        Value::Number(number) if !number.is_f64() => format!("{prefix}{number}"),
+        other => bail!("`{column}` is {other}, but only a text or an integer can name a namespace"),
+    };
+    Name::new(&name).with_context(|| format!("`{column}` gives the name `{name}`"))
+}
