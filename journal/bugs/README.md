@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 340: 14 open, 22 partly fixed, 303 fixed, 1 refuted.
+There are 341: 14 open, 22 partly fixed, 304 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -85,6 +85,7 @@ There are 340: 14 open, 22 partly fixed, 303 fixed, 1 refuted.
 | [serves_on_unsafe_store](serves_on_unsafe_store.md) | fixed | lost data | A node served on a store that the doctor calls unsafe |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
+| [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |

@@ -22,6 +22,9 @@ const REFUSED: &str = r#"
     csv    |                   | row 1: `n` has 9007199254740993             | id,n¶1,9007199254740993¶2,0.5¶
     csv    |                   | line 3: `n` has 1.10                        | id,n¶1,1.1¶2,1.10¶
     csv    |                   | line 2: `n` has 12E3                        | id,n¶1,12E3¶
+    tsv    | --first-id 1      | the header has `,` and no tab               | a,b¶1,2¶
+    ndjson |                   | from "NaN}"                                 | {"id":1,"n":NaN}
+    json   |                   | JSON has no NaN                             | [{"id":1,"n":NaN}]
     csv    | --drop-column SSN | no column `SSN`                             | id,ssn¶1,078-05-1120¶
     ndjson | --drop-column SSN | no column `SSN`                             | {"id":1,"ssn":"078-05-1120"}
     ndjson | --drop-column sn  | no column `sn`                              | {"id":1,"ssn":"078-05-1120"}

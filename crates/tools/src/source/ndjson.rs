@@ -3,7 +3,7 @@
 use std::io::{BufRead, Cursor, Read};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 
@@ -19,6 +19,8 @@ const MAX_LINE_BYTES: u64 = 1 << 30;
 const LOOK_AHEAD_BYTES: u64 = 16 << 20;
 /// Longer than any attribute's name. It bounds how deeply objects are flattened.
 const MAX_NAME_BYTES: usize = 256;
+/// How much of a bad line a message shows.
+const QUOTED_BYTES: usize = 24;
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Result<Reader> {
@@ -81,7 +83,9 @@ fn next_element(input: &mut impl BufRead, number: &mut u64) -> Result<Option<Rec
         _ => bail!("a comma must come before it"),
     }
     let mut json = serde_json::Deserializer::from_reader(input.take(MAX_LINE_BYTES));
-    Ok(Some(Line::deserialize(&mut json).context("not a JSON object of columns")?.0))
+    Ok(Some(
+        Line::deserialize(&mut json).map_err(explain).context("not a JSON object of columns")?.0,
+    ))
 }
 
 /// Passes over white space, and gives the byte after it.
@@ -130,8 +134,25 @@ fn next_record(input: &mut impl BufRead, line_number: &mut u64) -> Result<Option
         }
     }
     ensure!(line.trim() != EXPORT_FAILED, "the file is incomplete, because its export failed");
-    let line = serde_json::from_str(line.trim_start_matches(BYTE_ORDER_MARK));
-    line.map(|Line(record)| Some(record)).context("not a JSON object of columns, whole on one line")
+    let line = line.trim_start_matches(BYTE_ORDER_MARK);
+    let parsed = serde_json::from_str(line).map_err(|error| {
+        let rest = &line[line.floor_char_boundary(error.column().saturating_sub(1))..];
+        let rest = rest[..rest.floor_char_boundary(QUOTED_BYTES)].trim();
+        explain(error)
+            .context(format!("not a JSON object of columns, whole on one line, from {rest:?}"))
+    });
+    parsed.map(|Line(record)| Some(record))
+}
+
+/// The library says only where it stopped. These are what other programs write as if it were JSON.
+fn explain(error: serde_json::Error) -> anyhow::Error {
+    if !error.is_syntax() {
+        return error.into();
+    }
+    anyhow!(
+        "{error}: JSON has no NaN or Infinity (write null), no comments and no comma after the last \
+         item, and its lines end with a line feed"
+    )
 }
 
 /// One of `names` that no row or schema line has. There is no header, so it reads until it has seen all.

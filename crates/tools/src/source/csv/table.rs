@@ -106,16 +106,19 @@ impl Table {
 }
 
 fn delimiter_of_header(path: &Path) -> Result<u8> {
-    if extension(path) == "tsv" {
-        return Ok(b'\t');
-    }
-    for delimiter in DELIMITERS {
+    let usual = if extension(path) == "tsv" { b'\t' } else { b',' };
+    for delimiter in [usual].into_iter().chain(DELIMITERS) {
         let text = open_text(path, &ProgressBar::hidden())?;
         if ReaderBuilder::new().delimiter(delimiter).from_reader(text).byte_headers()?.len() > 1 {
+            ensure!(
+                usual != b'\t' || delimiter == usual,
+                "the header has `{}` and no tab: say which separates cells with --delimiter",
+                char::from(delimiter)
+            );
             return Ok(delimiter);
         }
     }
-    Ok(b',')
+    Ok(usual)
 }
 
 fn explain(error: csv::Error) -> anyhow::Error {
