@@ -11,6 +11,7 @@ use freshet_model::AttributeId;
 use freshet_model::text::TokenTest;
 use smallvec::SmallVec;
 
+use super::patterns::Patterns;
 use super::plan::{Plan, Rule};
 use crate::bitmap;
 use crate::blocks::{Blocks, ensure};
@@ -45,12 +46,21 @@ pub(super) struct Compiler<'a> {
     /// What a test that no index can answer is taken to be. With `true` the plan has every row that
     /// could match, and with `false` only those that are sure to.
     pub unanswered: bool,
+    /// Those that have been answered from their columns.
+    pub patterns: &'a Patterns,
 }
 
 impl<'a> Compiler<'a> {
     pub fn new(segment: &'a Segment, reader: &'a Reader) -> Self {
         let blocks = segment.through(reader);
-        Self { segment, blocks, rows: segment.rows(), guessed: false, unanswered: false }
+        Self {
+            segment,
+            blocks,
+            rows: segment.rows(),
+            guessed: false,
+            unanswered: false,
+            patterns: Patterns::NONE,
+        }
     }
 
     pub fn compile(&mut self, predicate: &Predicate) -> Result<Plan, Damaged> {
@@ -65,7 +75,10 @@ impl<'a> Compiler<'a> {
                 self.unanswered = !self.unanswered;
                 Ok(plan.not())
             }
-            Predicate::Value(field, _) => {
+            Predicate::Value(field, test) => {
+                if let Some(matched) = self.patterns.matched(*field, test) {
+                    return Ok(Plan::marked(matched.to_vec(), self.rows));
+                }
                 let is_null = matches!(self.segment.access(*field), Access::Null);
                 Ok(Plan::constant(self.unanswered && !is_null))
             }

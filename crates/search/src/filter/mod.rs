@@ -5,6 +5,7 @@
 //! search looks at a small share of the rows, so evaluating all of them would cost more than it does.
 
 mod compile;
+mod patterns;
 mod plan;
 mod selection;
 

@@ -7,6 +7,7 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Schema};
 
 use super::compile::Compiler;
+use super::patterns::Patterns;
 use super::plan::Plan;
 use crate::Hidden;
 use crate::bitmap;
@@ -25,6 +26,8 @@ pub(crate) enum SegmentFilter {
     },
     /// An outdated text index may answer for more rows than is known so far.
     Surveying(Box<Survey>),
+    /// Columns are being searched for the values that match patterns.
+    Walking(Patterns),
     /// Indexes cannot answer all of the filter here. The rows that they leave open are being tested.
     Scanning {
         scan: RowScan,
@@ -51,7 +54,12 @@ impl SegmentFilter {
             _ if live.live_rows() == 0 => Plan::constant(false),
             (_, None) => Plan::constant(true),
             (Self::Waiting { .. }, Some(prepared)) if needs_rows(prepared, segment) => {
-                *self = Self::reading_rows(prepared, live, reader, window)?;
+                *self = Self::reading_rows(prepared, Patterns::NONE, schema, live, reader, window)?;
+                return self.prepare(filter, schema, live, reader, window);
+            }
+            (Self::Walking(patterns), Some(prepared)) => {
+                patterns.run(segment, reader, window)?;
+                *self = Self::reading_rows(prepared, patterns, schema, live, reader, window)?;
                 return self.prepare(filter, schema, live, reader, window);
             }
             (Self::Surveying(survey), Some(_)) => {
@@ -86,13 +94,15 @@ impl SegmentFilter {
     /// Starts on the rows that the indexes leave open.
     fn reading_rows(
         prepared: &Prepared,
+        answered: &Patterns,
+        schema: &Schema,
         live: &LiveSegment,
         reader: &Reader,
         window: &mut Window,
     ) -> Result<Self, ReadError> {
         let segment = &*live.segment;
-        let mut undecided = select_assuming(true, &prepared.predicate, live, reader)?;
-        let matched = select_assuming(false, &prepared.predicate, live, reader)?;
+        let mut undecided = select_assuming(true, &prepared.predicate, answered, live, reader)?;
+        let matched = select_assuming(false, &prepared.predicate, answered, live, reader)?;
         bitmap::subtract(&mut undecided, &matched);
         // No such index has the unstemmed words that a prefix needs.
         let tests = prepared.predicate.token_tests().into_iter();
@@ -101,6 +111,18 @@ impl SegmentFilter {
             tests.find_map(|(id, it)| Survey::new(segment, id, it.analysis, &undecided, window))
         {
             return Ok(Self::Surveying(survey.into()));
+        }
+        if answered.is_empty() {
+            let patterns = Patterns::new(
+                &prepared.predicate,
+                schema,
+                segment,
+                bitmap::count(&undecided),
+                window,
+            );
+            if !patterns.is_empty() {
+                return Ok(Self::Walking(patterns));
+            }
         }
         let scan = RowScan::new(bitmap::ones(&undecided).collect(), window);
         window.keep(bitmap::bytes_for(segment.rows()));
@@ -139,7 +161,7 @@ impl SegmentFilter {
     pub fn estimate(&self, live: &LiveSegment) -> Option<u32> {
         match self {
             Self::Waiting { share } => Some(estimate(*share, live.live_rows())),
-            Self::Surveying(_) | Self::Scanning { .. } => None,
+            Self::Surveying(_) | Self::Walking(_) | Self::Scanning { .. } => None,
             Self::Ready(..) => self.matches(live).ok().map(|matches| matches.estimate()),
         }
     }
@@ -158,11 +180,12 @@ fn needs_rows(filter: &Prepared, segment: &Segment) -> bool {
 fn select_assuming(
     in_favour: bool,
     predicate: &Predicate,
+    patterns: &Patterns,
     live: &LiveSegment,
     reader: &Reader,
 ) -> Result<Vec<u64>, ReadError> {
     let mut compiler = Compiler::new(&live.segment, reader);
-    compiler.unanswered = in_favour;
+    (compiler.unanswered, compiler.patterns) = (in_favour, patterns);
     let plan = compiler.compile(predicate)?;
     if compiler.guessed {
         return Err(ReadError::Missing);

@@ -157,6 +157,32 @@ fn a_test_of_values_reads_only_the_rows_that_indexes_leave_open() {
 }
 
 #[test]
+fn patterns_on_columns_agree_with_a_plain_map_and_read_no_rows() {
+    let mut generator = Generator::new(0, ScalarType::String, Some(256), 20_000);
+    generator.add_attribute(attribute(ScalarType::String, false, true), 1 << 20, 0.9);
+    generator.add_attribute(attribute(ScalarType::String, true, true), 100, 0.9);
+    let mut table = Table::new(generator.schema.clone());
+    table.write(generator.changes(20_000, 0.0).0, Vec::new());
+    table.fold_all();
+    let (upserts, deletes) = generator.changes(500, 0.5);
+    table.write(upserts, deletes);
+    let glob = |field, text| {
+        Filter::Value(field, Arc::new(ValueTest::Pattern(Pattern::glob(text, false).unwrap())))
+    };
+    let others = vec![glob(Field::Id, "*1*"), Filter::Not(glob(field(1), "{,?3}").into())];
+    for filter in [glob(field(0), "*7"), Filter::Or(vec![glob(field(0), ""), Filter::And(others)])]
+    {
+        let query = Query {
+            filter: Some(filter),
+            output: Output::Aggregates(vec![("n".into(), Aggregate::Count)]),
+        };
+        let (answer, fetches) = table.query_from(Arc::default(), &query);
+        oracle::check(&table.schema, &table.documents, &query, &answer);
+        assert!(fetches.bytes < 20_000 * 100, "{} bytes", fetches.bytes);
+    }
+}
+
+#[test]
 fn folds_and_merges_leave_out_the_values_of_a_dropped_attribute() {
     const SECRET: &str = "privileged and confidential";
     let mut generator = Generator::new(0, ScalarType::Uint, Some(5), 100);
