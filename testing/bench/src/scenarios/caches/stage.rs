@@ -16,7 +16,7 @@ use crate::target::Target;
 
 /// Each node's threads for searching. It is fixed so that figures do not depend on the machine.
 const NODE_THREADS: usize = 8;
-const DEFAULT_PURGE_DELAY_MS: u64 = 1_000;
+const ROOMY_PURGE_DELAY_MS: u64 = 20_000;
 
 /// While loading, merged segments are collected early, so that the live ones can soon be counted.
 const LOADING_GRACE_MS: u64 = 3_000;
@@ -114,8 +114,8 @@ async fn restart_with(
         node.set_variable("FRESHET_THREADS", NODE_THREADS);
         node.set_variable("FRESHET_GRACE", USUAL_GRACE_MS);
         // A node with a small cache makes its allocator thrifty and slow, unless this is set. These
-        // nodes stand for large ones, so they get the allocator's own default.
-        node.set_variable("MIMALLOC_PURGE_DELAY", DEFAULT_PURGE_DELAY_MS);
+        // nodes stand for large ones, so they get the delay that those have.
+        node.set_variable("MIMALLOC_PURGE_DELAY", ROOMY_PURGE_DELAY_MS);
     }
     let folders = nodes.iter().map(|node| node.directory().to_owned()).collect();
     cluster.start_all().await?;
