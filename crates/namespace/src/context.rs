@@ -12,6 +12,7 @@ use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::verify::scrub::Scrubber;
 
 use crate::Settings;
+use crate::fold_budget::FoldBudget;
 use crate::holds::Holds;
 use crate::pins::Pins;
 use crate::recall::Budget;
@@ -28,6 +29,8 @@ const SETTLE_PAUSE: Duration = Duration::from_millis(100);
 
 /// The table of recent changes may take one part in this many of what a key may have for receipts.
 const RECENT_CHANGES_ONE_IN: u64 = 8;
+/// Folds are put off only while the backlogs have less than one part in this many of their memory.
+const LATE_TAILS_ONE_IN: u64 = 8;
 
 /// A node's ways to the world, its settings, and the limits that span its namespaces.
 pub struct Context {
@@ -55,6 +58,7 @@ pub struct Context {
     /// The same for commits and openings, so that no query makes those wait.
     pub(crate) id_pins: Pins,
     pub(crate) audit_budget: Budget,
+    pub(crate) fold_budget: FoldBudget,
     pub(crate) inherited_receipts: InheritedReceipts,
     pub(crate) recent_changes: RecentChanges,
 }
@@ -93,6 +97,7 @@ impl Context {
             pins,
             id_pins,
             audit_budget: Budget::default(),
+            fold_budget: FoldBudget::default(),
             inherited_receipts,
         }
     }
@@ -110,6 +115,12 @@ impl Context {
     /// The sum of the namespaces' backlogs.
     pub fn backlog_bytes(&self) -> u64 {
         self.memory.held_bytes(Pool::Backlogs) / RESIDENT_PER_BACKLOG_BYTE
+    }
+
+    /// Whether tails that wait to be folded are far from making any write be refused.
+    pub(crate) fn has_room_for_late_folds(&self) -> bool {
+        let room_bytes = self.settings.backlog_memory_bytes / LATE_TAILS_ONE_IN;
+        self.memory.held_bytes(Pool::Backlogs) < room_bytes && !self.memory.is_tight()
     }
 
     /// Fails unless a read that is sent after the call shows that the endpoint leads to no old copy of the bucket.

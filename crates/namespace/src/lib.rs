@@ -14,6 +14,7 @@ mod call;
 mod context;
 mod failure;
 mod feed;
+mod fold_budget;
 mod follower;
 mod holds;
 mod loader;

@@ -326,10 +326,18 @@ impl Namespaces {
             .await
     }
 
-    /// Describes the namespace, schema included.
+    /// How much the namespace holds.
+    pub async fn size(&self, call: &Call) -> Result<Size, Failure> {
+        Ok(self.open(call).await?.for_request().metadata(call).await?.size)
+    }
+
+    /// Describes the namespace, schema included, to a client that may be waiting for its index.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
         let owned = self.open(call).await?;
         let metadata = owned.for_request().metadata(call).await?;
+        if !metadata.up_to_date {
+            owned.owner.hasten_indexing();
+        }
         let status = self.pinning_status(&owned);
         Ok(Metadata { pinning: metadata.pinning.map(|it| Pinning { status, ..it }), ..metadata })
     }

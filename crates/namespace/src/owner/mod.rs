@@ -142,6 +142,11 @@ impl Owner {
         Ok(metadata)
     }
 
+    /// Has the writes so far indexed promptly, however many small folds the node is making.
+    pub fn hasten_indexing(&self) {
+        self.publisher.note_awaited(self.tenure.context.host.now());
+    }
+
     /// Changes the namespace's settings. Once it is read-only, no write commits. The reply gives
     /// `status` as that of any pinning.
     pub async fn update_metadata(

@@ -297,9 +297,9 @@ impl Owner {
         if max_namespaces.is_none() && max_namespace_bytes.is_none() {
             return Ok(None);
         }
-        match self.namespaces.metadata(&work.call).boxed().await {
-            Ok(metadata) => Ok(max_namespace_bytes
-                .filter(|limit| metadata.size.logical_bytes >= limit.get())
+        match self.namespaces.size(&work.call).boxed().await {
+            Ok(size) => Ok(max_namespace_bytes
+                .filter(|limit| size.logical_bytes >= limit.get())
                 .map(|limit| exceeded("max_namespace_bytes", limit.get(), "delete some rows"))),
             Err(Failure::Error(Error::NotFound(_))) => {
                 let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {

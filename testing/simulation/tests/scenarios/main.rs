@@ -19,6 +19,7 @@ mod followers;
 mod given_up;
 mod health;
 mod keys;
+mod late_folds;
 mod late_owners;
 mod links;
 mod long_queries;

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 
 use super::dispatch::{Product, RunOn, build};
 use super::merge::{Merge, is_upgraded, merge_limit_bytes};
-use super::policy::Shape;
+use super::policy::{self, Shape};
 use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
 use super::tombstones::KeptFor;
@@ -43,6 +43,8 @@ const UPGRADE_POLL_PERIOD: Duration = Duration::from_secs(3);
 /// What an owner can ask of its publisher.
 pub(crate) struct PublisherHandle {
     is_retiring: watch::Sender<bool>,
+    /// When a client was last told that the index is behind.
+    awaited_at: watch::Sender<Instant>,
 }
 
 impl PublisherHandle {
@@ -50,6 +52,7 @@ impl PublisherHandle {
     pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, head: &Head) -> Self {
         let (context, is_retiring) = (&tenure.context, watch::Sender::new(false));
         let now = context.host.now();
+        let awaited_at = watch::Sender::new(Instant::default());
         let latest_expiry = now + context.settings.idempotency_window;
         let inherited_expiry = head.receipts.last().map_or(latest_expiry, |newest| {
             context.inherited_receipts.expiry(newest.object, latest_expiry)
@@ -68,11 +71,17 @@ impl PublisherHandle {
             merges: Vec::new(),
             updates: tenure.replica.watch(),
             is_retiring: is_retiring.subscribe(),
+            awaited_at: awaited_at.subscribe(),
             tenure: tenure.clone(),
             collector,
         };
         tenure.run_until_ended(publisher.run());
-        Self { is_retiring }
+        Self { is_retiring, awaited_at }
+    }
+
+    /// Notes that a client may be waiting for the entries so far to be indexed, so none is folded late.
+    pub fn note_awaited(&self, now: Instant) {
+        self.awaited_at.send_replace(now);
     }
 
     pub fn is_retiring(&self) -> bool {
@@ -94,6 +103,7 @@ struct Publisher {
     merges: Vec<Running>,
     updates: watch::Receiver<()>,
     is_retiring: watch::Receiver<bool>,
+    awaited_at: watch::Receiver<Instant>,
 }
 
 /// A job. Dropping it cancels the job, and abandons its segment.
@@ -141,6 +151,7 @@ impl Publisher {
             (self.tenure.context.host.now(), self.tenure.context.host.wall_time());
         self.cancel_overtaken(&state, &purging);
         self.cancel_merges_that_delay_purging(&state, &purging);
+        self.decide_on_late_folds(now);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
         let indexed_to = state.position_after(0);
         let running = || self.merges.iter().map(|job| &job.replaces);
@@ -188,8 +199,14 @@ impl Publisher {
         Ok(Next::Step)
     }
 
+    fn decide_on_late_folds(&mut self, now: Instant) {
+        let (context, awaited_at) = (&self.tenure.context, *self.awaited_at.borrow_and_update());
+        let may_wait = context.fold_budget.is_spent(now) && context.has_room_for_late_folds();
+        self.schedule.fold_late_after(may_wait.then_some(awaited_at));
+    }
+
     async fn wait(&mut self, alarm: Option<Instant>) {
-        let Self { tenure, folds, merges, updates, is_retiring, .. } = self;
+        let Self { tenure, folds, merges, updates, is_retiring, awaited_at, .. } = self;
         let giving_way = merges.iter().filter_map(|job| job.gives_way_at);
         let alarm = giving_way.filter(|time| *time > tenure.context.host.now()).chain(alarm).min();
         let job_finished = poll_fn(|context| {
@@ -204,6 +221,7 @@ impl Publisher {
             () = job_finished => {}
             Ok(()) = updates.changed() => {}
             Ok(()) = is_retiring.changed() => {}
+            Ok(()) = awaited_at.changed() => {}
             Some(()) = OptionFuture::from(alarm.map(|time| host.sleep_until(time))) => {}
         }
     }
@@ -287,6 +305,9 @@ impl Publisher {
                 let entries = state.tail.range(entries);
                 let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
                 let text_bytes = entries.clone().map(|entry| entry.text_bytes).sum();
+                if policy::is_small_fold(entries.clone().map(|entry| entry.backlog_bytes).sum()) {
+                    tenure.context.fold_budget.charge(tenure.context.host.now());
+                }
                 let old_entries = TailEntry::old_among(entries.clone());
                 let inputs = entries.map(TailEntry::position_and_bytes);
                 let work = Work::fold(snapshot.schema().clone(), inputs, keep_tombstones);

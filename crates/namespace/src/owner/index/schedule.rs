@@ -123,6 +123,8 @@ pub(super) struct Schedule {
     losses: [Losses; 2],
     /// The most memory that the indexers have had for a job.
     largest_limit_bytes: u64,
+    /// Small tails that began after this time are folded late.
+    late_after: Option<Instant>,
 }
 
 impl Schedule {
@@ -146,6 +148,7 @@ impl Schedule {
             timeout_factor: 1,
             losses: [random, random >> 32].map(Losses::new),
             largest_limit_bytes: 0,
+            late_after: None,
         }
     }
 
@@ -175,6 +178,11 @@ impl Schedule {
             }
         }
         plan
+    }
+
+    /// Has later plans put off the folds of small tails that began after `time`, or with `None` no folds.
+    pub fn fold_late_after(&mut self, time: Option<Instant>) {
+        self.late_after = time;
     }
 
     /// Multiplies the time limit of the next job.
@@ -293,7 +301,20 @@ impl Schedule {
             };
             let bytes = tail.range(start..).map(|entry| entry.backlog_bytes).sum();
             let unfolded = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
-            let due = policy::fold_due(unfolded, backlog_limit_bytes);
+            // An earlier owner's entries may have waited already.
+            let is_late = first.position.epoch == self.epoch
+                && self.late_after.is_some_and(|time| time < first.committed_at);
+            let due = if is_late {
+                let purge_within = facts.purging.within(self.settings.purge_within);
+                policy::late_fold_due(
+                    unfolded,
+                    tail.len() - start,
+                    backlog_limit_bytes,
+                    purge_within,
+                )
+            } else {
+                policy::fold_due(unfolded, backlog_limit_bytes)
+            };
             let holds_up_purge = matches!(facts.purging.request, Some(PurgeRequest::Index(end)) if first.position < end);
             if !facts.is_retiring && !holds_up_purge && !plan.is_due(due, now) {
                 return;
@@ -443,6 +464,26 @@ mod tests {
         assert_eq!(schedule().plan(&facts(1, &tail)).jobs, [fold(0..2, false)]);
         let retiring = Facts { is_retiring: true, ..facts(0, &tail) };
         assert_eq!(schedule().plan(&retiring).jobs, [fold(0..2, false)]);
+    }
+
+    #[test]
+    fn a_small_tail_is_folded_late_unless_it_is_long_awaited_inherited_or_soon_to_be_purged() {
+        let due = |tail: &VecDeque<TailEntry>, late_after: Option<u64>, within: Option<u64>| {
+            let (mut schedule, mut tail) = (schedule(), tail.clone());
+            tail.iter_mut().for_each(|entry| entry.committed_at = at(100));
+            schedule.fold_late_after(late_after.map(at));
+            let purging =
+                &Purging { within: within.map(Duration::from_secs), ..Purging::default() };
+            schedule.plan(&Facts { purging, ..facts(100, &tail) }).alarm.unwrap()
+        };
+        let mut small = tail(&[0; 63]);
+        assert_eq!(due(&small, Some(99), None), at(220));
+        assert_eq!([None, Some(100)].map(|time| due(&small, time, None)), [at(102); 2]);
+        assert_eq!([32, 320].map(|within| due(&small, Some(0), Some(within))), [at(102), at(110)]);
+        assert_eq!(due(&tail(&[0; 64]), Some(0), None), at(102));
+        assert_eq!(due(&tail(&[1]), Some(0), None), at(101));
+        small[0].position = Epoch(4).start();
+        assert_eq!(due(&small, Some(0), None), at(102));
     }
 
     #[test]

@@ -26,6 +26,13 @@ const URGENT_FOLD_BYTES: u64 = 32 << 20;
 const PAUSE_BEFORE_FOLD: Duration = Duration::from_secs(2);
 const OLDEST_UNFOLDED: Duration = Duration::from_secs(10);
 
+/// On a node that has [spent its budget](crate::fold_budget), a small tail also waits until it has so
+/// many entries, which a takeover reads in two round trips, or else until it is this old.
+const LATE_FOLD_ENTRIES: usize = 64;
+const OLDEST_LATE: Duration = Duration::from_secs(120);
+/// Hidden rows are dated when a fold is published, so waiting takes only this part of the time to purge.
+const LATE_PURGE_DIVISOR: u32 = 32;
+
 /// After this long without a write, segments are merged more eagerly.
 pub(super) const QUIET_AFTER: Duration = Duration::from_secs(5);
 
@@ -80,6 +87,26 @@ pub(super) fn fold_due(tail: Unfolded, backlog_limit_bytes: u64) -> Instant {
     } else {
         (tail.newest + PAUSE_BEFORE_FOLD).min(tail.oldest + OLDEST_UNFOLDED)
     }
+}
+
+/// Whether a fold of so many bytes costs more in requests than it saves the queries.
+pub(super) fn is_small_fold(bytes: u64) -> bool {
+    bytes < WORTHWHILE_FOLD_BYTES
+}
+
+/// Until when the fold of a `tail` with so many `entries` can be put off to save requests.
+pub(super) fn late_fold_due(
+    tail: Unfolded,
+    entries: usize,
+    backlog_limit_bytes: u64,
+    purge_within: Duration,
+) -> Instant {
+    let can_wait = is_small_fold(tail.bytes)
+        && tail.bytes < full_fold_bytes(backlog_limit_bytes)
+        && entries < LATE_FOLD_ENTRIES;
+    let wait = OLDEST_LATE.min(purge_within / LATE_PURGE_DIVISOR);
+    let due = fold_due(tail, backlog_limit_bytes);
+    if can_wait { due.max(tail.oldest + wait) } else { due }
 }
 
 /// What the policy knows of a segment.
