@@ -215,9 +215,9 @@ impl CachedSegment {
 
     /// Adds a part's blocks. A block map never changes, so this makes a new one.
     pub(crate) fn add_to_memory(&mut self, part: Part, blocks: Blocks, memory: InMemory) {
-        let mut block_map = self.block_map.as_deref().cloned().unwrap_or_default();
-        block_map.extend(blocks.into_iter().map(|(key, block)| (key.offset, block)));
-        self.block_map = Some(Arc::new(block_map));
+        let held = self.block_map.iter().flat_map(|block_map| block_map.iter().cloned());
+        let added = blocks.into_iter().map(|(key, block)| (key.offset, block));
+        self.block_map = Some(Arc::new(added.chain(held).collect()));
         self.part_mut(part).memory = Some(memory);
     }
 
@@ -226,8 +226,8 @@ impl CachedSegment {
             return;
         }
         let old = self.block_map.take().unwrap_or_default();
-        let kept = old.iter().filter(|(offset, _)| self.part_at(**offset) != part);
-        let kept: BlockMap = kept.map(|(offset, block)| (*offset, block.clone())).collect();
+        let kept = old.iter().filter(|(offset, _)| self.part_at(*offset) != part);
+        let kept: BlockMap = kept.cloned().collect();
         self.block_map = (!kept.is_empty()).then(|| Arc::new(kept));
     }
 

@@ -76,7 +76,7 @@ impl SegmentView {
     }
 
     pub(crate) fn mapped_block(&self, offset: u64) -> Option<Block> {
-        self.block_map.as_ref()?.get(&offset).cloned()
+        self.block_map.as_ref()?.get(offset).cloned()
     }
 }
 

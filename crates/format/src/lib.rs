@@ -5,6 +5,7 @@
 //! peers' messages share an [`encoding`] that lets their types change.
 
 mod block;
+mod block_map;
 pub mod encoding;
 pub mod envelope;
 mod error;
@@ -15,10 +16,11 @@ mod round;
 mod rows;
 
 pub use block::{Block, BlockKey, BlockRef, BlockWriter, HEADER_BYTES, ObjectId};
+pub use block_map::BlockMap;
 pub use encoding::{Kinds, Unknown, lossless, packed};
 pub use error::{Damaged, DecodeError, Unsupported};
 pub use feature::Feature;
-pub use reader::{BlockMap, BlockSource, ReadError, Reader, Tier, Undefined};
+pub use reader::{BlockSource, ReadError, Reader, Tier, Undefined};
 pub use record::{Record, RecordRef};
 pub use round::Round;
 pub use rows::{FoundRow, RowLayout, RowRecord, RowTable, RowWriter};

@@ -12,7 +12,8 @@ use foldhash::HashMap;
 use freshet_governor::spend;
 
 use crate::{
-    Block, BlockKey, BlockRef, Damaged, DecodeError, ObjectId, Record, RecordRef, Unsupported,
+    Block, BlockKey, BlockMap, BlockRef, Damaged, DecodeError, ObjectId, Record, RecordRef,
+    Unsupported,
 };
 
 /// A computation borrows from the block maps of this many objects, which is more than a namespace
@@ -30,10 +31,6 @@ const PIN_COST_BYTES: u64 = 128;
 /// Roughly what is done with a block once it is found. Counting here lets every loop over blocks
 /// be interrupted.
 const BLOCK_NANOS: u64 = 1_000;
-
-/// Blocks of one object, by offset. Unlike a cache it never changes, so reading from it takes no
-/// lock and touches no reference count, and the processor can overlap one look-up with the next.
-pub type BlockMap = HashMap<u64, Block>;
 
 /// An object, and its block map if the source has one.
 type BorrowedMap = (ObjectId, Option<Arc<BlockMap>>);
@@ -169,10 +166,21 @@ impl Reader {
         block: BlockRef,
     ) -> Result<Option<Cow<'_, Block>>, Damaged> {
         spend(BLOCK_NANOS);
-        let mapped = self.block_map(object).and_then(|block_map| block_map.get(&block.offset));
+        match self.block_map(object).and_then(|block_map| block_map.get(block.offset)) {
+            Some(mapped) => of_size(Cow::Borrowed(mapped), block).map(Some),
+            None => self.find_unmapped(object, block),
+        }
+    }
+
+    #[inline(never)]
+    fn find_unmapped(
+        &self,
+        object: ObjectId,
+        block: BlockRef,
+    ) -> Result<Option<Cow<'_, Block>>, Damaged> {
         let key = block.key(object);
-        let elsewhere = || self.find_pinned(key).or_else(|| self.source.get(key)).map(Cow::Owned);
-        mapped.map(Cow::Borrowed).or_else(elsewhere).map(|it| of_size(it, block)).transpose()
+        let found = self.find_pinned(key).or_else(|| self.source.get(key));
+        found.map(|found| of_size(Cow::Owned(found), block)).transpose()
     }
 
     /// The record, from its block if that is at hand. Otherwise only the record is noted as missing.

@@ -30,7 +30,7 @@ struct InMemory(Arc<BlockMap>);
 
 impl BlockSource for InMemory {
     fn get(&self, key: BlockKey) -> Option<Block> {
-        self.0.get(&key.offset).cloned()
+        self.0.get(key.offset).cloned()
     }
 
     fn block_map(&self, _: ObjectId) -> Option<Arc<BlockMap>> {

@@ -36,17 +36,22 @@ pub struct BlockMaps(foldhash::HashMap<ObjectId, Arc<BlockMap>>);
 
 impl BlockMaps {
     fn new(blocks: &Blocks) -> Self {
-        let mut block_maps = foldhash::HashMap::<ObjectId, BlockMap>::default();
+        let mut block_maps = foldhash::HashMap::<ObjectId, Vec<_>>::default();
         for (key, block) in blocks {
-            block_maps.entry(key.object).or_default().insert(key.offset, block.clone());
+            block_maps.entry(key.object).or_default().push((key.offset, block.clone()));
         }
-        Self(block_maps.into_iter().map(|(object, map)| (object, Arc::new(map))).collect())
+        Self(
+            block_maps
+                .into_iter()
+                .map(|(object, map)| (object, Arc::new(BlockMap::from_iter(map))))
+                .collect(),
+        )
     }
 }
 
 impl BlockSource for BlockMaps {
     fn get(&self, key: BlockKey) -> Option<Block> {
-        self.0.get(&key.object)?.get(&key.offset).cloned()
+        self.0.get(&key.object)?.get(key.offset).cloned()
     }
 
     fn block_map(&self, object: ObjectId) -> Option<Arc<BlockMap>> {
