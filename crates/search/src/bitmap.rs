@@ -84,6 +84,10 @@ pub(crate) fn subtract(words: &mut [u64], other: &[u64]) {
     words.iter_mut().zip(other).for_each(|(word, other)| *word &= !other);
 }
 
+pub(crate) fn invert(words: &mut [u64]) {
+    words.iter_mut().for_each(|word| *word = !*word);
+}
+
 /// Adds the members of `other`.
 pub(crate) fn unite(words: &mut [u64], other: &[u64]) {
     words.iter_mut().zip(other).for_each(|(word, other)| *word |= other);

@@ -8,6 +8,8 @@ use std::borrow::Cow;
 use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader, Round};
 use zerocopy::{FromBytes, Immutable};
 
+const MAX_PREFETCHED_BYTES: usize = 1 << 10;
+
 /// One segment's blocks, as a [`Reader`] has them.
 #[derive(Clone, Copy)]
 pub(crate) struct Blocks<'a> {
@@ -52,6 +54,14 @@ impl<'a> LastPage<'a> {
 #[inline]
 pub(crate) fn ensure(is_valid: bool, fault: &'static str) -> Result<(), Damaged> {
     if is_valid { Ok(()) } else { Err(Damaged::new(fault)) }
+}
+
+/// Starts to load all of `items`, unless that would take longer than a search of them waits for memory.
+#[inline]
+pub(crate) fn prefetch_if_short<T>(items: &[T]) {
+    if (1..=MAX_PREFETCHED_BYTES).contains(&size_of_val(items)) {
+        freshet_vector::prefetch(items);
+    }
 }
 
 /// Splits `count` items off the front of `bytes`.

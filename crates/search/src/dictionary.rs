@@ -10,7 +10,7 @@ use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use crate::blocks::{Blocks, LastPage, ensure, take_array};
+use crate::blocks::{Blocks, LastPage, ensure, prefetch_if_short, take_array};
 use crate::key::{Cut, Key, KeyList, Keys, Side};
 use crate::postings::Postings;
 
@@ -121,6 +121,13 @@ impl Dictionary {
             && self.starts.is_sorted_by(ascending)
             && self.fences.view().len() == pages + usize::from(pages > 0);
         ensure(is_valid, "dictionary pages out of order")
+    }
+
+    /// Starts to load what every look-up reads first.
+    pub fn prefetch(&self) {
+        self.fences.view().arrays().into_iter().for_each(prefetch_if_short);
+        prefetch_if_short(&self.starts);
+        prefetch_if_short(&self.pages);
     }
 
     /// Above every key.

@@ -93,12 +93,16 @@ impl Hidden {
 
     /// Overwrites `words` with the live ones among `rows` rows, from `first_word` on.
     pub(crate) fn fill_live(&self, rows: u32, first_word: usize, words: &mut [u64]) {
-        let whole_words = (rows as usize / 64).saturating_sub(first_word).min(words.len());
-        let (whole, rest) = words.split_at_mut(whole_words);
-        whole.fill(u64::MAX);
-        rest.fill(0);
-        if let (Some(last), true) = (rest.first_mut(), first_word <= rows as usize / 64) {
-            *last = (1 << (rows % 64)) - 1;
+        words.fill(u64::MAX);
+        self.keep_live(rows, first_word, words);
+    }
+
+    /// Clears from `words`, those from `first_word` on, all but the live ones among `rows` rows.
+    pub(crate) fn keep_live(&self, rows: u32, first_word: usize, words: &mut [u64]) {
+        let whole_words = rows as usize / 64;
+        for index in whole_words.max(first_word)..first_word + words.len() {
+            let existing = if index == whole_words { (1 << (rows % 64)) - 1 } else { 0 };
+            words[index - first_word] &= existing;
         }
         let mut done = 0;
         while self.count > 0 && done < words.len() {

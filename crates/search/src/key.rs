@@ -5,8 +5,10 @@
 use freshet_format::Damaged;
 use freshet_model::{Float, Id, Number, Scalar, ScalarType};
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
 const SIGN: u64 = 1 << 63;
+const SEARCH_FAN_OUT: usize = 8;
 
 /// A scalar's place in the order of its type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,6 +167,14 @@ impl<'a> Keys<'a> {
         }
     }
 
+    /// Where they lie in memory.
+    pub fn arrays(self) -> [&'a [u8]; 2] {
+        match self {
+            Self::Numbers(numbers) => [numbers.as_bytes(), &[]],
+            Self::Bytes { ends, bytes } => [ends.as_bytes(), bytes],
+        }
+    }
+
     #[inline]
     pub fn get(self, index: usize) -> Result<Key<'a>, Damaged> {
         let key = match self {
@@ -179,8 +189,10 @@ impl<'a> Keys<'a> {
     pub fn rank(self, key: Key<'_>, side: Side) -> Result<usize, Damaged> {
         if let (Self::Numbers(numbers), Key::Number(sought)) = (self, key) {
             return Ok(match side {
-                Side::Before => numbers.partition_point(|number| *number < sought),
-                Side::After => numbers.partition_point(|number| *number <= sought),
+                Side::Before => count_below(numbers, sought),
+                Side::After => {
+                    sought.checked_add(1).map_or(numbers.len(), |it| count_below(numbers, it))
+                }
             });
         }
         let (mut low, mut high) = (0, self.len());
@@ -211,6 +223,21 @@ impl<'a> Keys<'a> {
             Cut::Top => Ok(self.len()),
         }
     }
+}
+
+/// How many of the ascending `numbers` are below `sought`. They are rarely in the processor's cache, so
+/// each step makes several loads at once, where a binary search would wait for each.
+#[inline]
+fn count_below(numbers: &[u64], sought: u64) -> usize {
+    let (mut below, mut rest) = (0, numbers);
+    while rest.len() > SEARCH_FAN_OUT {
+        let stride = rest.len() / SEARCH_FAN_OUT;
+        let passed = (1..SEARCH_FAN_OUT).filter(|part| rest[part * stride - 1] < sought).count();
+        // The last part is the longest, and giving every part its length saves a branch.
+        rest = &rest[passed * stride..][..rest.len() - (SEARCH_FAN_OUT - 1) * stride];
+        below += passed * stride;
+    }
+    below + rest.iter().filter(|number| **number < sought).count()
 }
 
 /// The piece at `index` of `bytes`, which are cut at `ends`.

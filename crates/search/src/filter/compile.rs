@@ -11,6 +11,7 @@ use freshet_model::AttributeId;
 use freshet_model::text::TokenTest;
 use smallvec::SmallVec;
 
+use super::indexed::IndexedRows;
 use super::patterns::Patterns;
 use super::plan::{Plan, Rule};
 use crate::bitmap;
@@ -24,8 +25,6 @@ use crate::segment::{Access, Segment};
 
 /// Reading a stored bitmap costs about as much as the postings of one row in this many.
 const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;
-/// Up to one row in this many is kept as a sorted list: sorting costs less than a bitmap would.
-const LISTED_ONE_IN: u32 = 512;
 /// The share of rows that a token filter is taken to match until its lists have come.
 const GUESSED_TOKEN_SHARE: f64 = 0.05;
 /// Each part of a combination may hold a bitmap, so longer ones are evaluated as they are compiled.
@@ -252,7 +251,6 @@ impl<'a> Compiler<'a> {
     }
 
     /// The roughly `count` rows that are in an odd number of `bitmaps` and the disjoint `postings`.
-    /// An array's row may have several postings, and counts as having one.
     fn combine(
         &mut self,
         column: &Column,
@@ -264,34 +262,13 @@ impl<'a> Compiler<'a> {
         for bitmap in bitmaps {
             stored.extend(self.fetched(bitmap.load(self.blocks))?);
         }
-        let (share, listed, rows) = (self.share(count), postings_in(postings), self.rows);
-        if listed == 0 {
-            return Ok(Plan { rule: Rule::Parity { marked: Vec::new(), stored }, share });
-        }
-        let Some(runs) = self.fetched(column.load_postings(postings, self.blocks))? else {
+        let share = self.share(count);
+        let Some(postings) = self.fetched(column.load_postings(postings, self.blocks))? else {
             return Ok(guess(share));
         };
-        let array = matches!(column.shape, Bitmaps::Array { .. });
-        let is_short = bitmaps.is_empty() && listed <= rows / LISTED_ONE_IN;
-        let bytes = match is_short {
-            true => u64::from(listed) * size_of::<u32>() as u64,
-            false => bitmap::bytes_for(rows),
-        };
-        Ok(Plan::deferred(share, bytes, move || {
-            // Only a forged block has a row beyond the last. Evaluating cannot fail, so it is ignored.
-            if is_short {
-                let mut listed = Vec::with_capacity(listed as usize);
-                runs.iter().for_each(|run| listed.extend_from_slice(run));
-                listed.sort_unstable();
-                listed.dedup();
-                listed.truncate(listed.partition_point(|row| *row < rows));
-                return Rule::Listed(listed);
-            }
-            let mut marked = vec![0; bitmap::words_for(rows)];
-            let mark = if array { bitmap::set_each } else { bitmap::flip_each };
-            runs.iter().for_each(|run| mark(&mut marked, run));
-            Rule::Parity { marked, stored }
-        }))
+        let is_array = matches!(column.shape, Bitmaps::Array { .. });
+        let rows = IndexedRows::new(self.rows, stored, postings, is_array);
+        Ok(Plan { rule: Rule::Indexed(Box::new(rows)), share })
     }
 
     /// Notes what a test may need once its dictionary pages have come, and guesses its share.
@@ -351,7 +328,7 @@ impl<'a> Compiler<'a> {
 
 /// Stands in for a test whose blocks are missing. It is never evaluated.
 fn guess(share: f64) -> Plan {
-    Plan { rule: Rule::Listed(Vec::new()), share }
+    Plan { rule: Rule::Marked(Vec::new()), share }
 }
 
 fn postings_in(spans: &[Range<u32>]) -> u32 {

@@ -1,20 +1,14 @@
 //! A filter compiled for one segment. It holds all the data it needs, so evaluating cannot fail.
 //!
-//! Evaluation *refines* a mask of some of the segment's words: it clears the rows that do not
-//! match. So stored bitmaps are read only where a search looks.
+//! Evaluation writes any range of the segment's words, with one pass over them for each set.
 
-use std::cell::LazyCell;
-
-use smallvec::SmallVec;
-
-use crate::index::column::LoadedBitmap;
+use super::indexed::IndexedRows;
 use crate::{Hidden, bitmap};
 
-/// Working masks are on the stack: small ones for a few rows, which must start quickly, and larger
-/// ones for a pass over many rows.
-const FEW_WORDS: usize = 16;
+/// The parts of a combination are joined through a buffer on the stack, of this size.
 const BATCH_WORDS: usize = 256;
-const _: () = assert!(FEW_WORDS <= BATCH_WORDS);
+/// A rule takes a few nanoseconds for each word.
+const NANOS_PER_WORD: u64 = 4;
 
 pub(crate) struct Plan {
     pub(super) rule: Rule,
@@ -24,16 +18,9 @@ pub(crate) struct Plan {
 
 pub(super) enum Rule {
     Constant(bool),
-    /// Ascending rows.
-    Listed(Vec<u32>),
-    /// The rows that are in an odd number of these sets. `marked` is empty or has every word.
-    Parity {
-        marked: Vec<u64>,
-        stored: SmallVec<[LoadedBitmap; 2]>,
-    },
-    /// A rule that is worked out when it is first used. A search never looks into most of a large
-    /// namespace's segments, and should not pay for their postings. It will take so many bytes.
-    Deferred(LazyCell<Box<Plan>, Box<dyn FnOnce() -> Box<Plan> + Send>>, u64),
+    Indexed(Box<IndexedRows>),
+    /// Every word of the set.
+    Marked(Vec<u64>),
     /// Most selective first.
     And(Vec<Plan>),
     /// Least selective first.
@@ -44,15 +31,6 @@ pub(super) enum Rule {
 impl Plan {
     pub(super) const fn constant(value: bool) -> Self {
         Self { rule: Rule::Constant(value), share: if value { 1.0 } else { 0.0 } }
-    }
-
-    pub(super) fn deferred(
-        share: f64,
-        bytes: u64,
-        rule: impl FnOnce() -> Rule + Send + 'static,
-    ) -> Self {
-        let plan = move || Box::new(Self { rule: rule(), share });
-        Self { rule: Rule::Deferred(LazyCell::new(Box::new(plan)), bytes), share }
     }
 
     pub(super) fn not(self) -> Self {
@@ -96,9 +74,8 @@ impl Plan {
     pub(super) fn own_bytes(&self) -> u64 {
         match &self.rule {
             Rule::Constant(_) => 0,
-            Rule::Listed(rows) => size_of_val(&rows[..]) as u64,
-            Rule::Parity { marked, .. } => size_of_val(&marked[..]) as u64,
-            Rule::Deferred(_, bytes) => *bytes,
+            Rule::Indexed(rows) => rows.own_bytes(),
+            Rule::Marked(words) => size_of_val(&words[..]) as u64,
             Rule::And(parts) | Rule::Or(parts) => parts.iter().map(Self::own_bytes).sum(),
             Rule::Not(inner) => inner.own_bytes(),
         }
@@ -108,8 +85,7 @@ impl Plan {
     pub(super) fn shortlist(&self) -> Option<(&[u32], &[Plan])> {
         match &self.rule {
             Rule::Constant(false) => Some((&[], &[])),
-            Rule::Listed(rows) => Some((rows, &[])),
-            Rule::Deferred(plan, _) => plan.shortlist(),
+            Rule::Indexed(rows) => Some((rows.listed()?, &[])),
             Rule::And(parts) => match parts[0].shortlist()? {
                 (rows, []) => Some((rows, &parts[1..])),
                 _ => None,
@@ -120,80 +96,68 @@ impl Plan {
 
     pub(super) fn marked(words: Vec<u64>, rows: u32) -> Self {
         let share = f64::from(bitmap::count(&words)) / f64::from(rows);
-        Self {
-            rule: Rule::Parity { marked: words, stored: SmallVec::new() },
-            share: share.min(1.0),
-        }
+        Self { rule: Rule::Marked(words), share: share.min(1.0) }
     }
 
     /// The same set of the segment's `rows` rows, as one bitmap.
     pub(super) fn flatten(self, rows: u32) -> Self {
-        let mut words = Hidden::default().live(rows);
-        self.refine(0, &mut words);
+        let mut words = vec![0; bitmap::words_for(rows)];
+        self.write(0, &mut words);
+        Hidden::default().keep_live(rows, 0, &mut words);
         Self::marked(words, rows)
     }
 
-    /// Clears the rows that do not match from `mask`, the words from `first_word` on.
-    pub(super) fn refine(&self, first_word: usize, mask: &mut [u64]) {
-        if mask.len() <= FEW_WORDS {
-            self.keep::<FEW_WORDS>(first_word, mask);
-        } else if !self.is_constant(true) {
-            let batches = mask.chunks_mut(BATCH_WORDS).zip((first_word..).step_by(BATCH_WORDS));
-            batches.for_each(|(batch, first)| self.keep::<BATCH_WORDS>(first, batch));
+    /// Overwrites `words`, those from `first_word` on, with the matches.
+    /// Bits beyond the segment's last row may be set.
+    pub(super) fn write(&self, first_word: usize, words: &mut [u64]) {
+        freshet_governor::spend(NANOS_PER_WORD * words.len() as u64);
+        match &self.rule {
+            Rule::Constant(value) => words.fill(if *value { u64::MAX } else { 0 }),
+            Rule::Indexed(rows) => rows.write(first_word, words),
+            Rule::Marked(marked) => words.copy_from_slice(&marked[first_word..][..words.len()]),
+            Rule::Not(inner) => {
+                inner.write(first_word, words);
+                bitmap::invert(words);
+            }
+            Rule::And(parts) => write_joined(parts, bitmap::intersect, first_word, words),
+            Rule::Or(parts) => write_joined(parts, bitmap::unite, first_word, words),
         }
     }
 
     pub(super) fn contains(&self, row: u32) -> bool {
-        let mut mask = [1 << (row % 64)];
-        self.keep::<1>(row as usize / 64, &mut mask);
-        mask[0] != 0
-    }
-
-    /// As [`Self::refine`], for at most `WORDS` words.
-    fn keep<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
-        // A rule takes a few nanoseconds for each word.
-        freshet_governor::spend(4 * mask.len() as u64);
-        let mut room = [0; WORDS];
-        let other = &mut room[..mask.len()];
+        freshet_governor::spend(NANOS_PER_WORD);
         match &self.rule {
-            Rule::Constant(true) => {}
-            Rule::Constant(false) => mask.fill(0),
-            Rule::Listed(rows) => {
-                set_listed(rows, first_word, other);
-                bitmap::intersect(mask, other);
+            Rule::Constant(value) => *value,
+            Rule::Indexed(rows) => {
+                let mut word = [0];
+                rows.write(row as usize / 64, &mut word);
+                bitmap::contains(&word, row % 64)
             }
-            Rule::Parity { marked, stored } => {
-                stored.iter().for_each(|set| set.flip_in(first_word, other));
-                bitmap::flip_all(other, marked.get(first_word..).unwrap_or_default());
-                bitmap::intersect(mask, other);
-            }
-            Rule::Deferred(plan, _) => plan.keep::<WORDS>(first_word, mask),
-            Rule::And(parts) => parts.iter().for_each(|it| it.keep::<WORDS>(first_word, mask)),
-            Rule::Or(parts) => {
-                other.copy_from_slice(mask);
-                parts.iter().for_each(|part| part.remove::<WORDS>(first_word, other));
-                bitmap::subtract(mask, other);
-            }
-            Rule::Not(inner) => inner.remove::<WORDS>(first_word, mask),
+            Rule::Marked(words) => bitmap::contains(words, row),
+            Rule::And(parts) => parts.iter().all(|part| part.contains(row)),
+            Rule::Or(parts) => parts.iter().any(|part| part.contains(row)),
+            Rule::Not(inner) => !inner.contains(row),
         }
-    }
-
-    /// Clears the rows that do match.
-    fn remove<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
-        let mut room = [0; WORDS];
-        let matched = &mut room[..mask.len()];
-        matched.copy_from_slice(mask);
-        self.keep::<WORDS>(first_word, matched);
-        bitmap::subtract(mask, matched);
     }
 }
 
-/// Sets those of the ascending `rows` that are in `mask`, the words from `first_word` on.
-fn set_listed(rows: &[u32], first_word: usize, mask: &mut [u64]) {
-    let (first_row, length) = (first_word as u32 * 64, mask.len() * 64);
-    rows[rows.partition_point(|row| *row < first_row)..]
-        .iter()
-        .map(|row| row - first_row)
-        .take_while(|row| (*row as usize) < length)
-        .for_each(|row| bitmap::set(mask, row));
+/// As [`Plan::write`], for the sets of `parts` put together by `join`.
+fn write_joined(
+    parts: &[Plan],
+    join: fn(&mut [u64], &[u64]),
+    first_word: usize,
+    words: &mut [u64],
+) {
+    // Only the first to be written is spared making a bitmap of its own.
+    let first = parts.iter().max_by_key(|part| part.own_bytes()).expect("there are several");
+    first.write(first_word, words);
+    let mut room = [0; BATCH_WORDS];
+    for (batch, first_word) in
+        words.chunks_mut(BATCH_WORDS).zip((first_word..).step_by(BATCH_WORDS))
+    {
+        for part in parts.iter().filter(|part| !std::ptr::eq(*part, first)) {
+            part.write(first_word, &mut room[..batch.len()]);
+            join(batch, &room);
+        }
+    }
 }

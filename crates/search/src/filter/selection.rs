@@ -11,12 +11,17 @@ use super::patterns::Patterns;
 use super::plan::Plan;
 use crate::Hidden;
 use crate::bitmap;
+use crate::blocks::prefetch_if_short;
 use crate::predicate::{Intervals, Predicate, Prepared, Test};
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
 use crate::segment::{Access, Segment};
 use crate::survey::Survey;
-use freshet_vector::Candidates;
+use freshet_vector::{Candidates, prefetch};
+use smallvec::SmallVec;
+
+/// What was loaded for more segments than this would leave the first-level cache before its turn.
+const MAX_PREFETCHED_SEGMENTS: usize = 16;
 
 /// One segment's part of a filter, which may take several rounds to get ready.
 pub(crate) enum SegmentFilter {
@@ -89,6 +94,27 @@ impl SegmentFilter {
         };
         *self = Self::Ready(plan);
         Ok(())
+    }
+
+    /// Starts to load what preparing `filter` reads first in each of `segments`. That is mostly a
+    /// chain of waits for memory, and this takes each link for all the segments at once.
+    pub fn prefetch(filter: &Prepared, segments: &[LiveSegment], reader: &Reader) {
+        let segments = segments.iter().take(MAX_PREFETCHED_SEGMENTS).map(|live| &*live.segment);
+        let mut columns = SmallVec::<[_; MAX_PREFETCHED_SEGMENTS]>::new();
+        for segment in segments {
+            for &attribute in filter.prefetched() {
+                let column = segment.indexes().columns.get(attribute).inspect(|it| prefetch(*it));
+                columns.extend(column.map(|column| (segment.info().contents, column)));
+            }
+        }
+        columns.iter().for_each(|(_, column)| column.prefetch());
+        for (object, column) in columns {
+            if let [only] = column.dictionary.pages[..]
+                && let Ok(Some(page)) = reader.find(object, only)
+            {
+                prefetch_if_short(&page);
+            }
+        }
     }
 
     /// Starts on the rows that the indexes leave open.
@@ -190,9 +216,7 @@ fn select_assuming(
     if compiler.guessed {
         return Err(ReadError::Missing);
     }
-    let mut rows = live.hidden.live(live.segment.rows());
-    plan.refine(0, &mut rows);
-    Ok(rows)
+    Ok(Matches { plan: &plan, hidden: &live.hidden, rows: live.segment.rows() }.to_bitmap())
 }
 
 fn estimate(share: f64, live_rows: u32) -> u32 {
@@ -245,8 +269,8 @@ impl Matches<'_> {
     }
 
     fn evaluate(&self, first_word: usize, words: &mut [u64]) {
-        self.hidden.fill_live(self.rows, first_word, words);
-        self.plan.refine(first_word, words);
+        self.plan.write(first_word, words);
+        self.hidden.keep_live(self.rows, first_word, words);
     }
 }
 

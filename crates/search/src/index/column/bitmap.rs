@@ -38,16 +38,28 @@ impl StoredBitmap {
 pub(crate) struct LoadedBitmap(SmallVec<[Block; 1]>);
 
 impl LoadedBitmap {
+    /// Overwrites `words` with this set's words from `first_word` on.
+    #[inline]
+    pub fn copy_to(&self, first_word: usize, words: &mut [u64]) {
+        self.apply(first_word, words, <[u64]>::copy_from_slice);
+    }
+
     /// Flips this set's rows in `words`, the words from `first_word` on.
     #[inline]
     pub fn flip_in(&self, first_word: usize, words: &mut [u64]) {
+        self.apply(first_word, words, crate::bitmap::flip_all);
+    }
+
+    #[inline]
+    fn apply(&self, first_word: usize, words: &mut [u64], change: impl Fn(&mut [u64], &[u64])) {
         let mut done = 0;
         while done < words.len() {
             let (index, skip) =
                 ((first_word + done) / PAGE_WORDS, (first_word + done) % PAGE_WORDS);
             let page = self.0[index].array().expect("its size was checked");
-            crate::bitmap::flip_all(&mut words[done..], &page[skip..]);
-            done += PAGE_WORDS - skip;
+            let length = (PAGE_WORDS - skip).min(words.len() - done);
+            change(&mut words[done..][..length], &page[skip..][..length]);
+            done += length;
         }
     }
 }

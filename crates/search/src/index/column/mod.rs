@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use freshet_format::{BlockRef, Damaged, ObjectId, ReadError, Reader, RowTable};
 use freshet_model::{AttributeId, Document, Schema};
+use smallvec::SmallVec;
 
 pub(crate) use self::bitmap::{LoadedBitmap, StoredBitmap};
 use self::build::ColumnsBuilder;
-pub(crate) use self::stored::{Bitmaps, Column, Frequent, Step};
+pub(crate) use self::stored::{Bitmaps, Column, Frequent, LoadedPostings, Step};
 pub(crate) use self::tail::TailColumns;
 use super::kind::{Kind, NewRows, Source};
 use crate::blocks::ensure;
@@ -26,12 +27,15 @@ use crate::dictionary::Dictionary;
 const MERGE_BYTES_PER_POSTING: u64 = 64;
 
 /// The columns of a segment's attributes, in ascending order of attribute.
-pub(crate) struct Columns(Vec<(AttributeId, Column)>);
+pub(crate) struct Columns {
+    /// Apart from the columns, so that finding one takes a single line of memory.
+    attributes: SmallVec<[AttributeId; 24]>,
+    columns: Vec<Column>,
+}
 
 impl Columns {
     pub fn get(&self, attribute: AttributeId) -> Option<&Column> {
-        let place = self.0.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
-        Some(&self.0[place].1)
+        self.attributes.binary_search(&attribute).ok().map(|place| &self.columns[place])
     }
 }
 
@@ -49,11 +53,12 @@ impl Kind for Columns {
     fn open(layout: Self::Layout, _: ObjectId, table: &Arc<RowTable>) -> Result<Self, Damaged> {
         ensure(layout.is_sorted_by(|left, right| left.0 < right.0), "columns out of order")?;
         layout.iter().try_for_each(|(_, column)| column.check(table.rows()))?;
-        Ok(Self(layout))
+        let (attributes, columns) = layout.into_iter().unzip();
+        Ok(Self { attributes, columns })
     }
 
     fn blocks(&self) -> Vec<BlockRef> {
-        self.0.iter().flat_map(|(_, column)| column.blocks()).collect()
+        self.columns.iter().flat_map(Column::blocks).collect()
     }
 
     fn load(&self, _: &Schema, _: &[u32], _: &Reader) -> Result<(), ReadError> {
@@ -62,7 +67,7 @@ impl Kind for Columns {
 
     /// Columns are inverted one at a time, so the largest counts. That of the ids has every row.
     fn merge_bytes(&self, rows: u32) -> u64 {
-        let dictionaries = || self.0.iter().map(|(_, column)| &column.dictionary);
+        let dictionaries = || self.columns.iter().map(|column| &column.dictionary);
         let postings = dictionaries().map(|it| it.end().posting).fold(rows, u32::max);
         // A column's distinct keys are copied once more while it is written.
         let key_bytes =

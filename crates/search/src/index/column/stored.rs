@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
 use super::bitmap::StoredBitmap;
-use crate::blocks::{Blocks, LastPage, check_pages, ensure};
+use crate::blocks::{Blocks, LastPage, check_pages, ensure, prefetch_if_short};
 use crate::dictionary::Dictionary;
 use crate::key::Key;
 use crate::postings::Postings;
@@ -112,6 +112,16 @@ impl Column {
         };
         let steps = steps.iter().map(|step| &step.rows);
         steps.chain(present).chain(frequent.iter().map(|element| &element.rows))
+    }
+
+    /// Starts to load its lists, which a test would otherwise wait for one after another.
+    pub fn prefetch(&self) {
+        self.dictionary.prefetch();
+        prefetch_if_short(&self.postings);
+        match &self.shape {
+            Bitmaps::Scalar { steps } => prefetch_if_short(steps),
+            Bitmaps::Array { frequent, .. } => prefetch_if_short(frequent),
+        }
     }
 
     /// The dictionary and the postings, which lie together and are all that look-ups need.
@@ -222,6 +232,10 @@ fn write_frequent(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> V
 pub(crate) struct LoadedPostings(SmallVec<[(Block, Range<usize>); 2]>);
 
 impl LoadedPostings {
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|(_, part)| part.len()).sum()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &[u32]> {
         self.0.iter().map(|(page, part)| &page.array().expect("its size was checked")[part.clone()])
     }

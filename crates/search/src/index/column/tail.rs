@@ -12,7 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use zerocopy::IntoBytes;
 
 use crate::bitmap;
-use crate::key::{Cut, Key, Keys, Side};
+use crate::key::{Cut, Key, Side};
 use crate::postings::Postings;
 use crate::predicate::{Predicate, Test};
 
@@ -119,11 +119,8 @@ impl TailColumns {
         let columns = chunks.filter_map(|columns| columns.get(field));
         columns.clone().for_each(prefetch);
         for Column { postings: Postings { keys, starts, rows }, .. } in columns {
-            let (keys, ends) = match keys.view() {
-                Keys::Numbers(numbers) => (numbers.as_bytes(), &[][..]),
-                Keys::Bytes { ends, bytes } => (bytes, ends),
-            };
-            let arrays = [keys, ends.as_bytes(), starts.as_bytes(), rows.as_bytes()];
+            let [keys, key_bytes] = keys.view().arrays();
+            let arrays = [keys, key_bytes, starts.as_bytes(), rows.as_bytes()];
             arrays.into_iter().filter(|it| it.len() <= MAX_PREFETCHED_BYTES).for_each(prefetch);
         }
     }
