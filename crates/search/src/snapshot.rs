@@ -113,6 +113,7 @@ impl Snapshot {
         let mut segments = self.0.segments.clone();
         let wanted = (0..segments.len()).map(|index| (index, Lookup::Listed(&ids)));
         lookups.run(&mut segments, wanted, reader)?;
+        tail.compact(&schema);
         Ok(Self::new(schema, segments, tail))
     }
 
@@ -180,7 +181,7 @@ impl Snapshot {
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let mut outputs = Vec::from_iter(outputs.iter().cloned().map(LiveSegment::new));
-        let changed = self.0.tail.chunks().iter().flat_map(|live| live.chunk.ids());
+        let changed = self.chunks().flat_map(Chunk::ids);
         let changed = sorted_keys(changed.map(|(id, _)| id));
         let newer = self.0.segments[inputs.end..].iter().map(|live| &live.segment);
         let newer = newer.filter(|segment| !known.contains(&segment.info().object));
@@ -203,7 +204,7 @@ impl Snapshot {
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let (tail, _) = self.0.tail.without_oldest(entries);
-        let changed = tail.chunks().iter().flat_map(|live| live.chunk.ids());
+        let changed = tail.entries().flat_map(Chunk::ids);
         let changed = sorted_keys(changed.map(|(id, _)| id));
         let (mut rebased, mut wanted) = (Vec::new(), Vec::new());
         for (index, segment) in segments.iter().enumerate() {
@@ -218,8 +219,13 @@ impl Snapshot {
         Ok(Self::new(self.0.schema.clone(), rebased, tail))
     }
 
-    /// The tail's chunks, oldest first.
+    /// The chunk of each of the tail's entries, oldest first.
     pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.0.tail.entries()
+    }
+
+    /// The chunks that a query searches and numbers, in which small entries are compacted.
+    pub(crate) fn searched_chunks(&self) -> impl Iterator<Item = &Chunk> {
         self.0.tail.chunks().iter().map(|live| &live.chunk)
     }
 
@@ -245,7 +251,7 @@ impl Snapshot {
 
     /// The memory that the tail's indexes take beyond what the size of its rows would suggest.
     pub fn excess_tail_bytes(&self) -> u64 {
-        self.tail().chunks().iter().map(|live| live.chunk.excess_bytes()).sum()
+        self.0.tail.excess_bytes()
     }
 
     /// The vectors that up to `count` live documents have for `attribute`, chosen by `seed`.

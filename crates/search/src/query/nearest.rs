@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::rows::{Place, Ranked, rank};
 use super::scope::Scope;
-use crate::filter::Matches;
+use crate::filter::{Matches, SegmentFilter};
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Chunk, Round, Snapshot, bitmap};
@@ -112,6 +112,9 @@ impl ByDistance {
         reader: &Reader,
         step: impl FnOnce(&mut Nearest, &Parts<'_>, &Reader) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
+        if let Some(filter) = scope.filter.as_ref().filter(|_| !self.has_counted_matches) {
+            SegmentFilter::prefetch(filter, scope.snapshot.live_segments(), reader);
+        }
         let mut round = Round::default();
         for index in 0..scope.selections.len() {
             round.attempt(scope.segment(index, reader).matches().map(drop))?;
@@ -205,7 +208,7 @@ fn with_indexes<'a>(
 /// How many chunks come before the first that has a row. A search skips them, since those from before
 /// the namespace's first upsert may have been made for other vectors than it has now.
 fn leading_empty_chunks(snapshot: &Snapshot) -> usize {
-    snapshot.chunks().take_while(|chunk| chunk.documents().is_empty()).count()
+    snapshot.searched_chunks().take_while(|chunk| chunk.documents().is_empty()).count()
 }
 
 /// The chunks that have the vector, after the leading empty ones.
@@ -238,8 +241,9 @@ fn place_among_all(part: Part, attribute: VectorId, snapshot: &Snapshot) -> Part
         (Part::Chunk(index), _) => {
             let skipped = leading_empty_chunks(snapshot);
             let has_it = |chunk: &Chunk| chunk.indexes().vectors.get(attribute).is_some();
-            let among_rest =
-                presence.map_or(index, |_| nth(snapshot.chunks().skip(skipped).map(has_it), index));
+            let among_rest = presence.map_or(index, |_| {
+                nth(snapshot.searched_chunks().skip(skipped).map(has_it), index)
+            });
             Part::Chunk(skipped as u32 + among_rest)
         }
     }

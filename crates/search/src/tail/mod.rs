@@ -1,33 +1,73 @@
-//! The tail: the log entries that no segment holds yet, one immutable chunk each.
+//! The tail: the log entries that no segment holds yet, in immutable chunks.
 //!
+//! Each entry comes as a chunk of its own. Queries see runs of small ones [as one](compaction).
 //! Of all the rows that carry one id, at most the newest is live. A commit costs time in
 //! proportion to its own rows, plus one pointer for each chunk.
 
 mod chunk;
+mod compaction;
+
+use std::ops::Range;
 
 use freshet_format::Damaged;
-use freshet_model::{Document, Field, Id, Size};
+use freshet_model::{Changes, Document, Field, Id, Schema, Size};
 
 pub use self::chunk::Chunk;
+use self::compaction::Extent;
 use crate::index::column::TailColumns;
 use crate::predicate::Prepared;
 use crate::{Hidden, bitmap};
 
-/// A filter starts to load the columns of so many chunks together, for at most so many attributes.
+/// A filter starts to load the columns of so many chunks together.
 const PREFETCHED_CHUNKS: usize = 16;
-const MAX_PREFETCHED_ATTRIBUTES: usize = 4;
+/// A compacted chunk's rows and indexes take up to about this many times the size of its rows.
+const RESIDENT_PER_COPIED_BYTE: u64 = 3;
 
 /// A chunk, and which of its rows later chunks hide.
 #[derive(Clone)]
 pub(crate) struct LiveChunk {
     pub chunk: Chunk,
     pub hidden: Hidden,
+    /// The sequence numbers of the entries whose live rows it has.
+    entries: Range<u64>,
+    /// Whether it is a copy of those rows, and not an entry's own chunk.
+    is_compacted: bool,
+}
+
+impl LiveChunk {
+    /// The live rows of a `run` of chunks, in one. `None` if they do not fit `schema`.
+    fn compacted(run: &[Self], schema: &Schema) -> Option<Self> {
+        let live_rows = run.iter().flat_map(|Self { chunk, hidden, .. }| {
+            chunk.documents().iter().zip(0..).filter(|(_, row)| !hidden.contains(*row))
+        });
+        let upserts = live_rows.map(|(document, _)| document.clone()).collect();
+        Some(Self {
+            chunk: Chunk::new(schema, Changes { upserts, deletes: Vec::new() }).ok()?,
+            hidden: Hidden::default(),
+            entries: run.first()?.entries.start..run.last()?.entries.end,
+            is_compacted: true,
+        })
+    }
+
+    /// Hides the row that has `id`, if there is one.
+    fn hide(&mut self, id: &Id) {
+        if let Ok(row) = self.chunk.documents().binary_search_by(|it| it.id.cmp(id)) {
+            self.hidden.hide(row as u32);
+        }
+    }
+}
+
+/// An entry's own chunk, and how many of its rows no later entry has changed.
+#[derive(Clone)]
+struct Entry {
+    chunk: Chunk,
+    live_rows: u32,
 }
 
 /// The latest change to an id.
 #[derive(Clone, Copy)]
 struct Latest {
-    /// Counts chunks from the first that this tail ever held, so that folding renumbers nothing.
+    /// Counts entries from the first that this tail ever held, so that folding renumbers nothing.
     sequence: u64,
     /// `None` for a delete.
     row: Option<u32>,
@@ -35,6 +75,9 @@ struct Latest {
 
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
+    /// Oldest first.
+    entries: Vec<Entry>,
+    /// What queries search. Each has the live rows of one entry, or of a run of them.
     chunks: Vec<LiveChunk>,
     first_sequence: u64,
     /// Shares its nodes with earlier snapshots. The nodes of a hash trie would be mostly empty, and
@@ -47,37 +90,68 @@ impl Tail {
         &self.chunks
     }
 
-    /// Adds `chunk`, and appends to `new_ids` those of its ids that the tail did not yet know.
+    pub fn entries(&self) -> impl Iterator<Item = &Chunk> {
+        self.entries.iter().map(|entry| &entry.chunk)
+    }
+
+    /// Adds an entry's `chunk`, and appends to `new_ids` those of its ids that the tail did not yet know.
     pub fn push<'a>(&mut self, chunk: &'a Chunk, new_ids: &mut Vec<&'a Id>) {
-        let sequence = self.first_sequence + self.chunks.len() as u64;
+        let sequence = self.first_sequence + self.entries.len() as u64;
         for (id, row) in chunk.ids() {
             match self.latest.insert(id.clone(), Latest { sequence, row }) {
                 None => new_ids.push(id),
-                Some(Latest { sequence, row: Some(row) }) => {
-                    self.chunks[(sequence - self.first_sequence) as usize].hidden.hide(row);
+                Some(Latest { sequence, row: Some(_) }) => {
+                    self.entries[(sequence - self.first_sequence) as usize].live_rows -= 1;
+                    let holder = self.chunks.partition_point(|it| it.entries.end <= sequence);
+                    self.chunks[holder].hide(id);
                 }
                 Some(_) => {}
             }
         }
-        self.chunks.push(LiveChunk { chunk: chunk.clone(), hidden: Hidden::default() });
+        self.entries.push(Entry { chunk: chunk.clone(), live_rows: chunk.rows() });
+        self.chunks.push(LiveChunk {
+            chunk: chunk.clone(),
+            hidden: Hidden::default(),
+            entries: sequence..sequence + 1,
+            is_compacted: false,
+        });
+    }
+
+    /// Rebuilds runs of small chunks as one each. A schema only grows, so the last describes them all.
+    pub fn compact(&mut self, schema: &Schema) {
+        let extent = |LiveChunk { chunk, entries, .. }: &LiveChunk| Extent {
+            entries: (entries.end - entries.start) as usize,
+            bytes: chunk.document_bytes(),
+        };
+        let runs = compaction::runs(&Vec::from_iter(self.chunks.iter().map(extent)));
+        for run in runs.into_iter().rev().filter(|run| run.len() > 1) {
+            if let Some(compacted) = LiveChunk::compacted(&self.chunks[run.clone()], schema) {
+                self.chunks.splice(run, [compacted]);
+            }
+        }
     }
 
     /// The tail without its oldest `entries`, and those of their ids that the rest changes again.
     pub fn without_oldest(&self, entries: usize) -> (Self, Vec<&Id>) {
-        assert!(entries <= self.chunks.len(), "only entries in the tail can have been folded");
-        let (folded, kept) = self.chunks.split_at(entries);
+        assert!(entries <= self.entries.len(), "only entries in the tail can have been folded");
+        let (folded, kept) = self.entries.split_at(entries);
         let first_sequence = self.first_sequence + entries as u64;
-        let mut rest = Self { chunks: kept.to_vec(), first_sequence, latest: self.latest.clone() };
+        let chunks = self.chunks.iter().filter(|it| it.entries.end > first_sequence);
+        let (chunks, latest) = (chunks.cloned().collect(), self.latest.clone());
+        let mut rest = Self { entries: kept.to_vec(), chunks, first_sequence, latest };
         let mut changed_again = Vec::new();
         if kept.is_empty() {
             rest.latest.clear();
             return (rest, changed_again);
         }
-        for (id, _) in folded.iter().flat_map(|live| live.chunk.ids()) {
+        // A compacted chunk may have rows from both sides of the cut.
+        let oldest = &mut rest.chunks[0];
+        let is_cut = std::mem::replace(&mut oldest.entries.start, first_sequence) < first_sequence;
+        for (id, _) in folded.iter().flat_map(|entry| entry.chunk.ids()) {
             if rest.latest.get(id).is_some_and(|latest| latest.sequence >= first_sequence) {
                 changed_again.push(id);
-            } else {
-                rest.latest.remove(id);
+            } else if rest.latest.remove(id).is_some() && is_cut {
+                oldest.hide(id);
             }
         }
         (rest, changed_again)
@@ -86,14 +160,13 @@ impl Tail {
     /// `None` if the tail says nothing of `id`; otherwise its document, unless it is deleted.
     pub fn get(&self, id: &Id) -> Option<Option<&Document>> {
         let latest = self.latest.get(id)?;
-        let chunk = &self.chunks[(latest.sequence - self.first_sequence) as usize].chunk;
+        let chunk = &self.entries[(latest.sequence - self.first_sequence) as usize].chunk;
         Some(latest.row.map(|row| &chunk.documents()[row as usize]))
     }
 
     pub fn size(&self) -> Size {
         let mut size = Size::default();
-        for LiveChunk { chunk, hidden } in &self.chunks {
-            let live_rows = chunk.rows() - hidden.count();
+        for &Entry { ref chunk, live_rows } in &self.entries {
             let (rows, bytes) = chunk.backlog();
             size.rows += u64::from(live_rows);
             size.logical_bytes += crate::prorate(chunk.document_bytes(), live_rows, chunk.rows());
@@ -103,18 +176,25 @@ impl Tail {
         size
     }
 
+    /// The memory that it takes beyond what the size of its entries would suggest.
+    pub fn excess_bytes(&self) -> u64 {
+        let copies = self.chunks.iter().filter(|it| it.is_compacted).map(|it| &it.chunk);
+        let copy_bytes =
+            |it: &Chunk| it.excess_bytes() + RESIDENT_PER_COPIED_BYTE * it.document_bytes();
+        self.entries().map(Chunk::excess_bytes).chain(copies.map(copy_bytes)).sum()
+    }
+
     /// The live rows that pass `filter`.
     pub fn select(&self, filter: Option<&Prepared>) -> Result<TailMatches, Damaged> {
         let word_counts = self.chunks.iter().map(|live| bitmap::words_for(live.chunk.rows()));
         let mut words = vec![0; word_counts.sum()];
         let mut rest = words.as_mut_slice();
-        let compared = filter.map_or(&[][..], |filter| &filter.compared);
         for chunks in self.chunks.chunks(PREFETCHED_CHUNKS) {
-            for &attribute in compared.iter().take(MAX_PREFETCHED_ATTRIBUTES) {
+            for &attribute in filter.map_or(&[][..], Prepared::prefetched) {
                 let columns = chunks.iter().map(|live| &live.chunk.indexes().columns);
                 TailColumns::prefetch(columns, Field::Attribute(attribute));
             }
-            for LiveChunk { chunk, hidden } in chunks {
+            for LiveChunk { chunk, hidden, .. } in chunks {
                 let mask;
                 (mask, rest) = rest.split_at_mut(bitmap::words_for(chunk.rows()));
                 hidden.fill_live(chunk.rows(), 0, mask);

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
 mod cold;
+mod compaction;
 mod cursor;
 mod damage;
 mod dropped_vectors;

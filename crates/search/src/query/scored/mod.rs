@@ -142,7 +142,7 @@ impl ByScore {
         let boosted: Vec<_> = boosted.collect::<Result<_, _>>()?;
         for (function, worths) in functions.iter().zip(&mut self.worths) {
             let of_chunk = |chunk| Worths::of_chunk(function, snapshot.schema(), chunk, window);
-            worths.extend(snapshot.chunks().map(of_chunk));
+            worths.extend(snapshot.searched_chunks().map(of_chunk));
         }
 
         let segments = (0..snapshot.live_segments().len() as u32).map(Part::Segment);

@@ -61,7 +61,7 @@ fn count_lists(terms: &Terms, window: &mut Window) {
     spend(bytes);
 }
 
-fn of_chunk(query: &Bm25, LiveChunk { chunk, hidden }: &LiveChunk) -> Result<Terms, ReadError> {
+fn of_chunk(query: &Bm25, LiveChunk { chunk, hidden, .. }: &LiveChunk) -> Result<Terms, ReadError> {
     if let Some(index) = chunk.indexes().texts.get(query.attribute, &query.analysis) {
         return index.terms(query, hidden);
     }

@@ -45,7 +45,7 @@ fn text_nanos(
         };
         (segment.rows(), unindexed)
     });
-    let chunks = snapshot.chunks().map(|chunk| {
+    let chunks = snapshot.searched_chunks().map(|chunk| {
         let has_index = chunk.indexes().texts.get(attribute, analysis).is_some();
         (chunk.rows(), if has_index { 0 } else { chunk.rows() })
     });
