@@ -32,6 +32,8 @@ pub enum Scenario {
     /// The headline at 768 dimensions, with a quarter of the rows and rates.
     #[value(name = "headline-768")]
     Headline768,
+    /// A tenth of the headline's rates on namespaces of 130,000 768-d rows with text, with memory for a tenth.
+    Matters,
     /// One 768-d namespace taking 4,000 batches and 2,000 queries a second.
     #[value(name = "hot-768")]
     Hot768,
@@ -99,6 +101,7 @@ impl Scenario {
         match self {
             Self::Headline | Self::Scorecard | Self::Hostile | Self::Merge => headline,
             Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
+            Self::Matters => caches::matters::PLAN,
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
             Self::Hybrid => keywords::PLAN,
@@ -137,6 +140,7 @@ impl Scenario {
             }
             Self::LargeNamespace => large::growth(session).await,
             Self::BeyondMemory => caches::beyond_memory::play(session).await,
+            Self::Matters => caches::matters::play(session).await,
             Self::Turnover => caches::turnover::play(session).await,
             Self::SmallDisk => caches::small_disk::play(session).await,
             Self::FirstQuery => caches::first_query::play(session).await,

@@ -1,10 +1,11 @@
 //! Data far larger than memory: 768-d rows with text, on a node whose caches hold a given share of
 //! the stored segments, and whose cache files are kept out of the page cache.
 //!
-//! All of these scenarios but `first-query` use the same data, so one `--keep` folder serves them.
+//! All of these scenarios but `first-query` and `matters` use the same data, so one `--keep` folder serves them.
 
 pub mod beyond_memory;
 pub mod first_query;
+pub mod matters;
 pub mod small_disk;
 pub mod stage;
 pub mod turnover;
