@@ -58,6 +58,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [A stopping rule that was fitted to our data](fitted-stopping-rule.md)
 - [What a search costs](search-cost.md)
 - [The sieve: reading only the signs that a query needs](sieve.md)
+- [The vector stage of the headline](vector-stage.md)
 - [Recall on new kinds of data](recall-on-new-data.md)
 - [The tail's exact scan](tail-scan.md)
 - [Large namespaces](large-namespaces.md)

@@ -48,7 +48,7 @@ and so was chosen too seldom. Each line below adds to the last. They took turns 
 On 100,000 real passages, the best of three runs took from 4% less to 10% more than with no standing, by filter. At top 100 the mix takes 446 µs for 432.
 Allowing only four or six depths, at 3.0 deviations, failed as few rows and was no faster.
 
-A search that lacks the sieve lacks its floors too, which is [an open bug](bugs/pages_across_warming.md). The figures below are from before this section's changes.
+A search that lacked the sieve lacked its floors too. [That bug's fix](bugs/pages_across_warming.md) replaced the uncoded centroids and their margins by a second rotation. The figures below are from before this section's changes.
 
 ## Results
 All times are of one Zen 5 core, on a machine that was two to four times overloaded. A load from memory took 320 ns there, and a line 3 to 5 ns. Times vary by half between runs, so trust ratios and counts.

@@ -1,8 +1,8 @@
 # Two ANN pages by offset can share or skip a row if only one of them finds a sieve in memory
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `an_answer_is_the_same_whether_or_not_its_sieve_is_in_memory` in `crates/vector/src/tests/paging.rs`
+- **Test:** `an_answer_is_the_same_whether_or_not_its_sieve_is_in_memory` and `an_answer_is_the_same_whichever_blocks_are_in_memory_however_the_sieve_errs` in `crates/vector/src/tests/paging.rs`
 
 ## How it showed
 
@@ -15,14 +15,20 @@ It needs a segment that has a sieve, and a namespace that is warmed or evicted b
 
 A row whose signs err far stands later than its distance would put it. A search that lacks the signs cannot know that, and ranks the row by its distance and its code.
 
-## What could fix it
+The plan looked at the cache too: it spared the query's home cluster the sieve only if the first tile was in memory.
 
-None of these was built.
+## Fix
 
-| Option | Against it |
+A row's floor is now worked out from its full vector and its centroid's code, by the steps that built its tile. No search reads a tile for it, so warm and cold searches run the same code, and no plan asks whether a tile is in memory.
+If the centroid has left memory since the plan was made, it is fetched in the same round as the vector.
+
+That needed signs that are measured from the *coded* centroid, which [had been unsound](../sieve.md#the-options): a code's errors follow the rotation. So signs are now taken after a second, independent rotation.
+That also removed each cluster's margin, and lets short vectors have [more planes than dimensions](../vector-stage.md).
+
+| Other option | Against it |
 |---|---|
 | A cold search fetches the sieve | It reads 16 to 64 bytes more for every row, beside codes of 40 to 104 |
-| Work a row's signs out from its full vector | They are measured from the uncoded centroid, which is not stored, and the bundle's bound is in the tile |
-| Store each row's signs and bound beside its full vector too | It changes the format, and adds up to 70 bytes a row. This seems the best |
+| Store each row's signs and bound beside its full vector too | It adds up to 70 bytes a row, and a second copy that must agree with the first |
+| Take signs of the point, and not of its residual | No centroid is needed, but by an estimate real text would read 1.8 times the planes |
 
-[A cursor](../cursor.md) repeats no row, whatever is cached.
+It changes the format, behind `format-6`. The sieves of `49a829ce` cannot give a cold search their floors, so they are no longer read. Those segments are searched by their codes until they are merged.

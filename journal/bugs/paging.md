@@ -27,7 +27,7 @@ Signs and corrections are no longer written or read. A search of up to 64 rows i
 There is now one effort, the greatest that audits could ever have called for. Neither audits nor a `recall_target` change a search. Audits report the recall, and a missed target raises an alert.
 The test on real processes fails with the program of `69a4e38`, and passes with this fix. Pages on either side of a fold or a merge are [another bug](pages_across_a_merge.md).
 
-The later [sieve](../sieve.md#pages) has a part in the standing too, and brought back [a dependence on the cache](pages_across_warming.md).
+The later [sieve](../sieve.md#pages) has a part in the standing too, and brought back [a dependence on the cache](pages_across_warming.md), which is fixed.
 
 ## Cost
 

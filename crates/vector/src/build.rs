@@ -18,7 +18,7 @@ use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
 use crate::points::{Points, map_tasks};
 use crate::rotation::Rotation;
-use crate::sieve::{SieveLayout, TILE_ROWS, TileBuilder, centroid_margin};
+use crate::sieve::{Lengths, SieveLayout, SignSpace, TILE_ROWS, TileBuilder};
 use crate::{home, kmeans};
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
@@ -79,8 +79,6 @@ pub struct IndexBuilder<'a> {
     centroid_codes: Codes,
     /// The centroids exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
-    /// The same before they were coded.
-    uncoded_centroids: Vec<Vec<f32>>,
     directory: Directory,
 }
 
@@ -129,10 +127,7 @@ impl<'a> IndexBuilder<'a> {
         directory.groups.keep(&kept);
         centroid_codes.keep(&kept);
         let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
-        let mut uncoded_centroids = Vec::new();
-        for (mut rows, [uncoded, centroid]) in
-            homes.into_iter().zip(points).filter(|it| !it.0.is_empty())
-        {
+        for (mut rows, centroid) in homes.into_iter().zip(points).filter(|it| !it.0.is_empty()) {
             // Up and down in turn, so that neighbours are alike where two clusters meet too.
             rows.sort_unstable_by_key(|&(row, ratio)| (ratio.to_bits(), row));
             if centroids.len() % 2 == 1 {
@@ -141,16 +136,8 @@ impl<'a> IndexBuilder<'a> {
             order.extend(rows.into_iter().map(|(row, _)| row));
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
-            uncoded_centroids.push(uncoded);
         }
-        Self {
-            vectors: vectors.to_vec(),
-            order,
-            centroid_codes,
-            centroids,
-            uncoded_centroids,
-            directory,
-        }
+        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, directory }
     }
 
     /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
@@ -198,51 +185,45 @@ impl<'a> IndexBuilder<'a> {
         if !self.codes_in_front() {
             self.write_codes(writer);
         }
-        if self.suits_a_sieve() {
-            self.write_sieve(writer);
+        if let Some(space) = self.sign_space() {
+            self.write_sieve(space, writer);
         }
         self.directory
     }
 
-    /// A sieve is only as sound as its rotation is random.
-    fn suits_a_sieve(&self) -> bool {
-        matches!(self.directory.rotation, Rotation::Drawn(_))
-            && self.directory.codes().payload_bytes() >= MIN_SIEVE_CODE_BYTES
-            && self.directory.frame.center.len() >= MIN_SIEVE_DIMENSIONS
-            && !self.directory.beyond_codes
+    /// That of its sieve, if it is to have one.
+    fn sign_space(&self) -> Option<SignSpace> {
+        let directory = &self.directory;
+        let suits = directory.codes().payload_bytes() >= MIN_SIEVE_CODE_BYTES
+            && directory.frame.center.len() >= MIN_SIEVE_DIMENSIONS
+            && !directory.beyond_codes;
+        SignSpace::new(directory.rotation, directory.code_shape()).filter(|_| suits)
     }
 
-    fn write_sieve(&mut self, writer: &mut BlockWriter) {
-        let centroid_squares = self.centroids.iter().map(|it| floats::dot(it, it)).collect();
+    fn write_sieve(&mut self, space: SignSpace, writer: &mut BlockWriter) {
         let rows = self.directory.rows();
         let starts = (0..rows).step_by(TILE_ROWS as usize);
         let ranges = starts.map(|start| start..rows.min(start.saturating_add(TILE_ROWS)));
-        let (mut tiles, mut radii) = (Vec::new(), Vec::with_capacity(rows as usize));
-        for (tile, lengths) in self.in_blocks(ranges, Self::encode_tile) {
-            tiles.push(writer.push(tile.as_bytes()));
-            radii.extend(lengths);
+        let (mut layout, mut squares) = (SieveLayout::default(), Vec::with_capacity(rows as usize));
+        for (tile, more) in self.in_blocks(ranges, move |it, rows| it.encode_tile(space, rows)) {
+            layout.tiles.push(writer.push(tile.as_bytes()));
+            squares.extend(more);
         }
-        let margin = |(cluster, ends): (usize, &[u32])| {
-            let radii = radii[ends[0] as usize..ends[1] as usize].iter().copied();
-            let least_radius = radii.fold(f32::INFINITY, f32::min);
-            centroid_margin(
-                &self.uncoded_centroids[cluster],
-                &self.centroids[cluster],
-                least_radius,
-            )
-        };
-        let centroid_margins = self.directory.starts.windows(2).enumerate().map(margin).collect();
-        self.directory.sieve = Some(SieveLayout { tiles, centroid_squares, centroid_margins });
+        for (centroid, ends) in self.centroids.iter().zip(self.directory.starts.windows(2)) {
+            layout.push_cluster(centroid, &squares[ends[0] as usize..ends[1] as usize]);
+        }
+        self.directory.sieve = Some(layout);
     }
 
-    /// The tile of `rows`, and how far each row is from its uncoded centroid.
-    fn encode_tile(&self, rows: Range<u32>) -> (Vec<Bits>, Vec<f32>) {
-        let mut tile = TileBuilder::new(self.directory.code_shape(), rows.len());
-        let mut radii = Vec::with_capacity(rows.len());
-        self.for_each_residual(rows, &self.uncoded_centroids, |residual, centroid, _| {
-            radii.push(tile.push(residual, centroid));
+    fn encode_tile(&self, space: SignSpace, rows: Range<u32>) -> (Vec<Bits>, Vec<f32>) {
+        let (mut tile, mut room, mut squares) =
+            (TileBuilder::new(space.planes, rows.len()), Vec::new(), Vec::new());
+        self.for_each_residual(rows, |residual, centroid, _| {
+            let Lengths { square, ratio } = Lengths::of_row(residual, centroid);
+            tile.push(ratio, space.coordinates(residual, &mut room));
+            squares.push(square);
         });
-        (tile.finish(), radii)
+        (tile.finish(), squares)
     }
 
     fn codes_in_front(&self) -> bool {
@@ -286,7 +267,7 @@ impl<'a> IndexBuilder<'a> {
     fn in_blocks<T: Send>(
         &self,
         blocks: impl Iterator<Item = Range<u32>>,
-        encode: fn(&Self, Range<u32>) -> T,
+        encode: impl Fn(&Self, Range<u32>) -> T + Sync,
     ) -> impl Iterator<Item = T> {
         let numbers = self.order.len() * self.directory.code_shape().dimensions();
         let mut ranges = blocks.collect::<Vec<_>>().into_iter();
@@ -301,7 +282,7 @@ impl<'a> IndexBuilder<'a> {
     fn encode(&self, rows: Range<u32>) -> (Codes, Vec<f32>) {
         let mut radii = Vec::with_capacity(rows.len());
         let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
-        self.for_each_residual(rows, &self.centroids, |residual, centroid, extra_distance| {
+        self.for_each_residual(rows, |residual, centroid, extra_distance| {
             codes.push(residual, |squared_length, scale, odd| {
                 radii.push(squared_length.sqrt());
                 squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
@@ -312,35 +293,26 @@ impl<'a> IndexBuilder<'a> {
 
     /// Visits each of `rows` with its residual, its centroid, and what is [added](Frame::place) to its
     /// distances.
-    fn for_each_residual(
-        &self,
-        rows: Range<u32>,
-        centroids: &[Vec<f32>],
-        mut visit: impl FnMut(&[f32], &[f32], f32),
-    ) {
-        let Directory { frame, starts, .. } = &self.directory;
-        let mut point = vec![0.0; self.directory.code_shape().dimensions()];
-        let mut cluster = starts.partition_point(|&start| start <= rows.start) - 1;
+    fn for_each_residual(&self, rows: Range<u32>, mut visit: impl FnMut(&[f32], &[f32], f32)) {
+        let (mut residual, mut cluster) = (Vec::new(), self.directory.cluster_of(rows.start));
         for row in rows.clone() {
             if row + 2 < rows.end {
                 super::kernels::prefetch(self.vector(row + 2).as_bytes());
             }
-            cluster += usize::from(row == starts[cluster + 1]);
-            let centroid = &centroids[cluster];
-            let extra_distance = frame.place(self.vector(row), &mut point);
-            self.directory.rotation.apply(&mut point);
-            floats::add_scaled(&mut point, centroid, -1.0);
-            visit(&point, centroid, extra_distance);
+            cluster += usize::from(row == self.directory.starts[cluster + 1]);
+            let centroid = &self.centroids[cluster];
+            let extra_distance = self.directory.residual(self.vector(row), centroid, &mut residual);
+            visit(&residual, centroid, extra_distance);
         }
     }
 }
 
-/// The codes of the rotated `centroids`, and each one beside the point that its code stands for. Rows are
+/// The codes of the rotated `centroids`, and the point that each code stands for. Rows are
 /// coded relative to that point, so that coding a centroid adds no error to theirs.
 fn encode_centroids<'c>(
     directory: &Directory,
     centroids: impl Iterator<Item = &'c Vec<f32>>,
-) -> (Codes, Vec<[Vec<f32>; 2]>) {
+) -> (Codes, Vec<Vec<f32>>) {
     let shape = directory.centroid_shape();
     let mut codes = Codes::with_capacity(shape, centroids.size_hint().0);
     let decode = |centroid: &Vec<f32>| {
@@ -351,7 +323,7 @@ fn encode_centroids<'c>(
             floats::add_scaled(&mut decoded, odd, scale);
             floats::dot(&decoded, &decoded)
         });
-        [rotated, decoded]
+        decoded
     };
     let decoded = centroids.map(decode).collect();
     (codes, decoded)

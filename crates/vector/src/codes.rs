@@ -83,6 +83,13 @@ impl RoundedQuery {
         }
     }
 
+    /// Sets `point` to the rounded query.
+    pub fn decode(&self, point: &mut Vec<f32>) {
+        point.clear();
+        point.resize(self.values.len(), 0.0);
+        floats::add_scaled_bytes(point, &self.values, self.step);
+    }
+
     /// Weights under which a row scores its estimate, less `|p - c|^2`.
     pub fn weights(&self) -> Weights<'_> {
         Weights { values: &self.values, sum: self.sum, gain: 2.0 * self.step }

@@ -19,7 +19,7 @@ use crate::kmeans::Cluster;
 use crate::mapping::Mapping;
 use crate::points::map_tasks;
 use crate::ranking::least;
-use crate::sieve::Bounds;
+use crate::sieve::Lengths;
 
 /// A search opens this many of each segment's groups at once. It is part of the stored format.
 const FIRST_GROUPS: usize = 16;
@@ -93,7 +93,7 @@ impl<'a> Homes<'a> {
         }
     }
 
-    /// The home of `vector`, and its [ratio](Bounds::ratio) there.
+    /// The home of `vector`, and its [ratio](Lengths::ratio) there.
     fn of(&mut self, vector: &[f32]) -> Option<(u32, f32)> {
         let Self { directory, centroids, point, query, start } = self;
         let Directory { frame, rotation, groups, .. } = directory;
@@ -106,12 +106,12 @@ impl<'a> Homes<'a> {
             Ok::<(), std::convert::Infallible>(())
         });
         let (home, distance) = start.home()?;
-        Some((home, Bounds::ratio(query.squared_length, distance.sqrt())))
+        Some((home, Lengths::ratio(query.squared_length, distance.sqrt())))
     }
 }
 
 /// For each of `clusters`, whose centroids have these `codes`, the `vectors` whose home it is. Each
-/// comes with its [ratio](Bounds::ratio).
+/// comes with its [ratio](Lengths::ratio).
 pub fn gather(
     directory: &Directory,
     codes: &Codes,

@@ -23,11 +23,11 @@ use zerocopy::FromBytes;
 use crate::frame::Frame;
 use crate::groups::Groups;
 use crate::kernels::MAX_DIMENSIONS;
-use crate::kernels::{CodeLayout, Width};
+use crate::kernels::{CodeLayout, Width, floats};
 use crate::mapping::{Mapping, MappingPages};
 use crate::paged_array::PagedArray;
 use crate::rotation::Rotation;
-use crate::sieve::{SieveLayout, StoredSieve, TILE_ROWS};
+use crate::sieve::{SieveLayout, SignSpace, TILE_ROWS};
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
@@ -139,6 +139,25 @@ impl Directory {
         self.starts.len() as u32 - 1
     }
 
+    pub(crate) fn cluster_of(&self, row: u32) -> usize {
+        self.starts.partition_point(|&start| start <= row) - 1
+    }
+
+    /// Sets `residual` to the rotated point of `vector`, less its `centroid`. It returns what is
+    /// [added](Frame::place) to its distances.
+    pub(crate) fn residual(
+        &self,
+        vector: &[f32],
+        centroid: &[f32],
+        residual: &mut Vec<f32>,
+    ) -> f32 {
+        residual.resize(centroid.len(), 0.0);
+        let extra_distance = self.frame.place(vector, residual);
+        self.rotation.apply(residual);
+        floats::add_scaled(residual, centroid, -1.0);
+        extra_distance
+    }
+
     pub(crate) fn centroids(&self) -> PagedArray {
         let row_bytes = self.centroid_shape().row_bytes();
         let rows = self.clusters() + self.groups.count();
@@ -201,7 +220,8 @@ impl Index {
             && directory.mapping.as_ref().is_none_or(|pages| pages.fit(rows.rows()))
             && starts.is_sorted_by(|left, right| left < right)
             && directory.sieve.as_ref().is_none_or(|it| {
-                [it.centroid_squares.len(), it.centroid_margins.len()] == [starts.len() - 1; 2]
+                (directory.rotation.second().is_none()
+                    || it.by_cluster().map(<[f32]>::len) == [starts.len() - 1; 3])
                     && it.tiles.len() == rows.rows().div_ceil(TILE_ROWS) as usize
             })
             && directory.groups.is_sound(starts.len() - 1)
@@ -257,14 +277,25 @@ impl Index {
         reader.tier(self.object, self.codes.offset)
     }
 
-    pub(crate) fn sieve(&self) -> Option<StoredSieve<'_>> {
-        let (shape, starts) = (self.directory.code_shape(), &self.directory.starts[..]);
-        Some(StoredSieve {
-            object: self.object,
-            layout: self.directory.sieve.as_ref()?,
-            shape,
-            starts,
-        })
+    /// Its sieve, if it has one that searches can use.
+    pub(crate) fn sieve(&self) -> Option<(&SieveLayout, SignSpace)> {
+        let Directory { sieve, rotation, .. } = &self.directory;
+        Some((sieve.as_ref()?, SignSpace::new(*rotation, self.directory.code_shape())?))
+    }
+
+    /// Sets `centroid` to the point that the code of a `cluster` stands for.
+    pub(crate) fn decode_centroid(
+        &self,
+        cluster: u32,
+        centroid: &mut Vec<f32>,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let (block, shape) =
+            (self.block(&self.centroids, cluster, reader)?, self.directory.centroid_shape());
+        centroid.clear();
+        centroid.resize(shape.dimensions(), 0.0);
+        self.centroids.view(shape, cluster, &block).add_to(cluster, centroid);
+        Ok(())
     }
 
     /// Whether its full vectors seem to be in memory.

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use freshet_format::{Block, BlockRef, BlockWriter, Damaged, HEADER_BYTES, RecordRef};
 
-use crate::kernels::Gaps;
+use crate::kernels::{CodeLayout, CodeRows, Gaps};
 
 /// The shape of an array.
 #[derive(Clone, Copy, Debug)]
@@ -93,6 +93,11 @@ impl PagedArray {
     pub fn rows_around(&self, row: u32) -> Range<u32> {
         let start = row >> self.shift << self.shift;
         start..start.saturating_add(1 << self.shift).min(self.rows)
+    }
+
+    /// Views the `block` that holds `row`, as codes of this `shape`.
+    pub fn view<'b>(&self, shape: CodeLayout, row: u32, block: &'b Block) -> CodeRows<'b> {
+        CodeRows { shape, first_row: self.rows_around(row).start, bytes: block }
     }
 
     pub fn block_count(&self) -> usize {

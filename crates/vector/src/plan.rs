@@ -17,7 +17,7 @@ use crate::ranking::least;
 use crate::recycled::Recycled;
 use crate::sieve::{Gaps, SieveFloors};
 use crate::target::Target;
-use crate::tiles::{STRIP_WORDS, mask_of};
+use crate::tiles::{SCORED, STRIP_WORDS, mask_of};
 
 /// So many of each segment's clusters go first, and the query's [home](crate::home).
 const NEAREST_CLUSTERS: usize = 16;
@@ -56,7 +56,7 @@ pub struct Items<'p> {
     pub target: usize,
     pub numbers: &'p [u32],
     /// The squared distance of each row's centroid. Strips have one for every cluster of the segment,
-    /// which is infinite if it has no match left to score.
+    /// which is infinite if it has no match, or else [`SCORED`] if it went first.
     pub distances: &'p [f32],
 }
 
@@ -109,16 +109,14 @@ impl Plan {
 
     /// What gives rows their floors, for each of the segments whose rows may be sifted.
     pub fn sieve_floors(&self, targets: &[Target<'_>]) -> Vec<(u32, SieveFloors)> {
-        let is_sifted = |step: &&Step| {
-            step.kind == Kind::Strips && targets[step.target].index.sieve().is_some()
-        };
         let floors = |step: &Step| {
             let target = &targets[step.target];
-            let (sifter, gaps) = (target.sifter().clone(), Gaps::new(&target.query));
+            let (sifter, gaps) =
+                (target.sifter(target.index.sieve()?.1).clone(), Gaps::new(&target.query));
             let distances = self.distances[step.distances.clone()].to_vec();
-            (target.segment, SieveFloors { sifter, gaps, distances })
+            Some((target.segment, SieveFloors { sifter, gaps, distances }))
         };
-        self.steps.iter().filter(is_sifted).map(floors).collect()
+        self.steps.iter().filter(|step| step.kind == Kind::Strips).filter_map(floors).collect()
     }
 
     /// The place that is so many `items` on, which are within one step.
@@ -158,7 +156,7 @@ impl Plan {
         target.list_occupied_clusters(&mut self.listed).inspect_err(|_| target.want_centroids())?;
         let start = self.distances.len();
         let clusters = start..start + target.index.directory.clusters() as usize;
-        let is_sifted = target.tile(0)?.is_some();
+        let is_sifted = target.index.sieve().is_some();
         let nearness = self.add_nearest(number, target, clusters.clone(), is_sifted);
         if nearness.is_err() {
             self.distances.truncate(clusters.start);
@@ -202,7 +200,7 @@ impl Plan {
         self.listed.clear();
         self.measured.clear();
         for &cluster in nearest.iter() {
-            let distance = std::mem::replace(&mut distances[cluster as usize], f32::INFINITY);
+            let distance = std::mem::replace(&mut distances[cluster as usize], SCORED);
             let Range { start, end } = target.index.rows_of(cluster);
             let rows = start as usize..end as usize;
             self.words.clear();

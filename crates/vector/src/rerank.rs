@@ -10,12 +10,13 @@
 //! in which they are stored. Otherwise each window would read scattered rows, and the gaps between
 //! them, from all over a segment, and the windows together would read it many times.
 
-use freshet_format::{Damaged, ReadError, Reader, Round, RowRecord, Tier};
+use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
 
 use crate::Part;
 use crate::index::Index;
 use crate::kernels::{prefetch, prefetch_start};
 use crate::shortlist::{Cutoff, Entry};
+use crate::sieve::SieveFloors;
 use crate::standing::Floors;
 use crate::top_k::TopK;
 
@@ -232,37 +233,45 @@ fn offer<'a>(
         located.iter().flatten().zip(found.into_iter().flatten()).zip(&mut loaded)
     {
         match Round::default().attempt(index.rows.read(found, RowRecord::Vector, reader))? {
-            Some(record) => *slot = Some((pending.entry(entries), row, index, record)),
-            None => waiting.push(pending),
+            Some(record) => *slot = Some((pending, row, index, record)),
+            None => {
+                want_centroid(pending.entry(entries), index, best, reader)?;
+                waiting.push(pending);
+            }
         }
     }
     loaded.iter().flatten().for_each(|(.., record)| prefetch_start(record));
     for (.., index, record) in loaded.iter().flatten() {
         prefetch(&record[index.directory.place_in_record()]);
     }
-    for (entry, row, index, record) in loaded.iter().flatten() {
+    for (pending, row, index, record) in loaded.iter().flatten() {
+        let entry = pending.entry(entries);
         // The rows before it may have tightened the bound.
         if Cutoff::of_measured(best).admits(entry) {
             let (part, vector) = (Part::Segment(entry.segment), index.floats(record, &mut widened));
-            let floors = |best: &TopK, radius| floors_of(entry, index, radius, best, reader);
-            best.offer_with(floors, part, *row, vector)?;
+            let floors = |best: &TopK, radius| {
+                let of = |it: &SieveFloors| it.of(index, (entry.row, vector), radius, reader);
+                let sieve = best.sieve_of(entry.segment).map_or(Ok(0.0), of)?;
+                Ok(Floors { sieve: sieve.into(), ..entry.floors() })
+            };
+            if Round::default().attempt(best.offer_with(floors, part, *row, vector))?.is_none() {
+                waiting.push(*pending);
+            }
         }
     }
     Ok(())
 }
 
-/// The floors of an `entry` that has been measured to lie at `radius`.
-fn floors_of(
+/// Notes the centroid that the floor of an `entry` may need, in case it has left memory since it was measured.
+fn want_centroid(
     entry: &Entry,
     index: &Index,
-    radius: f32,
     best: &TopK,
     reader: &Reader,
-) -> Result<Floors, Damaged> {
-    let sifted = best.sieves.iter().find(|(segment, _)| *segment == entry.segment);
-    let sieve = match sifted.zip(index.sieve()) {
-        Some(((_, floors), sieve)) => floors.of(sieve, entry.row, radius, reader)?,
-        None => 0.0,
-    };
-    Ok(Floors { sieve: sieve.into(), ..entry.floors() })
+) -> Result<(), ReadError> {
+    if best.sieve_of(entry.segment).is_some() {
+        let cluster = index.directory.cluster_of(entry.row) as u32;
+        reader.want(index.object, index.centroids.block_of(cluster)?);
+    }
+    Ok(())
 }

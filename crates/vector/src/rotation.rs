@@ -40,12 +40,41 @@ pub enum Rotation {
     Mixing,
     /// The same, with signs that come from this seed.
     Drawn(u64),
+    /// The same, and the seed also draws a second rotation, for a sieve.
+    DrawnTwice(u64),
+}
+
+/// The rotation that a segment's [sieve](crate::sieve) applies on top of the first. It is independent of
+/// that one, and so of the coded centroids, whose errors follow the first one's coordinates.
+#[derive(Clone, Copy)]
+pub struct SecondRotation(Rotation);
+
+impl SecondRotation {
+    /// Sets `turned` to the rotated `point`, padded with zeros to so many `dimensions`: a power of two.
+    pub fn apply(self, point: &[f32], dimensions: usize, turned: &mut Vec<f32>) {
+        point.clone_into(turned);
+        turned.resize(dimensions, 0.0);
+        // The point is spread out already. One pass fills the padding, and the other mixes it in.
+        for pass in MAX_PASSES..MAX_PASSES + 2 {
+            self.0.flip_signs(pass, turned);
+            floats::hadamard(turned);
+        }
+    }
 }
 
 impl Rotation {
     /// The rotation of a new segment. It is as random as the id of the segment's `contents`.
     pub fn drawn_for(contents: ObjectId) -> Self {
-        Self::Drawn(split_mix((contents.0 >> 64) as u64, 0) ^ contents.0 as u64)
+        Self::DrawnTwice(seed_of(contents))
+    }
+
+    /// The same for a cluster with members that know of no second rotation. Such a segment has no sieve.
+    pub fn drawn_once_for(contents: ObjectId) -> Self {
+        Self::Drawn(seed_of(contents))
+    }
+
+    pub(crate) fn second(self) -> Option<SecondRotation> {
+        matches!(self, Self::DrawnTwice(_)).then_some(SecondRotation(self))
     }
 
     /// Rotates `point`, whose length is a multiple of [`floats::LANES`].
@@ -91,7 +120,9 @@ impl Rotation {
         for (values, first) in part.chunks_mut(64 * WORDS).zip((pass * PASS_WORDS..).step_by(WORDS))
         {
             let words: [u64; WORDS] = std::array::from_fn(|word| match self {
-                Self::Drawn(seed) => split_mix(seed, (first + word) as u64),
+                Self::Drawn(seed) | Self::DrawnTwice(seed) => {
+                    split_mix(seed, (first + word) as u64)
+                }
                 Self::Overlapping | Self::Mixing => FIXED_WORDS[first + word],
             });
             floats::negate_some(values, &words);
@@ -103,6 +134,10 @@ impl Rotation {
     pub(crate) fn spreads(self, dimensions: usize) -> bool {
         self != Self::Overlapping || 2 * dimensions <= 3 << dimensions.ilog2()
     }
+}
+
+fn seed_of(contents: ObjectId) -> u64 {
+    split_mix((contents.0 >> 64) as u64, 0) ^ contents.0 as u64
 }
 
 /// The output of SplitMix64 that has this `number`. A library would be free to change its sequence.

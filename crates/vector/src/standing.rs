@@ -13,8 +13,7 @@
 //! For nearly every row the standing is the distance. A row that the answer's first row
 //! [admits](crate::shortlist) gets no floor from its code.
 //!
-//! The [sieve](crate::sieve) gives a floor too, but only while it is in memory. So pages can differ if it
-//! comes or goes between them (journal/bugs/pages_across_warming.md).
+//! The [sieve](crate::sieve) gives a floor too. No floor depends on what is in memory.
 
 /// The least radii at which a row is sure to be measured. All are 0 if no code was asked.
 #[derive(Clone, Copy, Default)]

@@ -8,10 +8,10 @@ use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 use crate::candidates::{Candidates, list_range};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
-use crate::kernels::{Batch, CodeLayout, CodeRows, prefetch, runs};
-use crate::paged_array::PagedArray;
+use crate::kernels::{Batch, CodeRows, prefetch};
 use crate::recycled::Recycled;
-use crate::sieve::Sifter;
+use crate::sieve::{Sifter, SignSpace};
+use crate::tiles::has_any;
 use crate::top_k::TopK;
 
 pub struct Target<'a> {
@@ -78,13 +78,14 @@ impl<'a> Target<'a> {
 
     /// A tile of its sieve, if there is one in memory.
     pub fn tile(&self, number: u32) -> Result<Option<Cow<'a, Block>>, Damaged> {
-        let Some(sieve) = &self.index.directory.sieve else { return Ok(None) };
+        let Some((sieve, _)) = self.index.sieve() else { return Ok(None) };
         self.reader.find(self.index.object, sieve.tiles[number as usize])
     }
 
-    pub fn sifter(&self) -> &Sifter {
-        self.sifter
-            .get_or_init(|| Sifter::new(&self.query, self.index.directory.code_shape()).into())
+    pub fn sifter(&self, space: SignSpace) -> &Sifter {
+        self.sifter.get_or_init(|| {
+            Sifter::new(&self.query, self.index.directory.code_shape(), space).into()
+        })
     }
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
@@ -95,7 +96,7 @@ impl<'a> Target<'a> {
             let start = distances.len();
             distances.resize(start + run.len(), 0.0);
             if let Some(block) = round.attempt(self.index.block(array, run[0], self.reader))? {
-                let centroids = view(array, shape, run[0], &block);
+                let centroids = array.view(shape, run[0], &block);
                 self.query.measure(centroids, run, &mut distances[start..]);
             }
         }
@@ -120,15 +121,12 @@ impl<'a> Target<'a> {
 
     /// Sets `clusters` to those that have a candidate.
     pub fn list_occupied_clusters(&self, clusters: &mut Vec<u32>) -> Result<(), ReadError> {
-        let (words, mut before) = (self.words()?, Recycled::<u32>::default());
-        before.resize(words.len(), 0);
-        self.index.directory.starts[1..].clone_into(clusters);
-        runs::rank_bits(words, clusters, &mut before);
-        let (mut counted, mut kept) = (0, 0);
-        for cluster in 0..clusters.len() {
-            let count = std::mem::replace(&mut counted, clusters[cluster]);
-            clusters[kept] = cluster as u32;
-            kept += usize::from(counted > count);
+        let (words, starts) = (self.words()?, &self.index.directory.starts);
+        clusters.resize(starts.len() - 1, 0);
+        let mut kept = 0;
+        for (ends, cluster) in starts.windows(2).zip(0..) {
+            clusters[kept] = cluster;
+            kept += usize::from(has_any(words, ends[0] as usize..ends[1] as usize));
         }
         clusters.truncate(kept);
         Ok(())
@@ -173,7 +171,7 @@ impl<'a> Target<'a> {
         };
         match block {
             CodeBlock::Whole(block) => {
-                batch.push_with_gaps(view(array, shape, run[0], block), array.gaps(), run);
+                batch.push_with_gaps(array.view(shape, run[0], block), array.gaps(), run);
                 Ok(())
             }
             CodeBlock::InPieces(pieces) => self.gather_pieces(pieces, run, batch),
@@ -227,9 +225,4 @@ impl<'a> Target<'a> {
         }
         outcome
     }
-}
-
-/// Views the block of `array` that holds `row`.
-fn view<'a>(array: &PagedArray, shape: CodeLayout, row: u32, block: &'a Block) -> CodeRows<'a> {
-    CodeRows { shape, first_row: array.rows_around(row).start, bytes: block }
 }

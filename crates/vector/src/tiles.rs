@@ -13,15 +13,18 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::kernels::floats::LANES;
 use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_ROWS};
 use crate::kernels::{list_bits, prefetch, runs};
-use crate::sieve::{Gaps, TILE_ROWS, Tile, is_worth_sifting};
+use crate::sieve::{
+    Gaps, SPREAD_BUNDLES, Sifter, TILE_ROWS, Tile, gains_of, is_any_far, is_worth_sifting,
+    spread_over_bundles,
+};
 use crate::target::Target;
 
 pub const TILE_STRIPS: u32 = 8;
 const STRIP_ROWS: u32 = TILE_ROWS / TILE_STRIPS;
 pub const STRIP_WORDS: usize = STRIP_ROWS as usize / 64;
 const TILE_BUNDLES: usize = TILE_ROWS as usize / BUNDLE_ROWS;
-/// Covers the rounding of a cluster's radius, and of the query's error.
-const RADIUS_ROUNDING: f32 = 1e-3;
+/// Stands for the distance of a cluster whose rows have been scored. One that has no match is at infinity.
+pub const SCORED: f32 = f32::NAN;
 
 /// Rows of one segment that wait to be scored.
 #[derive(Default)]
@@ -38,6 +41,8 @@ pub struct Listed {
     ends: Vec<u32>,
     /// The same for the start of each word.
     before: Vec<u32>,
+    /// The gains of its clusters, and of its bundles.
+    gains: [Vec<f32>; 2],
 }
 
 /// One tile as one search sees it.
@@ -64,7 +69,7 @@ impl Listed {
     }
 
     /// Appends those candidates of a `strip` that may be within `radius`, which never grows. `distances`
-    /// has that of each of the segment's clusters, or infinity for one that is to be left out.
+    /// has that of each of the segment's clusters, or [`SCORED`].
     pub fn add_strip(
         &mut self,
         target: &Target<'_>,
@@ -93,16 +98,18 @@ impl Listed {
     fn start_tile(&mut self, visit: &Visit<'_, '_>) -> Result<(), ReadError> {
         let Range { start, end } = visit.rows;
         let candidates = &visit.target.words()?[start as usize / 64..end.div_ceil(64) as usize];
-        self.lines.clear();
         self.lines.resize(visit.rows.len().div_ceil(LINE_ROWS), Bits::default());
-        as_words(&mut self.lines)[..candidates.len()].copy_from_slice(candidates);
-        visit.clear_far_clusters(as_words(&mut self.lines));
-        visit.sift(&mut self.lines)?;
+        let (words, padding) = as_words(&mut self.lines).split_at_mut(candidates.len());
+        words.copy_from_slice(candidates);
+        padding.fill(0);
+        self.clusters = visit.clusters.clone();
+        let ends = &visit.target.index.directory.starts[1..][visit.clusters.clone()];
+        self.ends.clear();
+        self.ends.extend(ends.iter().map(|&row| row.min(end) - start));
+        visit.clear_far_clusters(words, &self.ends);
+        visit.sift(&mut self.lines, &self.ends, &mut self.gains)?;
 
         let words = as_words(&mut self.lines);
-        self.clusters = visit.clusters.clone();
-        self.ends.clear();
-        self.ends.extend(visit.spans().map(|span| span.end as u32));
         self.before.resize(words.len(), 0);
         runs::rank_bits(words, &mut self.ends, &mut self.before);
         Ok(())
@@ -117,58 +124,53 @@ impl<'v, 'a> Visit<'v, 'a> {
     fn new(target: &'v Target<'a>, tile: u32, distances: &'v [f32], radius: f32) -> Self {
         let directory = &target.index.directory;
         let rows = tile * TILE_ROWS..directory.rows().min((tile + 1).saturating_mul(TILE_ROWS));
-        let first = directory.starts.partition_point(|&start| start <= rows.start) - 1;
+        let first = directory.cluster_of(rows.start);
         let clusters = first..directory.starts.partition_point(|&start| start < rows.end);
-        prefetch(&directory.outer_radii[clusters.clone()]);
-        if let Some(sieve) = &directory.sieve {
-            prefetch(&sieve.centroid_squares[clusters.clone()]);
-            prefetch(&sieve.centroid_margins[clusters.clone()]);
+        // Those of the next tile, roughly.
+        let later = clusters.end..directory.outer_radii.len().min(clusters.end + clusters.len());
+        prefetch(&directory.outer_radii[later.clone()]);
+        if let Some((sieve, _)) = target.index.sieve() {
+            sieve.by_cluster().into_iter().for_each(|squares| prefetch(&squares[first..later.end]));
         }
         let gaps = Gaps::new(&target.query);
         Self { target, rows, distances: &distances[clusters.clone()], clusters, radius, gaps }
     }
 
-    /// The rows that each cluster has here, counted from the tile's first.
-    fn spans(&self) -> impl Iterator<Item = Range<usize>> {
-        let starts = &self.target.index.directory.starts[self.clusters.start..=self.clusters.end];
-        let Range { start, end } = self.rows;
-        let place = move |row: u32| (row.max(start).min(end) - start) as usize;
-        starts.iter().zip(&starts[1..]).map(move |(&start, &end)| place(start)..place(end))
-    }
-
-    fn clear_far_clusters(&self, words: &mut [u64]) {
+    /// Clears the clusters that are too far, or have been scored. They have these `ends` among the `words`.
+    fn clear_far_clusters(&self, words: &mut [u64], ends: &[u32]) {
         let radii = &self.target.index.directory.outer_radii[self.clusters.clone()];
-        for ((span, &distance), outer_radius) in self.spans().zip(self.distances).zip(radii) {
-            let reach = (self.gaps.widened(self.radius) + outer_radius) * (1.0 + RADIUS_ROUNDING);
-            if self.gaps.lowered(distance) >= reach * reach {
-                clear(words, span);
+        if !is_any_far(self.gaps, radii, self.distances, self.radius) {
+            return;
+        }
+        let mut start = 0;
+        for ((&end, &distance), &outer_radius) in ends.iter().zip(self.distances).zip(radii) {
+            if self.gaps.is_far(outer_radius, distance, self.radius) {
+                clear(words, start..end as usize);
             }
+            start = end as usize;
         }
     }
 
-    fn sift(&self, lines: &mut [Bits]) -> Result<(), ReadError> {
+    fn sift(
+        &self,
+        lines: &mut [Bits],
+        ends: &[u32],
+        [clusters, bundles]: &mut [Vec<f32>; 2],
+    ) -> Result<(), ReadError> {
         let directory = &self.target.index.directory;
-        let Some(layout) = &directory.sieve else { return Ok(()) };
+        let Some((layout, space)) = self.target.index.sieve() else { return Ok(()) };
         if !self.radius.is_finite() || !is_worth_sifting(lines, directory.code_shape()) {
             return Ok(());
         }
         let Some(block) = self.target.tile(self.rows.start / TILE_ROWS)? else { return Ok(()) };
-        let tile = Tile::new(&block, lines.len(), directory.code_shape())?;
-        tile.prefetch_bounds(0);
-        let mut gaps = [f32::INFINITY; TILE_BUNDLES + LANES];
-        for ((span, &distance), cluster) in
-            self.spans().zip(self.distances).zip(self.clusters.clone())
-        {
-            let gap = self.gaps.of(layout, cluster, distance, self.radius);
-            // A bundle that several clusters share takes the least of their gaps.
-            let first = span.start / BUNDLE_ROWS;
-            let shared = if span.start % BUNDLE_ROWS == 0 { gap } else { gaps[first].min(gap) };
-            for start in (first..span.end.div_ceil(BUNDLE_ROWS)).step_by(LANES) {
-                gaps[start..][..LANES].fill(gap);
-            }
-            gaps[first] = shared;
-        }
-        self.target.sifter().sift(tile, &gaps, lines);
+        let tile = Tile::new(&block, lines.len(), space.planes)?;
+        Sifter::prefetch(tile);
+        clusters.resize(ends.len(), 0.0);
+        bundles.resize(TILE_BUNDLES + SPREAD_BUNDLES, 0.0);
+        let squares = layout.by_cluster().map(|squares| &squares[self.clusters.clone()]);
+        gains_of(self.gaps, squares, self.distances, self.radius, clusters);
+        spread_over_bundles(clusters, ends, bundles);
+        self.target.sifter(space).sift(tile, bundles, lines);
         Ok(())
     }
 }
@@ -178,6 +180,21 @@ pub fn mask_of(rows: &Range<usize>, number: usize) -> u64 {
     let (before, after) =
         (rows.start.saturating_sub(64 * number), (64 * number + 64).saturating_sub(rows.end));
     u64::MAX << before & u64::MAX >> after
+}
+
+/// Whether any of `rows`, of which there is at least one, has its bit set.
+#[inline]
+pub fn has_any(words: &[u64], rows: Range<usize>) -> bool {
+    let (from_start, up_to_end) =
+        (u64::MAX << (rows.start % 64), u64::MAX >> (rows.end.wrapping_neg() % 64));
+    match words[rows.start / 64..rows.end.div_ceil(64)] {
+        // One test that is nearly always true, or nearly always false, is predicted well.
+        [first, ref inner @ .., last] => {
+            first & from_start | last & up_to_end | inner.first().unwrap_or(&0) != 0
+                || inner.iter().any(|&word| word != 0)
+        }
+        ref words => words.iter().any(|word| word & from_start & up_to_end != 0),
+    }
 }
 
 fn clear(words: &mut [u64], rows: Range<usize>) {

@@ -77,18 +77,18 @@ impl TopK {
     }
 
     /// As [`Self::offer`], for a row that its code has chosen. `floors` is given its radius, and is
-    /// only asked if the row is near enough.
-    pub fn offer_with(
+    /// only asked if the row is near enough. If that fails, the row may be offered again.
+    pub fn offer_with<E: From<Damaged>>(
         &mut self,
-        floors: impl FnOnce(&Self, f32) -> Result<Floors, Damaged>,
+        floors: impl FnOnce(&Self, f32) -> Result<Floors, E>,
         part: Part,
         row: u32,
         vector: &[f32],
-    ) -> Result<(), Damaged> {
+    ) -> Result<(), E> {
         crate::RowCounts::add(|counts| &mut counts.reranked, 1);
         let distance = self.distance(vector);
         if !distance.is_finite() {
-            return Err(Damaged::new("stored vector is not finite"));
+            return Err(Damaged::new("stored vector is not finite").into());
         }
         if distance > self.limit() || Some(distance) < self.start {
             return Ok(());
@@ -131,6 +131,11 @@ impl TopK {
             }
         };
         Measure::of_distance(distance).to_f64()
+    }
+
+    /// What gives the rows of a `segment` their floors, if they may be sifted.
+    pub fn sieve_of(&self, segment: u32) -> Option<&SieveFloors> {
+        self.sieves.iter().find(|(number, _)| *number == segment).map(|(_, floors)| floors)
     }
 
     /// How many more rows a full answer needs.

@@ -88,6 +88,9 @@ pub struct Work {
     /// Whether every member can read a segment that has a [rotation](freshet_search::Rotation) of its own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub draws_rotation: bool,
+    /// Whether they can also read one that has a second rotation, and so a sieve.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draws_twice: bool,
     /// Whether the owner can search text indexes that have every reading. Those of older builds cannot.
     #[serde(default)]
     pub knows_readings: bool,
@@ -210,6 +213,7 @@ impl Work {
             old_entries: OldEntries::default(),
             is_urgent: false,
             draws_rotation: false,
+            draws_twice: false,
             knows_readings: true,
             timeout_factor: 1,
         }
@@ -242,6 +246,7 @@ impl Work {
             family: None,
             is_urgent: false,
             draws_rotation: false,
+            draws_twice: false,
             knows_readings: true,
             timeout_factor: 1,
         }

@@ -269,8 +269,11 @@ impl Indexer {
         // which confuses the two fails at once, and not only after a copy. It is all random, since
         // it must differ from those of every other namespace.
         let contents = ObjectId(self.host.token());
-        let rotation =
-            if work.draws_rotation { Rotation::drawn_for(contents) } else { Rotation::Mixing };
+        let rotation = match (work.draws_rotation, work.draws_twice) {
+            (_, true) => Rotation::drawn_for(contents),
+            (true, false) => Rotation::drawn_once_for(contents),
+            (false, false) => Rotation::Mixing,
+        };
         let Work {
             schema,
             inputs,

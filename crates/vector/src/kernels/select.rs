@@ -1,9 +1,9 @@
 //! Kernels that turn a set of bits, or a test of scores, into a list of positions.
 
-#[cfg(target_arch = "x86_64")]
-use super::avx512;
 use super::floats::LANES;
 use super::simd::{Simd, vectorised};
+#[cfg(target_arch = "x86_64")]
+use super::{avx2, avx512};
 
 /// Appends `first` plus the position of each bit that is set in `words`.
 pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
@@ -19,6 +19,11 @@ pub(super) fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec
         Simd::Avx512 if std::is_x86_feature_detected!("avx512vbmi2") => unsafe {
             avx512::list_bits(words, first, &mut rows[start..]);
         },
+        // SAFETY: the processor has AVX2, and with it POPCNT and BMI1.
+        #[cfg(target_arch = "x86_64")]
+        Simd::Avx2 | Simd::Avx512 if count < 6 * words.len() => unsafe {
+            avx2::list_sparse_bits(words, first, &mut rows[start..]);
+        },
         _ if count > 2 * words.len() => list_by_bytes(words, first, &mut rows[start..]),
         _ => list_by_fours(words, first, &mut rows[start..]),
     }
@@ -26,7 +31,7 @@ pub(super) fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec
 }
 
 /// The places of the bits that are set in each byte, and then zeros.
-static PLACES: [[u8; 8]; 256] = {
+pub(super) static PLACES: [[u8; 8]; 256] = {
     let (mut places, mut byte) = ([[0; 8]; 256], 0);
     while byte < places.len() {
         let (mut rest, mut count) = (byte, 0);
@@ -100,7 +105,7 @@ pub(super) fn select_on(
         Simd::Avx512 => unsafe { avx512::select(scores, (low, high), places) },
         // SAFETY: the processor has AVX2.
         #[cfg(target_arch = "x86_64")]
-        Simd::Avx2 => unsafe { super::avx2::select(scores, (low, high), places) },
+        Simd::Avx2 => unsafe { avx2::select(scores, (low, high), places) },
         _ => {
             let within = |score: &f32| (low < *score) & (*score <= high);
             for (scores, first) in scores.chunks(16).zip((0..).step_by(16)) {

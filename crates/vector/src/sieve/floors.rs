@@ -1,56 +1,49 @@
 //! The sieve's part in a row's [standing](crate::standing).
 //!
 //! How deeply a row is tested depends on the radius that the search has come to, and on the rows beside it.
-//! So its floor is the least radius from which on it passes at every depth.
+//! So its floor is the least radius from which on it passes at every depth, whatever rows share its bundle.
+//!
+//! That is worked out from its full vector and its centroid's code, by the very steps that built its
+//! tile. So it is the same whether or not the tile is in memory.
 
-use freshet_format::{Damaged, ObjectId, Reader};
+use freshet_format::{ReadError, Reader};
 
-use super::{Gaps, SieveLayout, Sifter, TILE_ROWS, Tile};
-use crate::kernels::CodeLayout;
-use crate::kernels::sift::{BUNDLE_ROWS, LINE_ROWS};
+use super::{Gaps, Lengths, Sifter};
+use crate::index::Index;
+use crate::kernels::sift::step_for;
+use crate::recycled::Recycled;
 
 /// What a search keeps of one segment, to judge a row as a search for any number of rows might.
 pub struct SieveFloors {
     pub sifter: Sifter,
     pub gaps: Gaps,
-    /// That of each cluster's centroid, or infinity if no search sifts its rows.
+    /// That of each cluster's centroid. It is not finite if no search sifts its rows.
     pub distances: Vec<f32>,
 }
 
-/// Where a segment's sieve is.
-pub struct StoredSieve<'a> {
-    pub object: ObjectId,
-    pub layout: &'a SieveLayout,
-    pub shape: CodeLayout,
-    /// The first row of each cluster, and then the number of rows.
-    pub starts: &'a [u32],
-}
-
 impl SieveFloors {
-    /// The floor of a `row` that lies at `radius`. It is 0 if it is no greater than that, or if the row's tile
-    /// is not in memory.
+    /// The floor of a `row` of `index`, whose `vector` lies at `radius`. It is 0 if it is no greater than that.
     pub fn of(
         &self,
-        StoredSieve { object, layout, shape, starts }: StoredSieve<'_>,
-        row: u32,
+        index: &Index,
+        (row, vector): (u32, &[f32]),
         radius: f32,
         reader: &Reader,
-    ) -> Result<f32, Damaged> {
-        let cluster = starts.partition_point(|&start| start <= row) - 1;
-        let (distance, number) = (self.distances[cluster], row / TILE_ROWS);
-        if distance.is_infinite() {
-            return Ok(0.0);
-        }
-        let Some(block) = reader.find(object, layout.tiles[number as usize])? else {
+    ) -> Result<f32, ReadError> {
+        let cluster = index.directory.cluster_of(row);
+        let distance = self.distances[cluster];
+        let Some((layout, _)) = index.sieve().filter(|_| distance.is_finite()) else {
             return Ok(0.0);
         };
-        let rows = TILE_ROWS.min(starts[starts.len() - 1] - number * TILE_ROWS) as usize;
-        let tile = Tile::new(&block, rows.div_ceil(LINE_ROWS), shape)?;
-        let row = (row % TILE_ROWS) as usize;
-        let bounds = tile.bounds_of(row / LINE_ROWS)(row % LINE_ROWS / BUNDLE_ROWS);
-        let counts = self.sifter.counts_of(tile, row);
+        let (mut centroid, mut residual) = (Recycled::default(), Recycled::default());
+        index.decode_centroid(cluster as u32, &mut centroid, reader)?;
+        index.directory.residual(vector, &centroid, &mut residual);
+        let (ratio, counts) =
+            (Lengths::of_row(&residual, &centroid).ratio, self.sifter.counts_of(&residual));
+        let squares = layout.by_cluster().map(|squares| squares[cluster]);
         let fails = |radius: f32| {
-            self.sifter.may_fail(&counts, bounds, self.gaps.of(layout, cluster, distance, radius))
+            self.sifter
+                .may_fail(&counts, step_for(ratio, self.gaps.gain(squares, distance, radius)))
         };
         if !fails(radius) {
             return Ok(0.0);

@@ -5,38 +5,26 @@
 //! has the other sign with the chance that a normal value exceeds `a * cosine / sine`. That gives the
 //! mean, variance and skew of the count. Nothing in them depends on the data.
 
-use crate::kernels::sift::{MAX_OCTETS, OCTET};
-use crate::kernels::{floats, vectorised};
+use crate::kernels::sift::{COUNTS, MAX_OCTETS, NO_LIMIT, OCTET, STEPS, floor_within};
+use crate::kernels::vectorised;
 
 /// A count may be this many standard deviations above its mean. Of the rows that only just belong in an
 /// answer, about 1 in 300 then fail at some depth, and far fewer of the others.
 const DEVIATIONS: f32 = 3.1;
-/// Cosines from 0 to 1 are rounded down to this many *steps*.
-pub const STEPS: usize = 64;
-/// No row is tested for a greater cosine than this. Up to there, the cosine that a count points to has
-/// at least this deviation, at any depth.
-pub const LAST_STEP: u8 = 56;
-const LEAST_SPREAD: f32 = 0.03;
 /// The usual spread of the cosines of the rows that are not near. It steers only the time.
 const USUAL_SPREAD: f32 = 0.09;
 
-/// How much further along a query's direction an `uncoded` centroid is taken to lie than its `coded` one.
-///
-/// A search knows only the coded centroid. The difference points in a random direction, and is independent
-/// of a row's signs. So their variances add, and beside a long residual it hardly counts.
-pub fn centroid_margin(uncoded: &[f32], coded: &[f32], least_radius: f32) -> f32 {
-    let variance = floats::squared_error(uncoded, coded, 1.0) / coded.len() as f32;
-    let spread = LEAST_SPREAD * least_radius;
-    DEVIATIONS * ((spread * spread + variance).sqrt() - spread)
+#[cfg(test)]
+thread_local! {
+    /// Tests lower this, to make the sieve err far more often.
+    pub static TESTED_DEVIATIONS: std::cell::Cell<f32> = const { std::cell::Cell::new(DEVIATIONS) };
 }
 
-/// What the limits need to know of an octet of the query's coordinates.
-#[derive(Clone, Copy, Default)]
-pub struct Strength {
-    /// Their mean size, in deviations of a coordinate.
-    pub size: f32,
-    /// What each sign that differs counts for. No later octet's is greater.
-    pub weight: f32,
+fn deviations() -> f32 {
+    #[cfg(test)]
+    return TESTED_DEVIATIONS.get();
+    #[cfg(not(test))]
+    DEVIATIONS
 }
 
 /// Each field is indexed by the last octet that is counted.
@@ -65,53 +53,45 @@ fn tail_and_density(x: f32) -> (f32, f32) {
 }
 
 vectorised! {
-    /// The limits for a query of so many `dimensions` that has these `octets`.
-    pub fn limits_for(octets: &[Strength], dimensions: f32) -> Limits {
+    /// The limits for a query of so many `dimensions` whose octets have these mean `sizes`, in deviations of a coordinate.
+    pub fn limits_for(sizes: &[f32; MAX_OCTETS], dimensions: f32) -> Limits {
         let mut limits = Limits {
-            counts: [[u8::MAX; STEPS]; MAX_OCTETS],
+            counts: [[NO_LIMIT; STEPS]; MAX_OCTETS],
             usual_means: [0.0; MAX_OCTETS],
             usual_precisions: [1.0; MAX_OCTETS],
         };
-        let mut slopes = [0.0; STEPS];
+        let (mut slopes, deviations) = ([0.0; STEPS], deviations());
         for (step, slope) in slopes.iter_mut().enumerate() {
             let cosine = step as f32 / STEPS as f32;
             *slope = cosine / (1.0 - cosine * cosine).sqrt();
         }
         // The last is how fast the mean falls as the row moves along the query.
         let [mut means, mut variances, mut skews, mut gradients] = [[0.0f32; STEPS]; 4];
-        for (last, &Strength { size, weight }) in octets.iter().enumerate() {
-            let total = OCTET as f32 * weight;
+        for (last, &size) in sizes.iter().enumerate() {
+            let total = OCTET as f32;
             for (step, count) in limits.counts[last].iter_mut().enumerate() {
                 let (chance, density) = tail_and_density(size * slopes[step]);
-                let variance = total * weight * chance * (1.0 - chance);
+                let variance = total * chance * (1.0 - chance);
                 means[step] += total * chance;
                 variances[step] += variance;
-                skews[step] += variance * weight * (1.0 - 2.0 * chance);
+                skews[step] += variance * (1.0 - 2.0 * chance);
                 gradients[step] += total * size * density;
                 // The random part lies across the query, so the signs are not quite independent.
                 let across = variances[step] - gradients[step] * gradients[step] * (1.0 / dimensions);
-                // The quantile, by Cornish and Fisher. Counts are whole numbers of the last weight.
-                let skew = (DEVIATIONS * DEVIATIONS - 1.0) / 6.0 * skews[step] / variances[step];
-                let limit = means[step] + DEVIATIONS * across.sqrt() + skew;
-                *count = floor_within(limit * (1.0 / weight) + 0.5, u8::MAX);
+                // The quantile, by Cornish and Fisher.
+                let skew = (deviations * deviations - 1.0) / 6.0 * skews[step] / variances[step];
+                let limit = means[step] + deviations * across.sqrt() + skew;
+                let limit = floor_within(limit + 0.5, COUNTS);
+                *count = if limit < COUNTS { limit } else { NO_LIMIT };
             }
             let spread = variances[0] + (gradients[0] * USUAL_SPREAD).powi(2)
                 - gradients[0] * gradients[0] / dimensions;
-            (limits.usual_means[last], limits.usual_precisions[last]) =
-                (means[0] / weight, weight / spread.sqrt());
+            (limits.usual_means[last], limits.usual_precisions[last]) = (means[0], 1.0 / spread.sqrt());
         }
         // A row that needs no cosine at all may be in the answer whatever its signs are.
-        limits.counts.iter_mut().for_each(|counts| counts[0] = u8::MAX);
+        limits.counts.iter_mut().for_each(|counts| counts[0] = NO_LIMIT);
         limits
     }
-}
-
-/// Rounds a `value` that is not negative down, to at most `most`. A cast would not vectorise.
-#[inline(always)]
-pub fn floor_within(value: f32, most: u8) -> u8 {
-    // Floats from 256 to 512 have their whole part in bits 15 to 22.
-    let value = if value < f32::from(most) { value } else { f32::from(most) };
-    ((value + 256.0).to_bits() >> 15) as u8
 }
 
 impl Limits {

@@ -5,28 +5,35 @@
 //! `squared distance = |q - c|^2 - |c|^2 + n - 2 |q| |r| cos(q, r)`
 //!
 //! Call `|q - c|^2 - |c|^2`, less the answer's squared radius, the cluster's *gap*. A row can be in the
-//! answer only if its cosine is at least `(n + gap) / (2 |q| |r|)`. How many signs of two vectors differ
+//! answer only if its cosine is at least `(n + gap) / (2 |q| |r|)`. That is its *ratio*, `n / |r|`, times a
+//! *gain* that is nearly the same throughout its cluster.
+//!
+//! How many signs of two vectors differ
 //! after a random rotation depends on their cosine alone. So a row with too many fails, and the chance
 //! of failing wrongly comes from the segment's own [rotation](crate::rotation), whatever the data.
 //!
-//! That needs `r` to be fixed before the rotation is drawn. So it is measured from the centroid itself,
-//! and not from the centroid's code, whose errors follow the rotated coordinates.
+//! That needs `r` to be independent of the rotation. But `c` is the centroid as it is coded, whose errors
+//! follow the coordinates of the codes. So signs are taken after a [second](crate::rotation::SecondRotation) rotation.
 //!
 //! Signs are stored by coordinate, as a column store would. A search reads only the coordinates in which
-//! its query is largest. Of 128, the largest 32 tell about as much as 90 that were fixed beforehand.
+//! its query is largest. Short vectors are rotated into more dimensions, to give it larger ones to choose.
 //!
-//! A sieve only saves time, so it is used if it is in memory, and never fetched.
+//! A sieve only saves time, so it is used if it is in memory, and never fetched. An answer is the same
+//! either way, since a row's [floor](floors) is worked out from its full vector.
 
 mod floors;
 mod gaps;
 mod limits;
 mod sifter;
+mod space;
 #[cfg(test)]
 mod tests;
 mod tile;
 
-pub use floors::{SieveFloors, StoredSieve};
-pub use gaps::Gaps;
-pub use limits::centroid_margin;
+pub use floors::SieveFloors;
+pub use gaps::{Gaps, SPREAD_BUNDLES, gains_of, is_any_far, spread_over_bundles};
+#[cfg(test)]
+pub use limits::TESTED_DEVIATIONS;
 pub use sifter::{Sifter, is_worth_sifting};
-pub use tile::{Bounds, SieveLayout, TILE_ROWS, Tile, TileBuilder};
+pub use space::SignSpace;
+pub use tile::{Lengths, SieveLayout, TILE_ROWS, Tile, TileBuilder};

@@ -2,11 +2,15 @@
 
 use std::cell::Cell;
 
-use super::limits::{LAST_STEP, Limits, STEPS, Strength, floor_within, limits_for};
-use super::tile::{Bounds, MAX_SIGN_PLANES, Tile, sign_planes};
+use super::limits::{Limits, limits_for};
+use super::space::{MAX_PLANES, SignSpace};
+use super::tile::{TILE_LINES, Tile};
 use crate::codes::{NEGLIGIBLE_LENGTH, RoundedQuery};
-use crate::kernels::sift::{Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, OCTET, Octet, sift_line};
-use crate::kernels::{CodeLayout, vectorised};
+use crate::kernels::sift::{
+    Bits, LINE_BUNDLES, LINE_ROWS, Line, MAX_OCTETS, OCTET, Octet, OnLines, STEPS, dispatch,
+};
+use crate::kernels::{CodeLayout, prefetch, vectorised};
+use crate::recycled::Recycled;
 
 /// Costs are in lines of memory that are read in a run. One that is read alone costs this many, and
 /// so much is spent on each code besides reading it.
@@ -15,29 +19,19 @@ const SCORING_COST: f32 = 1.1;
 /// A test that costs less than this rules out too few rows to pay.
 const LEAST_TEST_COST: f32 = 80.0;
 
-/// An octet weighs half as much for each of these shares of the first one's size that it is under.
-const HALVING_SHARES: [f32; 2] = [0.54, 0.27];
-/// Signs are loaded this many lines before they are counted, and bounds this many before that.
-const LINES_AHEAD: usize = 3;
+/// A line's test is chosen this many lines before it is made, and its ratios are loaded this many before that.
+const LINES_AHEAD: usize = 12;
+/// Signs are loaded this many octets before they are counted.
+const OCTETS_AHEAD: usize = 16;
 /// How many [roundings](Sifter::depth_for) a line's count of matches has.
 const DENSITIES: usize = 2 * LINE_ROWS.ilog2() as usize + 1;
 
-/// How one line of rows is tested.
-#[derive(Clone, Copy, Default)]
-struct LineTest {
-    /// How many octets are counted.
-    depth: usize,
-    /// For each bundle, the greatest count that passes.
-    limits: [u8; LINE_BUNDLES],
-}
-
 #[derive(Clone)]
 pub struct Sifter {
+    space: SignSpace,
     /// The query's coordinates, the largest first. Those tell the most of a row's cosine.
-    pub(super) octets: [Octet; MAX_OCTETS],
-    pub(super) limits: Limits,
-    /// Turns a bundle's [bound](super::Bounds::at) into a step.
-    gain: f32,
+    octets: [Octet; MAX_OCTETS],
+    limits: Limits,
     /// The lines of memory that a code takes.
     code_lines: f32,
     /// The cheapest depths that have been worked out, by density and step.
@@ -45,110 +39,68 @@ pub struct Sifter {
 }
 
 impl Sifter {
-    pub fn new(query: &RoundedQuery, shape: CodeLayout) -> Self {
-        let (weights, length) = (query.weights(), query.squared_length.sqrt());
-        let (values, dimensions) =
-            (&weights.values[..sign_planes(shape)], shape.dimensions() as f32);
+    pub fn new(query: &RoundedQuery, shape: CodeLayout, space: SignSpace) -> Self {
+        let (mut point, mut room) = (Recycled::default(), Recycled::default());
+        query.decode(&mut point);
+        let turned = RoundedQuery::new(space.coordinates(&point, &mut room));
+        let (weights, length) = (turned.weights(), query.squared_length.sqrt());
+        let (values, dimensions) = (weights.values, space.dimensions as f32);
         let inverse_length = if length > NEGLIGIBLE_LENGTH { 1.0 / length } else { 0.0 };
         let unit = weights.gain / 2.0 * inverse_length * dimensions.sqrt();
 
         let mut octets = [Octet::default(); MAX_OCTETS];
-        let mut strengths = [Strength::default(); MAX_OCTETS];
-        let ranked = largest_first(values);
-        let ranked = ranked[..values.len()].as_chunks::<OCTET>().0;
-        for ((octet, strength), &coordinates) in octets.iter_mut().zip(&mut strengths).zip(ranked) {
+        let (mut sizes, ranked) = ([0.0; MAX_OCTETS], largest_first(values));
+        for ((octet, size), &coordinates) in
+            octets.iter_mut().zip(&mut sizes).zip(ranked.as_chunks::<OCTET>().0)
+        {
             let values = coordinates.map(|coordinate| values[usize::from(coordinate)]);
             let sum: u32 = values.iter().map(|value| u32::from(value.unsigned_abs())).sum();
-            strength.size = unit * sum as f32 / OCTET as f32;
+            *size = unit * sum as f32 / OCTET as f32;
             *octet = Octet {
                 coordinates,
-                signs: values.map(|value| i64::from(value >> 7).cast_unsigned()),
-                doublings: 0,
+                signs: values.map(|value| i32::from(value >> 7).cast_unsigned()),
             };
         }
-        // Weights are powers of two, roughly in proportion to the sizes.
-        let (largest, mut before) = (strengths[0].size, 0);
-        for (octet, strength) in octets.iter_mut().zip(&mut strengths) {
-            let halvings =
-                HALVING_SHARES.iter().filter(|&it| strength.size < it * largest).count() as u8;
-            octet.doublings = halvings - std::mem::replace(&mut before, halvings);
-            strength.weight = 1.0 / f32::from(1u8 << halvings);
-        }
         Self {
+            space,
             octets,
-            limits: limits_for(&strengths[..ranked.len().min(MAX_OCTETS)], dimensions),
-            gain: STEPS as f32 / 2.0 * inverse_length,
+            limits: limits_for(&sizes, dimensions),
             code_lines: code_lines(shape),
             depths: [const { [const { Cell::new(None) }; STEPS] }; DENSITIES],
         }
     }
 
-    /// Clears the bits of those `rows` of a `tile` whose signs rule them out. `gaps` has the
-    /// [gap](super) of each bundle.
-    pub fn sift(&self, tile: Tile<'_>, gaps: &[f32], rows: &mut [Bits]) {
-        let octets = sift_tile(self, tile, gaps, rows);
+    /// Starts to load what sifting a `tile` will read first.
+    pub fn prefetch(tile: Tile<'_>) {
+        prefetch(&tile.ratios[..LINES_AHEAD.min(tile.ratios.len())]);
+    }
+
+    /// Clears the bits of those `rows` of a `tile` whose signs rule them out. `gains` has the
+    /// [gain](super::Gaps::gain) of each bundle.
+    pub fn sift(&self, tile: Tile<'_>, gains: &[f32], rows: &mut [Bits]) {
+        let octets = dispatch(Sifting { sifter: self, tile, gains: gains.as_chunks().0, rows });
         crate::RowCounts::add(|counts| &mut counts.signs, octets * OCTET * LINE_ROWS);
     }
 
-    /// The count that [`Self::sift`] would reach for one `row` of a `tile`, after each octet.
-    pub(super) fn counts_of(&self, tile: Tile<'_>, row: usize) -> [u8; MAX_OCTETS] {
-        let (signs, stride) = (tile.signs_of(row / LINE_ROWS), usize::from(tile.stride()));
-        let (mut counts, mut count) = ([0; MAX_OCTETS], 0u8);
-        self.octets.iter().for_each(|octet| octet.placed(tile.stride()).prefetch(signs));
+    /// The count that [`Self::sift`] would reach for a row with this `residual`, after each octet.
+    pub(super) fn counts_of(&self, residual: &[f32]) -> [u8; MAX_OCTETS] {
+        let (mut counts, mut count, mut room) = ([0; MAX_OCTETS], 0u8, Recycled::default());
+        let values = self.space.coordinates(residual, &mut room);
         for (octet, so_far) in self.octets.iter().zip(&mut counts) {
-            count <<= octet.doublings;
             for (&coordinate, sign) in octet.coordinates.iter().zip(octet.signs) {
-                let word = signs[usize::from(coordinate) * stride].0[row % LINE_ROWS / 64];
-                count = count.wrapping_add(((word ^ sign) >> (row % 64)) as u8 & 1);
+                let differs = (values[usize::from(coordinate)] < 0.0) != (sign != 0);
+                count += u8::from(differs);
             }
             *so_far = count;
         }
         counts
     }
 
-    /// Whether a row with these `counts` and `bounds` fails at some depth, at this `gap` or a smaller one.
-    pub(super) fn may_fail(&self, counts: &[u8; MAX_OCTETS], bounds: Bounds, gap: f32) -> bool {
-        let step = usize::from(self.step_for(bounds, gap));
+    /// Whether a row with these `counts` fails at some depth, at this `step` or a smaller one.
+    pub(super) fn may_fail(&self, counts: &[u8; MAX_OCTETS], step: u8) -> bool {
+        let step = usize::from(step);
         let least = |limits: &[u8; STEPS]| limits[..=step].iter().copied().fold(u8::MAX, u8::min);
         counts.iter().zip(&self.limits.counts).any(|(&count, limits)| count > least(limits))
-    }
-
-    /// The step of the cosine that rows with these `bounds` need. It never falls as the `gap` rises.
-    #[inline(always)]
-    fn step_for(&self, bounds: Bounds, gap: f32) -> u8 {
-        let needed = self.gain * bounds.at(gap);
-        floor_within(if needed > 0.0 { needed } else { 0.0 }, LAST_STEP)
-    }
-
-    /// The test for the `rows` of one `line`. It is chosen before their signs are read, and so is fair to each.
-    #[inline(always)]
-    fn test_for(
-        &self,
-        tile: Tile<'_>,
-        line: usize,
-        gaps: &[f32; LINE_BUNDLES],
-        rows: &Bits,
-    ) -> LineTest {
-        let (matches, mut test) = (rows.count(), LineTest::default());
-        if matches == 0 {
-            return test;
-        }
-        let (bounds, mut steps) = (tile.bounds_of(line), [0u16; LINE_BUNDLES]);
-        for (bundle, step) in steps.iter_mut().enumerate() {
-            *step = self.step_for(bounds(bundle), gaps[bundle]).into();
-        }
-        let (steps, mut sum, mut occupied) = (std::hint::black_box(&steps), 0u16, 0u16);
-        for (bundle, &rows) in rows.bundles().iter().enumerate() {
-            sum = sum.wrapping_add(steps[bundle].wrapping_mul(rows.min(1)));
-            occupied = occupied.wrapping_add(rows.min(1));
-        }
-        test.depth = self.depth_for(matches, usize::from(sum / occupied));
-        if let Some(last) = test.depth.checked_sub(1) {
-            for (bundle, limit) in test.limits.iter_mut().enumerate() {
-                *limit = self.limits.counts[last][usize::from(steps[bundle]) % STEPS];
-            }
-        }
-        test
     }
 
     /// Remembers the [cheapest depth](Self::cheapest_depth), by the first two bits of `matches`.
@@ -179,30 +131,68 @@ impl Sifter {
 vectorised! {
     /// Whether any line has so many `rows` that sifting it could cost less than scoring them.
     pub fn is_worth_sifting(rows: &[Bits], shape: CodeLayout) -> bool {
-        let most = rows.iter().fold(0, |most, line| line.count().max(most));
-        scoring_cost(most as f32, code_lines(shape)) > LEAST_TEST_COST
+        rows.iter().any(|line| scoring_cost(line.count() as f32, code_lines(shape)) > LEAST_TEST_COST)
     }
+}
 
-    /// See [`Sifter::sift`]. It returns how many octets it counted.
-    pub fn sift_tile(sifter: &Sifter, tile: Tile<'_>, gaps: &[f32], rows: &mut [Bits]) -> usize {
-        let gaps = gaps.as_chunks::<LINE_BUNDLES>().0;
-        let mut octets = sifter.octets;
-        octets.iter_mut().for_each(|octet| *octet = octet.placed(tile.stride()));
-        let (mut tests, mut counted) = ([LineTest::default(); LINES_AHEAD + 1], 0);
-        (0..LINES_AHEAD).for_each(|line| tile.prefetch_bounds(line));
+/// See [`Sifter::sift`].
+struct Sifting<'a> {
+    sifter: &'a Sifter,
+    tile: Tile<'a>,
+    gains: &'a [[f32; LINE_BUNDLES]],
+    rows: &'a mut [Bits],
+}
+
+impl OnLines for Sifting<'_> {
+    /// How many octets it counted.
+    type Output = usize;
+
+    #[inline(always)]
+    fn run<L: Line>(self) -> usize {
+        let Self { sifter, tile, gains, rows } = self;
+        let planes = tile.planes_of(&sifter.octets);
+        let (mut depths, mut limits) = ([0u8; TILE_LINES], [[0; LINE_BUNDLES]; TILE_LINES]);
+        // The octets that are to be counted, in order, each with its line. So many have been asked for, and counted.
+        let mut queue = [0u16; (TILE_LINES + 1) * MAX_OCTETS];
+        let (mut queued, mut loading, mut counted) = (0, 0, 0);
         for ahead in 0..rows.len() + LINES_AHEAD {
-            tile.prefetch_bounds(ahead + LINES_AHEAD);
-            tests[ahead % tests.len()] = match rows.get(ahead) {
-                Some(rows) => sifter.test_for(tile, ahead, &gaps[ahead], rows),
-                None => LineTest::default(),
+            if rows.get(ahead + LINES_AHEAD).is_some_and(|rows| *rows != Bits::default()) {
+                prefetch(&tile.ratios[ahead + LINES_AHEAD]);
+            }
+            // A test is chosen before its rows' signs are read, and so is fair to each.
+            if let Some(rows) = rows.get(ahead)
+                && let matches @ 1.. = rows.count()
+            {
+                let steps = L::steps(&tile.ratios[ahead], &gains[ahead]);
+                let (occupied, sum) = L::load(rows).sum_occupied(&steps);
+                let depth = sifter.depth_for(matches, (sum / occupied) as usize);
+                limits[ahead] = L::look_up(&sifter.limits.counts[depth.saturating_sub(1)], &steps);
+                for (octet, place) in queue[queued..][..MAX_OCTETS].iter_mut().enumerate() {
+                    *place = (ahead * MAX_OCTETS + octet) as u16;
+                }
+                (depths[ahead], queued) = (depth as u8, queued + depth);
+            }
+            // Asked for all at once, a line's signs would come a third slower.
+            let mut load_up_to = |end: usize| {
+                while loading < end.min(queued) {
+                    let place = usize::from(queue[loading]);
+                    planes.prefetch(place / MAX_OCTETS, place % MAX_OCTETS);
+                    loading += 1;
+                }
             };
-            let (later, test) = (&tests[ahead % tests.len()], &tests[(ahead + 1) % tests.len()]);
-            if later.depth + test.depth > 0 {
-                let line = ahead.saturating_sub(LINES_AHEAD);
-                let later = (tile.signs_of(ahead), &octets[..later.depth]);
-                let now = (tile.signs_of(line), &octets[..test.depth]);
-                sift_line(now, later, &test.limits, &mut rows[line]);
-                counted += test.depth;
+            load_up_to(counted + OCTETS_AHEAD);
+            if let Some(line) = ahead.checked_sub(LINES_AHEAD)
+                && depths[line] > 0
+            {
+                planes.sift::<L>(
+                    (line, depths[line].into()),
+                    &limits[line],
+                    &mut rows[line],
+                    || {
+                        counted += 1;
+                        load_up_to(counted + OCTETS_AHEAD);
+                    },
+                );
             }
         }
         counted
@@ -223,8 +213,8 @@ fn scoring_cost(rows: f32, code_lines: f32) -> f32 {
 }
 
 /// The places of `values` by descending size, and then zeros. It is a counting sort.
-fn largest_first(values: &[i8]) -> [u16; MAX_SIGN_PLANES] {
-    let (mut starts, mut places) = ([0u16; 129], [0; MAX_SIGN_PLANES]);
+fn largest_first(values: &[i8]) -> [u16; MAX_PLANES] {
+    let (mut starts, mut places) = ([0u16; 129], [0; MAX_PLANES]);
     values.iter().for_each(|value| starts[usize::from(value.unsigned_abs())] += 1);
     starts.iter_mut().rev().fold(0, |start, count| start + std::mem::replace(count, start));
     for (value, place) in values.iter().zip(0..) {

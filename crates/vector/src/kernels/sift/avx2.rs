@@ -1,0 +1,141 @@
+//! Lines as two AVX2 registers. AVX-512 runs the same code, with more registers and with ternary logic.
+
+use std::arch::x86_64::*;
+
+use zerocopy::transmute;
+
+use super::{Bits, ByBundle, LAST_STEP, LINE_BUNDLES, Line, OnLines, STEPS};
+
+#[target_feature(enable = "avx2,popcnt,bmi1")]
+pub fn run<W: OnLines>(work: W) -> W::Output {
+    work.run::<Halves>()
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,popcnt,bmi1")]
+pub fn run_with_avx512<W: OnLines>(work: W) -> W::Output {
+    work.run::<Halves>()
+}
+
+/// Only the functions above name it, so it is used only where there is AVX2.
+#[derive(Clone, Copy)]
+struct Halves([__m256i; 2]);
+
+impl Line for Halves {
+    #[inline(always)]
+    fn load(bits: &Bits) -> Self {
+        Self(transmute!(*bits))
+    }
+
+    #[inline(always)]
+    fn store(self, bits: &mut Bits) {
+        *bits = transmute!(self.0);
+    }
+
+    #[inline(always)]
+    fn splat(word: u32) -> Self {
+        // SAFETY: the processor has AVX2.
+        Self([unsafe { _mm256_set1_epi32(word.cast_signed()) }; 2])
+    }
+
+    #[inline(always)]
+    fn xor(self, Self([low, high]): Self) -> Self {
+        // SAFETY: the processor has AVX2.
+        unsafe { Self([_mm256_xor_si256(self.0[0], low), _mm256_xor_si256(self.0[1], high)]) }
+    }
+
+    #[inline(always)]
+    fn and(self, Self([low, high]): Self) -> Self {
+        // SAFETY: the processor has AVX2.
+        unsafe { Self([_mm256_and_si256(self.0[0], low), _mm256_and_si256(self.0[1], high)]) }
+    }
+
+    #[inline(always)]
+    fn or(self, Self([low, high]): Self) -> Self {
+        // SAFETY: the processor has AVX2.
+        unsafe { Self([_mm256_or_si256(self.0[0], low), _mm256_or_si256(self.0[1], high)]) }
+    }
+
+    #[inline(always)]
+    fn lacking(bytes: &ByBundle, bit: usize) -> Self {
+        let [low, high]: [__m128i; 2] = transmute!(*bytes);
+        // SAFETY: the processor has AVX2.
+        unsafe {
+            let widened = Self([_mm256_cvtepu8_epi16(low), _mm256_cvtepu8_epi16(high)]);
+            let (Self([low, high]), zero) =
+                (widened.and(Self::splat(0x1_0001 << bit)), _mm256_setzero_si256());
+            Self([_mm256_cmpeq_epi16(low, zero), _mm256_cmpeq_epi16(high, zero)])
+        }
+    }
+
+    #[inline(always)]
+    fn steps(ratios: &Bits, gains: &[f32; LINE_BUNDLES]) -> ByBundle {
+        let (ratios, gains): ([__m128i; 4], [__m256; 4]) =
+            (transmute!(*ratios), transmute!(*gains));
+        // SAFETY: the processor has AVX2.
+        unsafe {
+            let mut steps = [_mm256_setzero_si256(); 4];
+            for (at, steps) in steps.iter_mut().enumerate() {
+                *steps = eight_steps(ratios[at], gains[at]);
+            }
+            let [a, b, c, d] = steps;
+            // Packing works within each half of a register.
+            let packed = _mm256_packus_epi16(_mm256_packus_epi32(a, b), _mm256_packus_epi32(c, d));
+            transmute!(_mm256_permutevar8x32_epi32(
+                packed,
+                _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)
+            ))
+        }
+    }
+
+    #[inline(always)]
+    fn sum_occupied(self, steps: &ByBundle) -> (u32, u32) {
+        // SAFETY: the processor has AVX2.
+        unsafe {
+            let zero = _mm256_setzero_si256();
+            let bundles =
+                _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi16(self.0[0], self.0[1]));
+            let empty = _mm256_cmpeq_epi8(bundles, zero);
+            let [a, b, c, d]: [u64; 4] =
+                transmute!(_mm256_sad_epu8(_mm256_andnot_si256(empty, transmute!(*steps)), zero));
+            (_mm256_movemask_epi8(empty).count_zeros(), (a + b + c + d) as u32)
+        }
+    }
+
+    #[inline(always)]
+    fn look_up(table: &[u8; STEPS], steps: &ByBundle) -> ByBundle {
+        let (parts, steps): ([__m128i; 4], __m256i) = (transmute!(*table), transmute!(*steps));
+        // SAFETY: the processor has AVX2.
+        unsafe {
+            let mut found = [steps; 4];
+            for (part, found) in found.iter_mut().enumerate() {
+                *found = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(parts[part]), steps);
+            }
+            // A blend goes by the top bit of each byte.
+            let ([a, b, c, d], fifth, sixth) =
+                (found, _mm256_slli_epi16::<3>(steps), _mm256_slli_epi16::<2>(steps));
+            transmute!(_mm256_blendv_epi8(
+                _mm256_blendv_epi8(a, b, fifth),
+                _mm256_blendv_epi8(c, d, fifth),
+                sixth
+            ))
+        }
+    }
+}
+
+/// See [`super::step_for`]. `min` and `max` give their second operand if either is NaN.
+///
+/// # Safety
+/// The processor must have AVX2.
+#[inline(always)]
+unsafe fn eight_steps(ratios: __m128i, gains: __m256) -> __m256i {
+    // SAFETY: no memory is touched.
+    unsafe {
+        let ratios = _mm256_castsi256_ps(_mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(ratios)));
+        let needed = _mm256_max_ps(_mm256_mul_ps(ratios, gains), _mm256_setzero_ps());
+        let raised = _mm256_add_ps(
+            _mm256_min_ps(needed, _mm256_set1_ps(LAST_STEP.into())),
+            _mm256_set1_ps(256.0),
+        );
+        _mm256_sub_epi32(_mm256_cvttps_epi32(raised), _mm256_set1_epi32(256))
+    }
+}
