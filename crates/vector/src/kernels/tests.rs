@@ -5,7 +5,10 @@ use zerocopy::IntoBytes;
 
 use super::layout::split_row;
 use super::select::{list_bits_on, select_on};
-use super::sift::{Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, Octet};
+use super::sift::{
+    Bits, ByBundle, COUNTS, LINE_BUNDLES, LINE_ROWS, Line, MAX_OCTETS, NO_LIMIT, Octet, OnLines,
+    Planes, STEPS,
+};
 use super::simd::Simd;
 use super::*;
 
@@ -154,10 +157,14 @@ fn a_part_of_some_runs_is_filled_from_its_own_start() {
     });
 }
 
-vectorised! {
-    pub fn sifted(signs: &[Bits], octets: &[Octet], limits: &[u8; LINE_BUNDLES], rows: Bits) -> Bits {
-        let mut rows = rows;
-        sift::sift_line((signs, octets), (signs, octets), limits, &mut rows);
+struct Sifted<'a>(Planes<'a>, usize, ByBundle, Bits);
+
+impl OnLines for Sifted<'_> {
+    type Output = Bits;
+
+    fn run<L: Line>(self) -> Bits {
+        let Self(planes, depth, limits, mut rows) = self;
+        planes.sift::<L>((2, depth), &limits, &mut rows, || ());
         rows
     }
 }
@@ -168,27 +175,23 @@ fn every_instruction_set_sifts_as_scalar_code_does() {
     let bit = |bits: &Bits, row: usize| bits.0[row / 64] >> (row % 64) & 1;
     for depth in (1..=MAX_OCTETS).cycle().take(100) {
         let lines = Vec::from_iter((0..3 * 256).map(|_| Bits(random.random())));
-        let octets = Vec::from_iter((0..depth).map(|_| Octet {
+        let octets = std::array::from_fn(|_| Octet {
             coordinates: random.random::<[u8; 8]>().map(u16::from),
-            signs: random.random::<[bool; 8]>().map(|it| u64::from(it).wrapping_neg()),
-            doublings: random.random_range(0..12u8).saturating_sub(9),
-        }));
+            signs: random.random::<[bool; 8]>().map(|it| u32::from(it).wrapping_neg()),
+        });
         let count = |row: usize| {
-            octets.iter().fold(0u8, |count, Octet { coordinates, signs, doublings }| {
-                let differs = |at: &usize| {
-                    bit(&lines[3 * usize::from(coordinates[*at])], row) != signs[*at] & 1
-                };
-                (count << doublings).wrapping_add((0..8).filter(differs).count() as u8)
-            })
+            let planes =
+                octets[..depth].iter().flat_map(|it| it.coordinates.into_iter().zip(it.signs));
+            let differs = |&(plane, sign): &(u16, u32)| {
+                bit(&lines[3 * usize::from(plane) + 2], row) != u64::from(sign & 1)
+            };
+            planes.filter(differs).count() as u8
         };
-        let (rows, limits) = (Bits(random.random()), std::array::from_fn(|it| count(16 * it)));
+        let limits = std::array::from_fn(|it| count(16 * it))
+            .map(|it| if it < COUNTS { it } else { NO_LIMIT });
+        let rows = Bits(random.random());
         for_each_instruction_set(|| {
-            let left = sifted(
-                &lines,
-                &Vec::from_iter(octets.iter().map(|it| it.placed(3))),
-                &limits,
-                rows,
-            );
+            let left = sift::dispatch(Sifted(Planes::new(&lines, 3, &octets), depth, limits, rows));
             for row in 0..LINE_ROWS {
                 assert_eq!(
                     bit(&left, row),
@@ -196,5 +199,51 @@ fn every_instruction_set_sifts_as_scalar_code_does() {
                 );
             }
         });
+    }
+}
+
+/// A line's ratios, gains and rows, and a table of limits.
+#[derive(Clone, Copy)]
+struct Limited(Bits, [f32; LINE_BUNDLES], Bits, [u8; STEPS]);
+
+impl OnLines for Limited {
+    type Output = (ByBundle, (u32, u32), ByBundle);
+
+    fn run<L: Line>(self) -> Self::Output {
+        let Self(ratios, gains, rows, table) = self;
+        let steps = L::steps(&ratios, &gains);
+        (steps, L::load(&rows).sum_occupied(&steps), L::look_up(&table, &steps))
+    }
+}
+
+#[test]
+fn every_instruction_set_gives_a_line_the_same_limits() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for is_awkward in [false, true].repeat(1000) {
+        let mut line = Limited(Bits(random.random()), [0.0; _], Bits::default(), random.random());
+        for bundle in 0..LINE_BUNDLES {
+            line.1[bundle] = f32::from_bits(random.random());
+            line.2.bundles_mut()[bundle] = (1u32 << random.random_range(0..32)) as u16;
+            if !is_awkward {
+                line.0.bundles_mut()[bundle] = (random.random::<f32>().to_bits() >> 16) as u16;
+                line.1[bundle] = random.random_range(0.0..90.0);
+            }
+        }
+        for_each_instruction_set(|| assert_eq!(sift::dispatch(line), line.run::<Bits>()));
+    }
+}
+
+#[test]
+fn bits_of_any_density_are_listed() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for density in [0.001, 0.02, 0.08, 0.3] {
+        let expected = Vec::from_iter((0..64 * 75).filter(|_| random.random_bool(density)));
+        let mut words = [0; 75];
+        expected.iter().for_each(|&row| words[row as usize / 64] |= 1 << (row % 64));
+        for simd in Simd::available() {
+            let mut rows = Vec::new();
+            list_bits_on(simd, &words, 0, &mut rows);
+            assert_eq!(rows, expected, "{simd:?}");
+        }
     }
 }

@@ -6,10 +6,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use zerocopy::IntoBytes;
 
-use super::limits::STEPS;
 use super::*;
 use crate::codes::RoundedQuery;
-use crate::kernels::sift::{BUNDLE_ROWS, LINE_ROWS};
+use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_BUNDLES, LINE_ROWS, Line, STEPS};
 use crate::kernels::{CodeLayout, Width, floats, for_each_instruction_set};
 use crate::target::Target;
 use crate::tests::fixture::*;
@@ -23,23 +22,22 @@ fn worst_failure_rate(across: &[Vec<f32>; 2], steps: &[usize]) -> f64 {
     const ROTATIONS: u32 = 8000;
     let mut failures = vec![0u32; steps.len()];
     for id in 0..ROTATIONS {
+        let rotation = Rotation::drawn_for(ObjectId(id.into()));
         let [query, other] = across.clone().map(|mut point| {
-            Rotation::drawn_for(ObjectId(id.into())).apply(&mut point);
+            rotation.apply(&mut point);
             point
         });
-        let sifter =
-            Sifter::new(&RoundedQuery::new(&query), CodeLayout::new(Width::Two, query.len()));
+        let shape = CodeLayout::new(Width::Two, query.len());
+        let sifter = Sifter::new(
+            &RoundedQuery::new(&query),
+            shape,
+            SignSpace::new(rotation, shape).unwrap(),
+        );
         for (&step, failures) in steps.iter().zip(&mut failures) {
-            let (cosine, mut count, mut fails) = (step as f32 / STEPS as f32, 0, false);
-            let row = |at: usize| cosine * query[at] + (1.0 - cosine * cosine).sqrt() * other[at];
-            for (last, octet) in sifter.octets.iter().enumerate() {
-                let differs = |at: &usize| {
-                    (row(octet.coordinates[*at].into()) < 0.0) != (octet.signs[*at] != 0)
-                };
-                count = (count << octet.doublings) + (0..8).filter(differs).count();
-                fails |= count > sifter.limits.counts[last][step].into();
-            }
-            *failures += u32::from(fails);
+            let (cosine, mut row) = (step as f32 / STEPS as f32, query.clone());
+            floats::scale(&mut row, cosine);
+            floats::add_scaled(&mut row, &other, (1.0 - cosine * cosine).sqrt());
+            *failures += u32::from(sifter.may_fail(&sifter.counts_of(&row), step as u8));
         }
     }
     f64::from(*failures.iter().max().unwrap()) / f64::from(ROTATIONS)
@@ -99,8 +97,7 @@ fn a_row_on_the_edge_rarely_fails_however_tight_its_cluster_and_near_the_query()
 
 #[test]
 fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
-    let (mut random, shape) =
-        (Xoshiro256PlusPlus::seed_from_u64(1), CodeLayout::new(Width::Two, 128));
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     for spread in [0.01, 0.5, 12.0] {
         let mut scaled = |mut vector: Vec<f32>| {
             let size = 10_f32.powf(random.random_range(-spread..spread));
@@ -110,17 +107,39 @@ fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
         let pairs = noise(LINE_ROWS, 128, 1).into_iter().zip(noise(LINE_ROWS, 128, 2));
         let rows =
             Vec::from_iter(pairs.map(|(residual, centroid)| (scaled(residual), scaled(centroid))));
-        let mut builder = TileBuilder::new(shape, LINE_ROWS);
-        rows.iter().for_each(|(residual, centroid)| _ = builder.push(residual, centroid));
+        let (mut builder, mut squares) = (TileBuilder::new(128, LINE_ROWS), Vec::new());
+        for (residual, centroid) in &rows {
+            let Lengths { square, ratio } = Lengths::of_row(residual, centroid);
+            builder.push(ratio, residual);
+            squares.push(square);
+        }
+        // Clusters that end within bundles and between them. Their centroids' lengths only shift the gaps.
+        let (starts, mut layout) =
+            ([0, 1, 2, 16, 23, 40, 48, 49, 300, 512], SieveLayout::default());
+        starts
+            .windows(2)
+            .for_each(|it| layout.push_cluster(&[], &squares[it[0] as usize..it[1] as usize]));
         let block = Block::copy_of(builder.finish().as_bytes());
-        let bounds = Tile::new(&block, 1, shape).unwrap().bounds_of(0);
+        let ratios = &Tile::new(&block, 1, 128).unwrap().ratios[0];
         for (row, (residual, centroid)) in rows.iter().enumerate() {
             let square = floats::squared_error(residual, centroid, -1.0);
-            for gap in [-2.0, -1.0, -0.9, -0.1, 0.0, 0.1, 1.0, 1e3].map(|it| it * square) {
-                let truth = (f64::from(square) + f64::from(gap))
-                    / floats::wide_dot(residual, residual).sqrt();
-                let bound = f64::from(bounds(row / BUNDLE_ROWS).at(gap));
-                assert!(bound.max(0.0) <= truth.max(0.0), "{bound} for {truth}");
+            let radius = floats::wide_dot(residual, residual).sqrt();
+            for share in [-2.0, -1.0, -0.9, -0.1, 0.0, 0.1, 1.0, 1e3_f32] {
+                let bound = f64::from(square) * (1.0 + f64::from(share)) / radius;
+                // The row needs just under this step, so the least excess in its bound shows.
+                let (step, length) = if bound > 0.0 {
+                    (32, bound * 1.000_001)
+                } else {
+                    (1, 1e-3 * f64::from(square) / radius)
+                };
+                let gaps = Gaps::new(&RoundedQuery::new(&[length as f32]));
+                let (distance, within) =
+                    (share.max(0.0) * square, ((-share).max(0.0) * square).sqrt());
+                let (mut gains, mut bundles) = ([0.0; 9], [0.0; LINE_BUNDLES + SPREAD_BUNDLES]);
+                gains_of(gaps, layout.by_cluster(), &[distance; 9], within, &mut gains);
+                spread_over_bundles(&gains, &starts[1..], &mut bundles);
+                let found = Bits::steps(ratios, bundles.first_chunk().unwrap())[row / BUNDLE_ROWS];
+                assert!(found < step, "step {found} for row {row} at {share}");
             }
         }
     }
@@ -217,6 +236,7 @@ fn a_damaged_sieve_never_causes_a_panic() {
     };
     assert!(open(|sieve| sieve.tiles.truncate(1)).is_err());
     assert!(open(|sieve| sieve.centroid_squares.truncate(1)).is_err());
+    assert!(open(|sieve| sieve.least_squares.clear()).is_err());
     fixture.segments[0].0 = open(|sieve| sieve.tiles[0].payload_bytes = 640).unwrap();
     blocks.insert(key, Block::copy_of(&[0; 640]));
     fixture.cached = Arc::new(blocks);

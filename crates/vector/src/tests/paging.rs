@@ -3,13 +3,11 @@
 
 use std::sync::Arc;
 
-use freshet_format::Block;
+use freshet_format::Tier;
 use freshet_model::Metric;
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
 
 use super::fixture::*;
-use crate::sieve::TILE_ROWS;
+use crate::sieve::{TESTED_DEVIATIONS, TILE_ROWS};
 use crate::{Neighbor, RowCounts};
 
 const ROWS: usize = TILE_ROWS as usize + 9001;
@@ -19,19 +17,9 @@ fn sifted_noise(metric: Metric) -> Fixture {
     Fixture::new(attribute(DIMENSIONS, metric), noise(ROWS, DIMENSIONS, 1), &[ROWS])
 }
 
-/// Flips one sign in sixteen, so that the sieve wrongly fails rows far more often.
-fn make_unlucky(fixture: &mut Fixture) {
-    let (index, mut blocks) = (&fixture.segments[0].0, (*fixture.blocks).clone());
-    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
-    for tile in &index.directory.sieve.as_ref().unwrap().tiles {
-        let block = blocks.get_mut(&tile.key(index.object)).unwrap();
-        let (mut bytes, most_bounds_bytes) = (block.to_vec(), block.len() * 3 / DIMENSIONS);
-        for byte in &mut bytes[most_bounds_bytes..] {
-            *byte ^= (1u16 << random.random_range(0..16)) as u8;
-        }
-        *block = Block::copy_of(&bytes);
-    }
-    fixture.cached = Arc::new(blocks);
+/// Makes this thread's sieves wrongly fail rows far more often.
+fn make_unlucky() {
+    TESTED_DEVIATIONS.set(1.0);
 }
 
 /// Its rows in the order that pages are cut from.
@@ -45,8 +33,8 @@ fn answer(fixture: &Fixture, query: &[f32], count: usize, one_in: usize) -> Vec<
 fn the_answer_for_fewer_rows_is_the_start_of_that_for_more_however_the_sieve_errs() {
     let further = attribute(DIMENSIONS, Metric::Cosine);
     let further = Fixture::with_mapping(further, noise(ROWS, DIMENSIONS, 1));
-    for mut fixture in METRICS.map(sifted_noise).into_iter().chain([further]) {
-        make_unlucky(&mut fixture);
+    make_unlucky();
+    for fixture in METRICS.map(sifted_noise).into_iter().chain([further]) {
         let before = RowCounts::of_this_thread();
         for (number, query) in noise(300, DIMENSIONS, 2).iter().enumerate() {
             let answers = [1, 2, 10, 11, 20, 50, 100]
@@ -75,7 +63,6 @@ fn the_floors_of_a_sieve_leave_the_highest_recall_target_met() {
 }
 
 #[test]
-#[should_panic(expected = "known bug pages_across_warming")]
 fn an_answer_is_the_same_whether_or_not_its_sieve_is_in_memory() {
     let (mut fixture, queries) = (sifted_noise(Metric::Cosine), noise(500, DIMENSIONS, 2));
     let warm = Vec::from_iter(queries.iter().map(|query| answer(&fixture, query, 100, 1)));
@@ -86,5 +73,38 @@ fn an_answer_is_the_same_whether_or_not_its_sieve_is_in_memory() {
     fixture.cached = Arc::new(blocks);
     let pairs = queries.iter().zip(&warm);
     let differing = pairs.filter(|(query, warm)| answer(&fixture, query, 100, 1) != **warm).count();
-    assert!(differing == 0, "known bug pages_across_warming: {differing} answers differ");
+    assert!(differing == 0, "{differing} answers differ");
+}
+
+#[test]
+fn an_answer_is_the_same_whichever_blocks_are_in_memory_however_the_sieve_errs() {
+    // The last has so many clusters that they form groups.
+    let fixtures = [
+        sifted_noise(Metric::EuclideanSquared),
+        Fixture::with_mapping(attribute(DIMENSIONS, Metric::Cosine), noise(ROWS, DIMENSIONS, 1)),
+        Fixture::new(
+            attribute(DIMENSIONS, Metric::Cosine),
+            noise(220_000, DIMENSIONS, 1),
+            &[200_000, 20_000],
+        ),
+    ];
+    make_unlucky();
+    for mut fixture in fixtures {
+        let queries = noise(40, DIMENSIONS, 2);
+        let answers = |it: &Fixture| {
+            Vec::from_iter((0..queries.len()).map(|at| answer(it, &queries[at], 30, 1 + at % 3)))
+        };
+        let warm = answers(&fixture);
+        for (tier, cached_in_7) in
+            [(Tier::Bucket, 0), (Tier::Disk, 0), (Tier::Bucket, 3), (Tier::Disk, 6)]
+        {
+            let mut blocks = (*fixture.blocks).clone();
+            blocks.retain(|key, _| key.offset % 7 < cached_in_7);
+            (fixture.cached, fixture.tier) = (Arc::new(blocks), tier);
+            assert!(
+                answers(&fixture) == warm,
+                "with {cached_in_7} blocks in 7, and the others in {tier:?}"
+            );
+        }
+    }
 }
