@@ -12,13 +12,12 @@ use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
 use crate::index::{Directory, VECTOR_ALIGNMENT};
-use crate::kernels::sift::Bits;
 use crate::kernels::{Width, floats};
 use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
 use crate::points::{Points, map_tasks};
 use crate::rotation::Rotation;
-use crate::sieve::{Lengths, SieveLayout, SignSpace, TILE_ROWS, TileBuilder};
+use crate::sieve::{SieveBuilder, SignSpace};
 use crate::{home, kmeans};
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
@@ -79,6 +78,8 @@ pub struct IndexBuilder<'a> {
     centroid_codes: Codes,
     /// The centroids exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
+    /// It is made along with the codes, and written last.
+    sieve: Option<SieveBuilder>,
     directory: Directory,
 }
 
@@ -137,7 +138,7 @@ impl<'a> IndexBuilder<'a> {
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
         }
-        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, directory }
+        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, sieve: None, directory }
     }
 
     /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
@@ -185,45 +186,20 @@ impl<'a> IndexBuilder<'a> {
         if !self.codes_in_front() {
             self.write_codes(writer);
         }
-        if let Some(space) = self.sign_space() {
-            self.write_sieve(space, writer);
-        }
+        let write =
+            |sieve: SieveBuilder| sieve.write(&self.centroids, &self.directory.starts, writer);
+        self.directory.sieve = self.sieve.map(write);
         self.directory
     }
 
-    /// That of its sieve, if it is to have one.
-    fn sign_space(&self) -> Option<SignSpace> {
+    /// An empty sieve with room for so many `rows`, if it is to have one.
+    fn new_sieve(&self, rows: usize) -> Option<SieveBuilder> {
         let directory = &self.directory;
         let suits = directory.codes().payload_bytes() >= MIN_SIEVE_CODE_BYTES
             && directory.frame.center.len() >= MIN_SIEVE_DIMENSIONS
             && !directory.beyond_codes;
-        SignSpace::new(directory.rotation, directory.code_shape()).filter(|_| suits)
-    }
-
-    fn write_sieve(&mut self, space: SignSpace, writer: &mut BlockWriter) {
-        let rows = self.directory.rows();
-        let starts = (0..rows).step_by(TILE_ROWS as usize);
-        let ranges = starts.map(|start| start..rows.min(start.saturating_add(TILE_ROWS)));
-        let (mut layout, mut squares) = (SieveLayout::default(), Vec::with_capacity(rows as usize));
-        for (tile, more) in self.in_blocks(ranges, move |it, rows| it.encode_tile(space, rows)) {
-            layout.tiles.push(writer.push(tile.as_bytes()));
-            squares.extend(more);
-        }
-        for (centroid, ends) in self.centroids.iter().zip(self.directory.starts.windows(2)) {
-            layout.push_cluster(centroid, &squares[ends[0] as usize..ends[1] as usize]);
-        }
-        self.directory.sieve = Some(layout);
-    }
-
-    fn encode_tile(&self, space: SignSpace, rows: Range<u32>) -> (Vec<Bits>, Vec<f32>) {
-        let (mut tile, mut room, mut squares) =
-            (TileBuilder::new(space.planes, rows.len()), Vec::new(), Vec::new());
-        self.for_each_residual(rows, |residual, centroid, _| {
-            let Lengths { square, ratio } = Lengths::of_row(residual, centroid);
-            tile.push(ratio, space.coordinates(residual, &mut room));
-            squares.push(square);
-        });
-        (tile.finish(), squares)
+        let space = SignSpace::new(directory.rotation, directory.code_shape())?;
+        suits.then(|| SieveBuilder::with_capacity(space, rows))
     }
 
     fn codes_in_front(&self) -> bool {
@@ -248,12 +224,17 @@ impl<'a> IndexBuilder<'a> {
         self.directory.codes_offset = writer.offset();
         let (array, mut radii) = (self.directory.codes(), Vec::with_capacity(self.order.len()));
         let (mut typical, mut worst) = (0.0, 0.0f32);
-        for (codes, lengths) in self.in_blocks(array.ranges(), Self::encode) {
+        let mut sieve = self.new_sieve(self.order.len());
+        for Encoded { codes, radii: lengths, sieve: part } in self.encode_blocks(array.ranges()) {
             typical += codes.total_error / self.order.len() as f32;
             worst = worst.max(codes.worst_error);
             array.write_block(codes.rows().bytes, writer);
             radii.extend(lengths);
+            if let Some((sieve, part)) = sieve.as_mut().zip(part) {
+                sieve.append(&part);
+            }
         }
+        self.sieve = sieve;
         (self.directory.code_error, self.directory.worst_code_error) = (typical, Some(worst));
         for ends in self.directory.starts.windows(2) {
             let radii = &mut radii[ends[0] as usize..ends[1] as usize];
@@ -263,37 +244,22 @@ impl<'a> IndexBuilder<'a> {
         }
     }
 
-    /// What `encode` makes of the rows of each of some `blocks`.
-    fn in_blocks<T: Send>(
+    fn encode_blocks(
         &self,
         blocks: impl Iterator<Item = Range<u32>>,
-        encode: impl Fn(&Self, Range<u32>) -> T + Sync,
-    ) -> impl Iterator<Item = T> {
+    ) -> impl Iterator<Item = Encoded> {
         let numbers = self.order.len() * self.directory.code_shape().dimensions();
         let mut ranges = blocks.collect::<Vec<_>>().into_iter();
         let next = move || {
             let tasks = Vec::from_iter(ranges.by_ref().take(BLOCKS_AT_ONCE));
-            (!tasks.is_empty()).then(|| map_tasks(numbers, tasks, |rows| encode(self, rows)))
+            (!tasks.is_empty()).then(|| map_tasks(numbers, tasks, |rows| self.encode(rows)))
         };
         std::iter::from_fn(next).flatten()
     }
 
-    /// The codes of `rows`, and how far each row is from its centroid.
-    fn encode(&self, rows: Range<u32>) -> (Codes, Vec<f32>) {
-        let mut radii = Vec::with_capacity(rows.len());
+    fn encode(&self, rows: Range<u32>) -> Encoded {
+        let (mut radii, mut sieve) = (Vec::with_capacity(rows.len()), self.new_sieve(rows.len()));
         let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
-        self.for_each_residual(rows, |residual, centroid, extra_distance| {
-            codes.push(residual, |squared_length, scale, odd| {
-                radii.push(squared_length.sqrt());
-                squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
-            });
-        });
-        (codes, radii)
-    }
-
-    /// Visits each of `rows` with its residual, its centroid, and what is [added](Frame::place) to its
-    /// distances.
-    fn for_each_residual(&self, rows: Range<u32>, mut visit: impl FnMut(&[f32], &[f32], f32)) {
         let (mut residual, mut cluster) = (Vec::new(), self.directory.cluster_of(rows.start));
         for row in rows.clone() {
             if row + 2 < rows.end {
@@ -302,9 +268,24 @@ impl<'a> IndexBuilder<'a> {
             cluster += usize::from(row == self.directory.starts[cluster + 1]);
             let centroid = &self.centroids[cluster];
             let extra_distance = self.directory.residual(self.vector(row), centroid, &mut residual);
-            visit(&residual, centroid, extra_distance);
+            codes.push(&residual, |squared_length, scale, odd| {
+                radii.push(squared_length.sqrt());
+                squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
+            });
+            if let Some(sieve) = &mut sieve {
+                sieve.push(&residual, centroid);
+            }
         }
+        Encoded { codes, radii, sieve }
     }
+}
+
+/// What a build makes of the rows of one block of codes.
+struct Encoded {
+    codes: Codes,
+    /// How far each row is from its centroid.
+    radii: Vec<f32>,
+    sieve: Option<SieveBuilder>,
 }
 
 /// The codes of the rotated `centroids`, and the point that each code stands for. Rows are

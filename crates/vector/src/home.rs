@@ -14,7 +14,8 @@ use crate::codes::{Codes, RoundedQuery};
 use crate::frame::normalizer;
 use crate::groups::Groups;
 use crate::index::{Directory, Index};
-use crate::kernels::CodeRows;
+use crate::kernels::order::first_least;
+use crate::kernels::{CodeRows, prefetch};
 use crate::kmeans::Cluster;
 use crate::mapping::Mapping;
 use crate::points::map_tasks;
@@ -64,9 +65,7 @@ impl Start {
 
     /// The nearest cluster, or the first of several, and its distance. Only groups without clusters leave none.
     pub fn home(&self) -> Option<(u32, f32)> {
-        // Distances are positive, so their bits order as they do, and are faster to compare.
-        let nearest = self.distances.iter().map(|distance| distance.to_bits()).min()?;
-        let place = self.distances.iter().position(|distance| distance.to_bits() == nearest)?;
+        let place = first_least(&self.distances)?;
         Some((self.clusters[place], self.distances[place]))
     }
 }
@@ -122,8 +121,11 @@ pub fn gather(
     let numbers = vectors.len() * directory.code_shape().dimensions();
     let found = map_tasks(numbers, clusters.iter().collect(), |cluster: &Cluster| {
         let mut homes = Homes::new(directory, codes.rows());
-        let home = |&row: &u32| homes.of(vectors[row as usize]).expect("no group is empty yet");
-        Vec::from_iter(cluster.rows.iter().map(home))
+        let home = |(place, &row): (usize, &u32)| {
+            cluster.rows.get(place + 1).inspect(|&&next| prefetch(vectors[next as usize]));
+            homes.of(vectors[row as usize]).expect("no group is empty yet")
+        };
+        Vec::from_iter(cluster.rows.iter().enumerate().map(home))
     });
     let mut gathered = vec![Vec::new(); clusters.len()];
     for (cluster, homes) in clusters.iter().zip(found) {

@@ -19,9 +19,9 @@ const SAMPLE_PER_CENTROID: usize = 40;
 const TRAINING_PASSES: usize = 4;
 /// Rows that this many splits have not separated are cut up as they come.
 const MAX_DEPTH: usize = 16;
-/// About how many clusters a row may move to in one pass of refinement. Stranded rows decide how
-/// far a search must go, so this is worth its cost.
-const NEIGHBORS: usize = 768;
+/// About how many clusters a row may move to in one pass of refinement. Six times as many spare
+/// searches under 1% of their reads (journal/vector-stage.md).
+const NEIGHBORS: usize = 128;
 /// Moving each row to its [home](crate::home) afterwards is in effect one more pass.
 const REFINING_PASSES: usize = 2;
 /// No cluster ends up with more than this many times the target size.

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use crate::codes::{Codes, RoundedQuery, byte_step};
 use crate::frame::Frame;
-use crate::kernels::{Batch, CodeLayout, Weights, Width, floats};
+use crate::kernels::{Batch, CodeLayout, Weights, Width, floats, prefetch};
 
 /// A build of more numbers than this uses every core. The result is the same either way.
 const PARALLEL_NUMBERS: usize = 16 << 20;
@@ -74,8 +74,10 @@ impl Points {
     pub fn each(&self, rows: &[u32]) -> impl Iterator<Item = Weights<'_>> {
         rows.iter().enumerate().map(|(index, &row)| {
             if let Some(&later) = rows.get(index + 8) {
-                let values = self.weights(later).values;
-                super::kernels::prefetch(zerocopy::IntoBytes::as_bytes(values));
+                let (page, index) =
+                    (&self.pages[later as usize / TASK_ROWS], later as usize % TASK_ROWS);
+                prefetch(&page.rows[index]);
+                prefetch(&page.values[index * self.dimensions..][..self.dimensions]);
             }
             self.weights(row)
         })

@@ -13,7 +13,7 @@ use freshet_format::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use crate::kernels::MAX_DIMENSIONS;
-use crate::kernels::floats;
+use crate::kernels::{floats, vectorised};
 
 const MAX_PASSES: usize = 6;
 /// Each pass negates the coordinates whose bits are set in up to this many words.
@@ -56,8 +56,7 @@ impl SecondRotation {
         turned.resize(dimensions, 0.0);
         // The point is spread out already. One pass fills the padding, and the other mixes it in.
         for pass in MAX_PASSES..MAX_PASSES + 2 {
-            self.0.flip_signs(pass, turned);
-            floats::hadamard(turned);
+            floats::signed_hadamard(turned, |number| self.0.word(pass, number));
         }
     }
 }
@@ -82,8 +81,7 @@ impl Rotation {
         let (span, end, passes) = self.passes(point.len());
         for pass in 0..passes {
             let part = &mut point[pass % 2 * end..][..span];
-            self.flip_signs(pass, part);
-            floats::hadamard(part);
+            floats::signed_hadamard(part, |number| self.word(pass, number));
             if end > 0 && self != Self::Overlapping {
                 mix_halves(point);
             }
@@ -99,7 +97,9 @@ impl Rotation {
             }
             let part = &mut point[pass % 2 * end..][..span];
             floats::hadamard(part);
-            self.flip_signs(pass, part);
+            for (number, values) in part.chunks_mut(64).enumerate() {
+                floats::negate_some(values, self.word(pass, number));
+            }
         }
     }
 
@@ -115,17 +115,13 @@ impl Rotation {
         (span, dimensions - span, passes)
     }
 
-    fn flip_signs(self, pass: usize, part: &mut [f32]) {
-        const WORDS: usize = 4;
-        for (values, first) in part.chunks_mut(64 * WORDS).zip((pass * PASS_WORDS..).step_by(WORDS))
-        {
-            let words: [u64; WORDS] = std::array::from_fn(|word| match self {
-                Self::Drawn(seed) | Self::DrawnTwice(seed) => {
-                    split_mix(seed, (first + word) as u64)
-                }
-                Self::Overlapping | Self::Mixing => FIXED_WORDS[first + word],
-            });
-            floats::negate_some(values, &words);
+    /// The coordinates that a `pass` negates, among the 64 that have this `number`.
+    #[inline]
+    fn word(self, pass: usize, number: usize) -> u64 {
+        let number = pass * PASS_WORDS + number;
+        match self {
+            Self::Drawn(seed) | Self::DrawnTwice(seed) => split_mix(seed, number as u64),
+            Self::Overlapping | Self::Mixing => FIXED_WORDS[number],
         }
     }
 
@@ -148,10 +144,12 @@ fn split_mix(seed: u64, number: u64) -> u64 {
     state ^ state >> 31
 }
 
-fn mix_halves(point: &mut [f32]) {
-    let (front, back) = point.split_at_mut(point.len() / 2);
-    for (left, right) in front.iter_mut().zip(back) {
-        (*left, *right) = (FRAC_1_SQRT_2 * (*left + *right), FRAC_1_SQRT_2 * (*left - *right));
+vectorised! {
+    pub fn mix_halves(point: &mut [f32]) {
+        let (front, back) = point.split_at_mut(point.len() / 2);
+        for (left, right) in front.iter_mut().zip(back) {
+            (*left, *right) = (FRAC_1_SQRT_2 * (*left + *right), FRAC_1_SQRT_2 * (*left - *right));
+        }
     }
 }
 
@@ -167,6 +165,19 @@ mod tests {
             Rotation::Mixing.apply(&mut point);
             assert!((floats::dot(&point, &point) - 1.0).abs() < 1e-5);
             assert!(floats::largest(&point) < 5.0 / (dimensions as f32).sqrt());
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_rotates_to_the_same_bits() {
+        for dimensions in [16, 48, 64, 128, 192, 768, 4096] {
+            let mut outcomes = Vec::new();
+            crate::kernels::for_each_instruction_set(|| {
+                let mut point = Vec::from_iter((0..dimensions).map(|it| (it as f32).sin()));
+                Rotation::Drawn(1).apply(&mut point);
+                outcomes.push(Vec::from_iter(point.into_iter().map(f32::to_bits)));
+            });
+            assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "at {dimensions}");
         }
     }
 

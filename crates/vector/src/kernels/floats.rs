@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use super::simd::vectorised;
+use super::simd::{Simd, vectorised};
 
 /// Sums are kept in this many independent lanes, whatever the width of the registers.
 pub const LANES: usize = 16;
@@ -45,6 +45,24 @@ fn butterflies<const STRIDE: usize>(lanes: [f32; LANES]) -> [f32; LANES] {
         out[lane] = lanes[lane ^ STRIDE] + sign * lanes[lane];
     }
     out
+}
+
+/// Negates the `values` whose bits are set, in the `word` for each 64 of them. Then it applies [`hadamard`].
+pub fn signed_hadamard(values: &mut [f32], word: impl Fn(usize) -> u64) {
+    match Simd::fastest() {
+        // SAFETY: the processor has AVX2.
+        #[cfg(target_arch = "x86_64")]
+        Simd::Avx2 | Simd::Avx512 if values.len() >= 64 => unsafe {
+            super::avx2::signed_hadamard(values, word)
+        },
+        _ => {
+            values
+                .chunks_mut(64)
+                .enumerate()
+                .for_each(|(number, it)| negate_some(it, word(number)));
+            hadamard(values);
+        }
+    }
 }
 
 vectorised! {
@@ -154,10 +172,10 @@ vectorised! {
         marks.iter_mut().zip(values).for_each(|(mark, &value)| *mark |= if value < 0.0 { bit } else { 0 });
     }
 
-    /// Negates the values whose bits are set in `words`. Their number is a multiple of [`LANES`].
-    pub fn negate_some(values: &mut [f32], words: &[u64]) {
+    /// Negates the values whose bits are set in `word`. Their number is a multiple of [`LANES`].
+    pub fn negate_some(values: &mut [f32], word: u64) {
         for (place, chunk) in values.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
-            let bits = (words[place / 4] >> (place % 4 * LANES)) as u32;
+            let bits = (word >> (place % 4 * LANES)) as u32;
             let mut lanes = *std::hint::black_box(&*chunk);
             for (lane, value) in lanes.iter_mut().enumerate() {
                 *value = if bits & 1 << lane == 0 { *value } else { -*value };

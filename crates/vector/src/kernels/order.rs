@@ -33,6 +33,14 @@ vectorised! {
         minima
     }
 
+    /// The place of the first of the least `keys`. They are positive, so their bits order as they do.
+    pub fn first_least(keys: &[f32]) -> Option<usize> {
+        let least = keys.iter().fold(u32::MAX, |least, key| least.min(key.to_bits()));
+        let place = |(place, key): (usize, &f32)| if key.to_bits() == least { place as u32 } else { u32::MAX };
+        let first = keys.iter().enumerate().map(place).fold(u32::MAX, u32::min);
+        (!keys.is_empty()).then_some(first as usize)
+    }
+
     /// How many keys are at most `limit`.
     pub fn count_within(keys: &[f32], limit: f32) -> usize {
         keys.iter().map(|&key| u32::from(key <= limit)).sum::<u32>() as usize

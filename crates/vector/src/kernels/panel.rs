@@ -1,6 +1,6 @@
 //! Finds the nearest of a few centroids for each of many rows, which is most of a build's work.
 //!
-//! With AVX-512 the centroids are interleaved, so that each lane of a register sums one dot product
+//! On x86 the centroids are interleaved, so that each lane of a register sums one dot product
 //! and no time goes on adding lanes together.
 
 use super::batch::{Line, PANEL_ROWS, STEP_ROWS};
@@ -11,7 +11,7 @@ pub struct Panel<'a> {
     simd: Simd,
     centroids: Batch<'a>,
     /// For each 16 centroids, each four bytes of their rows in turn. The last centroid fills gaps.
-    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only AVX-512 reads it"))]
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only x86 reads it"))]
     interleaved: Vec<Line>,
     scores: Vec<f32>,
 }
@@ -41,7 +41,7 @@ impl<'a> Panel<'a> {
         Self { simd, centroids, interleaved, scores: vec![0.0; options.len()] }
     }
 
-    /// For each of `rows`, the place of the first option with the least score.
+    /// For each of `rows`, the place of the first option with the least score. No weight may be -128.
     pub fn nearest(&mut self, rows: &[Weights<'_>; Panel::ROWS]) -> [usize; Panel::ROWS] {
         let dimensions = self.centroids.shape.dimensions();
         assert!(rows.iter().all(|row| row.values.len() == dimensions));
@@ -49,6 +49,9 @@ impl<'a> Panel<'a> {
             // SAFETY: the processor has AVX-512 with VNNI, and the lengths were just checked.
             #[cfg(target_arch = "x86_64")]
             Simd::Avx512 => unsafe { super::avx512::nearest(&self.interleaved, dimensions, rows) },
+            // SAFETY: the processor has AVX2, and the lengths were just checked.
+            #[cfg(target_arch = "x86_64")]
+            Simd::Avx2 => unsafe { super::avx2::nearest(&self.interleaved, dimensions, rows) },
             _ => rows.map(|weights| {
                 self.scores.fill(0.0);
                 self.centroids.score_on(self.simd, weights, &mut self.scores);

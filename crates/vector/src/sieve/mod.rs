@@ -21,6 +21,7 @@
 //! A sieve only saves time, so it is used if it is in memory, and never fetched. An answer is the same
 //! either way, since a row's [floor](floors) is worked out from its full vector.
 
+mod build;
 mod floors;
 mod gaps;
 mod limits;
@@ -30,10 +31,11 @@ mod space;
 mod tests;
 mod tile;
 
+pub use build::SieveBuilder;
 pub use floors::SieveFloors;
 pub use gaps::{Gaps, SPREAD_BUNDLES, gains_of, is_any_far, spread_over_bundles};
 #[cfg(test)]
 pub use limits::TESTED_DEVIATIONS;
 pub use sifter::{Sifter, is_worth_sifting};
 pub use space::SignSpace;
-pub use tile::{Lengths, SieveLayout, TILE_ROWS, Tile, TileBuilder};
+pub use tile::{Lengths, SieveLayout, TILE_ROWS, Tile};

@@ -1,10 +1,9 @@
 use std::sync::Arc;
 
-use freshet_format::{Block, ObjectId, ReadError, Reader};
+use freshet_format::{Block, BlockWriter, HEADER_BYTES, ObjectId, ReadError, Reader};
 use freshet_model::{Metric, Vector};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use zerocopy::IntoBytes;
 
 use super::*;
 use crate::codes::RoundedQuery;
@@ -98,6 +97,7 @@ fn a_row_on_the_edge_rarely_fails_however_tight_its_cluster_and_near_the_query()
 #[test]
 fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let space = SignSpace::new(Rotation::DrawnTwice(1), CodeLayout::new(Width::Two, 128)).unwrap();
     for spread in [0.01, 0.5, 12.0] {
         let mut scaled = |mut vector: Vec<f32>| {
             let size = 10_f32.powf(random.random_range(-spread..spread));
@@ -107,20 +107,14 @@ fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
         let pairs = noise(LINE_ROWS, 128, 1).into_iter().zip(noise(LINE_ROWS, 128, 2));
         let rows =
             Vec::from_iter(pairs.map(|(residual, centroid)| (scaled(residual), scaled(centroid))));
-        let (mut builder, mut squares) = (TileBuilder::new(128, LINE_ROWS), Vec::new());
-        for (residual, centroid) in &rows {
-            let Lengths { square, ratio } = Lengths::of_row(residual, centroid);
-            builder.push(ratio, residual);
-            squares.push(square);
-        }
+        let mut builder = SieveBuilder::with_capacity(space, LINE_ROWS);
+        rows.iter().for_each(|(residual, centroid)| builder.push(residual, centroid));
         // Clusters that end within bundles and between them. Their centroids' lengths only shift the gaps.
-        let (starts, mut layout) =
-            ([0, 1, 2, 16, 23, 40, 48, 49, 300, 512], SieveLayout::default());
-        starts
-            .windows(2)
-            .for_each(|it| layout.push_cluster(&[], &squares[it[0] as usize..it[1] as usize]));
-        let block = Block::copy_of(builder.finish().as_bytes());
-        let ratios = &Tile::new(&block, 1, 128).unwrap().ratios[0];
+        let (starts, mut writer) =
+            ([0, 1, 2, 16, 23, 40, 48, 49, 300, 512], BlockWriter::new(ObjectId(0)));
+        let layout = builder.write(&vec![Vec::new(); 9], &starts, &mut writer);
+        let block = Block::copy_of(&writer.finish()[HEADER_BYTES..]);
+        let ratios = &Tile::new(&block, 1, space.planes).unwrap().ratios[0];
         for (row, (residual, centroid)) in rows.iter().enumerate() {
             let square = floats::squared_error(residual, centroid, -1.0);
             let radius = floats::wide_dot(residual, residual).sqrt();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::kernels::floats;
-use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_BUNDLES, LINE_ROWS, MAX_OCTETS, Octet, Planes};
+use crate::kernels::sift::{Bits, LINE_ROWS, MAX_OCTETS, Octet, Planes};
 
 /// A plane then has 4 KiB. Shorter ones come from memory a quarter slower.
 pub const TILE_LINES: usize = 64;
@@ -17,7 +17,7 @@ pub const TILE_ROWS: u32 = (TILE_LINES * LINE_ROWS) as u32;
 const LENGTH_ROUNDING: f32 = 1e-4;
 
 /// What a directory says of a segment's sieve.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SieveLayout {
     pub tiles: Vec<BlockRef>,
     /// The squared length of each cluster's centroid, as it is coded.
@@ -33,13 +33,6 @@ pub struct SieveLayout {
 }
 
 impl SieveLayout {
-    /// Appends a cluster whose rows have these `squares`.
-    pub fn push_cluster(&mut self, centroid: &[f32], squares: &[f32]) {
-        self.centroid_squares.push(floats::dot(centroid, centroid));
-        self.least_squares.push(squares.iter().copied().fold(f32::INFINITY, f32::min));
-        self.greatest_squares.push(squares.iter().copied().fold(0.0, f32::max));
-    }
-
     /// The arrays that have a number for each cluster.
     pub fn by_cluster(&self) -> [&[f32]; 3] {
         [&self.centroid_squares, &self.least_squares, &self.greatest_squares]
@@ -70,7 +63,7 @@ impl Lengths {
 
 /// The lines of a plane for so many `lines` of rows. An odd number keeps the planes out of each other's
 /// sets in the processor's cache.
-fn stride(lines: usize) -> usize {
+pub fn stride(lines: usize) -> usize {
     lines | 1
 }
 
@@ -97,51 +90,5 @@ impl<'a> Tile<'a> {
     #[inline(always)]
     pub fn planes_of(self, octets: &'a [Octet; MAX_OCTETS]) -> Planes<'a> {
         Planes::new(self.planes, stride(self.ratios.len()), octets)
-    }
-}
-
-/// A tile as it is built.
-pub struct TileBuilder {
-    block: Vec<Bits>,
-    lines: usize,
-    rows: usize,
-    /// Those of the bundle that is not yet full.
-    ratio: f32,
-    signs: Vec<u16>,
-}
-
-impl TileBuilder {
-    pub fn new(planes: usize, rows: usize) -> Self {
-        let lines = rows.div_ceil(LINE_ROWS);
-        let block = vec![Bits::default(); lines + planes * stride(lines)];
-        Self { block, lines, rows: 0, ratio: f32::MAX, signs: vec![0; planes] }
-    }
-
-    /// Appends a row with this `ratio`, whose residual has these [`coordinates`](super::SignSpace::coordinates).
-    pub fn push(&mut self, ratio: f32, coordinates: &[f32]) {
-        self.ratio = self.ratio.min(ratio);
-        floats::mark_negative(coordinates, 1 << (self.rows % BUNDLE_ROWS), &mut self.signs);
-        self.rows += 1;
-        if self.rows.is_multiple_of(BUNDLE_ROWS) {
-            self.end_bundle();
-        }
-    }
-
-    fn end_bundle(&mut self) {
-        let (line, bundle) =
-            ((self.rows - 1) / LINE_ROWS, (self.rows - 1) / BUNDLE_ROWS % LINE_BUNDLES);
-        let (ratios, planes) = self.block.split_at_mut(self.lines);
-        let ratio = std::mem::replace(&mut self.ratio, f32::MAX);
-        ratios[line].bundles_mut()[bundle] = (ratio.to_bits() >> 16) as u16;
-        for (plane, signs) in planes.chunks_exact_mut(stride(self.lines)).zip(&mut self.signs) {
-            plane[line].bundles_mut()[bundle] = std::mem::take(signs);
-        }
-    }
-
-    pub fn finish(mut self) -> Vec<Bits> {
-        if !self.rows.is_multiple_of(BUNDLE_ROWS) {
-            self.end_bundle();
-        }
-        self.block
     }
 }
