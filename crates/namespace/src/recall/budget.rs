@@ -1,7 +1,7 @@
 //! Which queries are audited, within a small share of a node's CPU time.
 //!
 //! Every query enters a lottery. Its chance is its class's *eagerness*, which is high where evidence
-//! is lacking, divided by its key's *price*. The price doubles with each quarter of a
+//! is lacking, divided by its key's *price*. The price doubles with each tenth of a
 //! second that the key's audits have run beyond their allowance. So it settles where they just use
 //! the allowance, and a class that becomes eager can always outbid the others for a while.
 //!
@@ -20,8 +20,8 @@ use freshet_host::Instant;
 const CORE_PARTS: u32 = 33;
 /// and beside that, one part in so many of the time that searches take.
 const SEARCH_PARTS: u32 = 100;
-/// Each such overdraft doubles the price.
-const DOUBLING: Duration = Duration::from_millis(250);
+/// Each such overdraft doubles the price. A busy node that has just started overdraws a dozen times this.
+const DOUBLING: Duration = Duration::from_millis(100);
 /// An audit that costs more than this has a smaller chance, in proportion.
 const ORDINARY_COST: Duration = Duration::from_millis(5);
 /// Keys are hashed to this many accounts, which bounds the memory. Two that collide share a price.
