@@ -77,9 +77,25 @@ impl Nearest {
         } else {
             (segment_rows, (4 * count).min(segment_rows + tail_rows))
         };
-        let code_bytes = scored_rows * (dimensions / 4 + 8);
+        let code_bytes = scored_rows * self.code_bytes();
         let bytes = code_bytes + (tail_rows + 4 * full_rows) * (dimensions + 16);
         Duration::from_nanos(bytes / BYTES_PER_NANOSECOND)
+    }
+
+    /// How many rows without a sieve would [cost](Self::cost) as much as those of `index` do.
+    pub fn equivalent_rows(&self, index: &Index) -> u64 {
+        /// A sieve leaves about so many bytes to read for each row, of signs and of codes.
+        const SIFTED_ROW_BYTES: u64 = 8;
+        let (rows, code_bytes) = (u64::from(index.directory.rows()), self.code_bytes());
+        let is_sifted = !self.exact && index.sieve().is_some();
+        // A larger answer has a wider radius.
+        let bytes = SIFTED_ROW_BYTES * u64::from(self.best.count.ilog(8).max(1));
+        if is_sifted { rows * bytes.min(code_bytes) / code_bytes } else { rows }
+    }
+
+    /// Roughly those of one row's code.
+    fn code_bytes(&self) -> u64 {
+        self.best.query.0.len() as u64 / 4 + 8
     }
 
     /// The `count` candidates of least [standing](Neighbor::standing), and any that tie with the last in

@@ -222,7 +222,8 @@ impl Search {
             Work::Nearest(search, page) => {
                 // Any number of rows may have to be measured, only to be found before a cursor.
                 let passing = if page.after.is_some() { UNFORESEEN_NANOS } else { 0 };
-                search.cost(segment_rows, tail_rows).as_nanos() as u64 + passing + returning(page)
+                let cost = search.cost(search.equivalent_rows(snapshot), tail_rows);
+                cost.as_nanos() as u64 + passing + returning(page)
             }
             Work::Ordered(search, page) => reading(search.field()) + returning(page),
             Work::Scored(search, page) => {

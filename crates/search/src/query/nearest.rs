@@ -68,6 +68,13 @@ impl ByDistance {
         self.nearest.cost(segment_rows, tail_rows)
     }
 
+    /// The segments' rows for [`Self::cost`]. Those that pass through a sieve count for less.
+    pub fn equivalent_rows(&self, snapshot: &Snapshot) -> u64 {
+        let segments = snapshot.live_segments().iter();
+        let indexes = segments.flat_map(|live| live.segment.indexes().vectors.get(self.attribute));
+        indexes.map(|index| self.nearest.equivalent_rows(index)).sum()
+    }
+
     /// The rows in order of [standing](Neighbor::standing), and whether that differs from the order
     /// of their distances.
     pub fn run(
