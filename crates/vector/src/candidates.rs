@@ -54,3 +54,25 @@ pub fn list_range(
     }
     Ok(())
 }
+
+/// The bits of the word that has this `number` which are among `rows`. It has at least one.
+pub fn mask_of(rows: &Range<usize>, number: usize) -> u64 {
+    let (before, after) =
+        (rows.start.saturating_sub(64 * number), (64 * number + 64).saturating_sub(rows.end));
+    u64::MAX << before & u64::MAX >> after
+}
+
+/// Whether any of `rows`, of which there is at least one, has its bit set.
+#[inline]
+pub fn has_any(words: &[u64], rows: Range<usize>) -> bool {
+    let (from_start, up_to_end) =
+        (u64::MAX << (rows.start % 64), u64::MAX >> (rows.end.wrapping_neg() % 64));
+    match words[rows.start / 64..rows.end.div_ceil(64)] {
+        // One test that is nearly always true, or nearly always false, is predicted well.
+        [first, ref inner @ .., last] => {
+            first & from_start | last & up_to_end | inner.first().unwrap_or(&0) != 0
+                || inner.iter().any(|&word| word != 0)
+        }
+        ref words => words.iter().any(|word| word & from_start & up_to_end != 0),
+    }
+}

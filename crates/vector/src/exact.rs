@@ -3,18 +3,21 @@
 //! A window runs on from one segment into the next. So the rounds that a scan takes depend on its
 //! bytes, and not on how many segments hold them.
 
-use freshet_format::{ReadError, Reader, Round, RowRecord};
+use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
 use freshet_governor::{hold, release};
 
 use crate::Part;
 use crate::candidates::{Candidates, list_range};
 use crate::index::Index;
+use crate::loading::{BATCH_ROWS, load_vectors};
+use crate::recycled::Recycled;
 use crate::top_k::TopK;
 
 /// One round asks for at most about this many bytes.
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
-/// The filter is evaluated on this many rows at a time.
+/// The filter is evaluated on this many rows at a time, and on up to so many times more if it is thin.
 const STEP_ROWS: u32 = 4096;
+const MAX_STEPS_AT_ONCE: u32 = 16;
 /// No more rows than this wait at once, however little they seem to lack.
 const MAX_WAITING_ROWS: usize = 1 << 20;
 
@@ -54,7 +57,7 @@ impl ExactScan {
         if is_window_over && (self.next_segment < segments.len() || !self.waiting.is_empty()) {
             reader.unpin_all();
         }
-        let mut rows = Vec::new();
+        let mut rows = Recycled::<u32>::default();
         while let Some(&(index, candidates)) = segments.get(self.next_segment) {
             let end = index.directory.rows();
             if self.next_row == end || !to_scan(index) || candidates.estimate() == 0 {
@@ -65,7 +68,9 @@ impl ExactScan {
             if self.is_window_full(reader) || self.waiting_rows() >= MAX_WAITING_ROWS {
                 break;
             }
-            let step = self.next_row..end.min(self.next_row.saturating_add(STEP_ROWS));
+            let rows_per_match = (end / candidates.estimate()).clamp(1, MAX_STEPS_AT_ONCE);
+            let step =
+                self.next_row..end.min(self.next_row.saturating_add(rows_per_match * STEP_ROWS));
             rows.clear();
             list_range(candidates, step.clone(), &mut rows)?;
             self.offer(self.next_segment, index, &rows, best, reader)?;
@@ -93,7 +98,8 @@ impl ExactScan {
     ) -> Result<(), ReadError> {
         let (mut widened, mut missing) = (Vec::new(), Vec::new());
         let window_bytes = reader.window(MAX_WINDOW_BYTES);
-        for run in index.rows.runs(rows) {
+        let measured = offer_scattered(segment, index, rows, best, reader)?;
+        for run in index.rows.runs(&rows[measured..]) {
             // One step of long vectors can be larger than the whole window.
             if !missing.is_empty() && reader.missing_cost() >= window_bytes {
                 missing.extend_from_slice(run);
@@ -113,4 +119,30 @@ impl ExactScan {
         }
         Ok(())
     }
+}
+
+/// Offers the first of ascending `rows`, and says how many: all, if they are in memory and too far apart
+/// for the processor to load them ahead by itself.
+fn offer_scattered(
+    segment: usize,
+    index: &Index,
+    rows: &[u32],
+    best: &mut TopK,
+    reader: &Reader,
+) -> Result<usize, ReadError> {
+    let [first, .., last] = *rows else { return Ok(0) };
+    if 4 * rows.len() > 3 * (last - first) as usize || index.rows.tier(reader) != Tier::Memory {
+        return Ok(0);
+    }
+    let (mut widened, mut measured) = (Vec::new(), 0);
+    for batch in rows.chunks(BATCH_ROWS) {
+        let located: [_; BATCH_ROWS] =
+            std::array::from_fn(|place| Some((index, *batch.get(place)?)));
+        for (&row, record) in batch.iter().zip(&load_vectors(&located[..batch.len()], reader)?) {
+            let Some(record) = record else { return Ok(measured) };
+            best.offer(Part::Segment(segment as u32), row, index.floats(record, &mut widened))?;
+            measured += 1;
+        }
+    }
+    Ok(measured)
 }

@@ -11,13 +11,15 @@ use std::ops::Range;
 
 use freshet_format::{ReadError, Round};
 
+use crate::candidates::mask_of;
 use crate::home::Start;
 use crate::kernels::{list_bits, prefetch};
 use crate::ranking::least;
 use crate::recycled::Recycled;
-use crate::sieve::{Gaps, SieveFloors};
+use crate::sieve::Gaps;
+use crate::sieve_floors::SieveFloors;
 use crate::target::Target;
-use crate::tiles::{SCORED, STRIP_WORDS, mask_of};
+use crate::tiles::{SCORED, STRIP_WORDS};
 
 /// So many of each segment's clusters go first, and the query's [home](crate::home).
 const NEAREST_CLUSTERS: usize = 16;
@@ -165,8 +167,13 @@ impl Plan {
 
         let strips = (0..).zip(target.words()?.chunks(STRIP_WORDS));
         self.listed.clear();
-        self.listed
-            .extend(strips.filter(|(_, words)| words.iter().any(|&it| it != 0)).map(|it| it.0));
+        self.listed.extend(
+            strips
+                .filter(|(_, words)| {
+                    words[0] != 0 || words.iter().fold(0, |any, word| any | word) != 0
+                })
+                .map(|it| it.0),
+        );
         self.siftable += if is_sifted { target.matches } else { 0 };
         self.push(Kind::Strips, number, *nearness.as_ref().unwrap_or(&0.0), clusters);
         nearness.map(drop)

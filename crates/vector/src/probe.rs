@@ -10,6 +10,7 @@
 
 use std::cell::Cell;
 
+use foldhash::HashMap;
 use freshet_format::{ReadError, Reader};
 
 use crate::plan::{Cursor, Plan};
@@ -56,8 +57,22 @@ pub struct Probe {
 
 struct SecondPass {
     cutoff: Cutoff,
-    /// The segments and rows of the first shortlist, in order. No row may be offered twice.
-    tried: Vec<(u32, u32)>,
+    /// The rows of the first shortlist, as words of a bitmap by segment and number. None may be offered twice.
+    tried: HashMap<(u32, u32), u64>,
+}
+
+impl SecondPass {
+    fn new(cutoff: Cutoff, entries: &[Entry]) -> Self {
+        let mut tried = HashMap::default();
+        for &Entry { segment, row, .. } in entries {
+            *tried.entry((segment, row / 64)).or_default() |= 1 << (row % 64);
+        }
+        Self { cutoff, tried }
+    }
+
+    fn has_tried(&self, &Entry { segment, row, .. }: &Entry) -> bool {
+        self.tried.get(&(segment, row / 64)).is_some_and(|word| word >> (row % 64) & 1 == 1)
+    }
 }
 
 #[derive(Default)]
@@ -92,9 +107,7 @@ impl Probe {
         if reader.pinned_bytes() > MAX_KEPT_BYTES {
             reader.unpin_all();
         }
-        let mut tried = Vec::from_iter(tried.iter().map(|it| (it.segment, it.row)));
-        tried.sort_unstable();
-        Self { second_pass: Some(Box::new(SecondPass { cutoff, tried })), ..Self::default() }
+        Self { second_pass: Some(SecondPass::new(cutoff, tried).into()), ..Self::default() }
     }
 
     /// Goes on as far as the blocks in memory allow. Call it again for the same segments and candidates
@@ -127,7 +140,7 @@ impl Probe {
         let (mut entries, mut assumed) = (shortlist.finish(), shortlist.cutoff());
         let measured = shortlist.measured.len();
         if let Some(pass) = &self.second_pass {
-            entries.retain(|it| pass.tried.binary_search(&(it.segment, it.row)).is_err());
+            entries.retain(|it| !pass.has_tried(it));
             assumed = Cutoff::NONE;
         }
         let is_small =

@@ -10,18 +10,16 @@
 //! in which they are stored. Otherwise each window would read scattered rows, and the gaps between
 //! them, from all over a segment, and the windows together would read it many times.
 
-use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
+use freshet_format::{ReadError, Reader, Round, Tier};
 
 use crate::Part;
 use crate::index::Index;
-use crate::kernels::{prefetch, prefetch_start};
+use crate::loading::{BATCH_ROWS, load_vectors};
 use crate::shortlist::{Cutoff, Entry};
-use crate::sieve::SieveFloors;
+use crate::sieve_floors::SieveFloors;
 use crate::standing::Floors;
 use crate::top_k::TopK;
 
-/// How many full vectors are loaded from memory together.
-const BATCH_ROWS: usize = 16;
 /// The first wave has this many rows for every two of the answer, and at least this many.
 const FIRST_WAVE_HALVES: usize = 3;
 const MIN_FIRST_WAVE_ROWS: usize = 3;
@@ -206,46 +204,32 @@ fn offer<'a>(
     waiting: &mut Vec<Pending>,
 ) -> Result<(), ReadError> {
     let (cutoff, mut widened) = (Cutoff::of_measured(best), Vec::new());
-    // A row is at the end of a chain of loads from memory. Each link is a short loop over all the rows,
-    // so that the processor sees many of their loads at once.
-    let mut located = [None; BATCH_ROWS];
-    for (slot, mut pending) in
-        located.iter_mut().zip(batch.filter(|it| cutoff.admits(it.entry(entries))))
-    {
+    let (mut located, mut rows, mut count) = ([Pending::new(0); BATCH_ROWS], [None; BATCH_ROWS], 0);
+    for mut pending in batch.filter(|it| cutoff.admits(it.entry(entries))) {
         let entry = pending.entry(entries);
         let index = index_of(entry.segment);
         if pending.row.is_none() {
             pending.row = Round::default().attempt(index.row_at(entry.row, reader))?;
         }
         if let Some(row) = pending.row {
-            index.rows.layout_bytes(row).into_iter().for_each(prefetch_start);
-            *slot = Some((pending, index, row));
+            (located[count], rows[count]) = (pending, Some((index, row)));
+            count += 1;
         } else {
             waiting.push(pending);
         }
     }
-    let (mut found, mut loaded) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
-    for (&(_, index, row), slot) in located.iter().flatten().zip(&mut found) {
-        *slot = Some(index.rows.find(row, reader)?);
+    if count == 0 {
+        return Ok(());
     }
-    found.iter().flatten().for_each(|row| prefetch_start(row.extent_bytes()));
-    for ((&(pending, index, row), found), slot) in
-        located.iter().flatten().zip(found.into_iter().flatten()).zip(&mut loaded)
+    let records = load_vectors(&rows[..count], reader)?;
+    for ((pending, (index, row)), record) in located.iter().zip(rows.iter().flatten()).zip(&records)
     {
-        match Round::default().attempt(index.rows.read(found, RowRecord::Vector, reader))? {
-            Some(record) => *slot = Some((pending, row, index, record)),
-            None => {
-                want_centroid(pending.entry(entries), index, best, reader)?;
-                waiting.push(pending);
-            }
-        }
-    }
-    loaded.iter().flatten().for_each(|(.., record)| prefetch_start(record));
-    for (.., index, record) in loaded.iter().flatten() {
-        prefetch(&record[index.directory.place_in_record()]);
-    }
-    for (pending, row, index, record) in loaded.iter().flatten() {
         let entry = pending.entry(entries);
+        let Some(record) = record else {
+            want_centroid(entry, index, best, reader)?;
+            waiting.push(*pending);
+            continue;
+        };
         // The rows before it may have tightened the bound.
         if Cutoff::of_measured(best).admits(entry) {
             let (part, vector) = (Part::Segment(entry.segment), index.floats(record, &mut widened));

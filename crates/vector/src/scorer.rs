@@ -111,17 +111,17 @@ impl<'a, 't> Scorer<'a, 't> {
     fn add_strips(&mut self, target: &'a Target<'_>, items: Items<'_>) -> Result<usize, ReadError> {
         let (radius, most_blocks) =
             (self.tally.shortlist.cutoff().radius, self.blocks_ahead + BATCH_BLOCKS);
-        for (&strip, added) in items.numbers.iter().zip(1..) {
+        let (strips, mut added) = (&items.numbers[..items.numbers.len().min(BATCH_BLOCKS)], 0);
+        while added < strips.len()
+            && self.tally.listed.rows.len() < BATCH_ROWS
+            && self.blocks_ahead < most_blocks
+        {
             let start = self.tally.listed.rows.len();
-            self.tally.listed.add_strip(target, strip, items.distances, radius)?;
+            added +=
+                self.tally.listed.add_strips(target, &strips[added..], items.distances, radius)?;
             self.gather(target, start)?;
-            let is_full =
-                self.tally.listed.rows.len() >= BATCH_ROWS || self.blocks_ahead >= most_blocks;
-            if is_full || added == BATCH_BLOCKS {
-                return Ok(added);
-            }
         }
-        Ok(items.numbers.len())
+        Ok(added)
     }
 
     /// Finds the codes of the listed rows from `start` on.
@@ -158,6 +158,9 @@ impl<'a, 't> Scorer<'a, 't> {
     /// Offers it the rows at the tally's places.
     fn offer(&mut self, target: &Target<'_>, errors: &Errors) -> Result<(), ReadError> {
         let Tally { shortlist, listed, places, measures_early, .. } = &mut *self.tally;
+        if places.is_empty() {
+            return Ok(());
+        }
         let scales = self.batch.scales();
         shortlist.extend(places.iter().map(|&place| {
             let (place, segment) = (place as usize, target.segment);

@@ -27,6 +27,11 @@ const _: () = assert!(MEASURED_FIRST_UNCERTAINTIES <= ESTIMATED_FIRST_UNCERTAINT
 /// Fewer entries than this are not worth pruning before the end.
 const MIN_PRUNED_ENTRIES: usize = 2048;
 
+/// After this many of the best entries, the rest can hardly tighten the bound. They are left as they are
+/// stored, so that measuring very many costs little more than a scan.
+const MIN_RANKED_ENTRIES: usize = 1024;
+const RANKED_ENTRIES_PER_ROW: usize = 8;
+
 /// A row with its estimated distance.
 #[derive(Clone, Copy)]
 pub struct Entry {
@@ -244,17 +249,27 @@ impl Shortlist {
         }
     }
 
-    /// The entries that are [measured](Self::measured), and then the others, best first. Their [charge](charged_bytes) is the caller's to release.
+    /// The entries that are [measured](Self::measured), and then the best of the others, best first.
+    /// Any more follow in the order in which they were scored. Their [charge](charged_bytes) is the caller's to release.
     pub fn finish(&mut self) -> Vec<Entry> {
         keep_admitted(&mut self.entries, 0, self.cutoff);
         release(self.charged_bytes.saturating_sub(self.due_bytes()));
+        let most = MIN_RANKED_ENTRIES.max(self.count.saturating_mul(RANKED_ENTRIES_PER_ROW));
         // Integers sort several times faster than entries do.
-        let keys = self.entries.iter().zip(0u64..);
+        let key = |(entry, place): (&Entry, u64)| u64::from(entry.order()) << 32 | place;
         self.order.clear();
-        self.order.extend(keys.map(|(entry, place)| u64::from(entry.order()) << 32 | place));
+        self.order.extend(self.entries.iter().zip(0..).map(key));
+        let mut unranked = u64::MAX;
+        if self.order.len() > most {
+            unranked = *self.order.select_nth_unstable(most).1;
+            self.order.truncate(most);
+        }
         self.order.sort_unstable();
-        let ranked = self.order.iter().map(|&key| self.entries[key as u32 as usize]);
-        self.measured.iter().copied().chain(ranked).collect()
+        if self.entries.len() > most {
+            self.order.extend(self.entries.iter().zip(0..).map(key).filter(|&key| key >= unranked));
+        }
+        let ordered = self.order.iter().map(|&key| self.entries[key as u32 as usize]);
+        self.measured.iter().copied().chain(ordered).collect()
     }
 
     fn due_bytes(&self) -> u64 {

@@ -5,13 +5,12 @@ use std::cell::OnceCell;
 
 use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 
-use crate::candidates::{Candidates, list_range};
+use crate::candidates::{Candidates, has_any, list_range};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::kernels::{Batch, CodeRows, prefetch};
 use crate::recycled::Recycled;
 use crate::sieve::{Sifter, SignSpace};
-use crate::tiles::has_any;
 use crate::top_k::TopK;
 
 pub struct Target<'a> {

@@ -10,9 +10,10 @@ use std::ops::Range;
 use freshet_format::ReadError;
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::candidates::mask_of;
 use crate::kernels::floats::LANES;
 use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_ROWS};
-use crate::kernels::{list_bits, prefetch, runs};
+use crate::kernels::{list_counted_bits, prefetch, runs};
 use crate::sieve::{
     Gaps, SPREAD_BUNDLES, Sifter, TILE_ROWS, Tile, gains_of, is_any_far, is_worth_sifting,
     spread_over_bundles,
@@ -22,6 +23,9 @@ use crate::target::Target;
 pub const TILE_STRIPS: u32 = 8;
 const STRIP_ROWS: u32 = TILE_ROWS / TILE_STRIPS;
 pub const STRIP_WORDS: usize = STRIP_ROWS as usize / 64;
+/// Strips are listed together while they have so many rows left, in so many blocks of codes.
+const MAX_JOINED_ROWS: u32 = 1024;
+const MAX_JOINED_BLOCKS: usize = 8;
 const TILE_BUNDLES: usize = TILE_ROWS as usize / BUNDLE_ROWS;
 /// Stands for the distance of a cluster whose rows have been scored. One that has no match is at infinity.
 pub const SCORED: f32 = f32::NAN;
@@ -39,7 +43,7 @@ pub struct Listed {
     /// Its clusters, and for each, how many of those rows come before its end.
     clusters: Range<usize>,
     ends: Vec<u32>,
-    /// The same for the start of each word.
+    /// The same for the start of each word, and for the end of the last.
     before: Vec<u32>,
     /// The gains of its clusters, and of its bundles.
     gains: [Vec<f32>; 2],
@@ -68,31 +72,45 @@ impl Listed {
         self.tile = None;
     }
 
-    /// Appends those candidates of a `strip` that may be within `radius`, which never grows. `distances`
-    /// has that of each of the segment's clusters, or [`SCORED`].
-    pub fn add_strip(
+    /// Appends those candidates of the first few `strips` that may be within `radius`, which never grows. It
+    /// says how many strips it took. `distances` has that of each of the segment's clusters, or [`SCORED`].
+    pub fn add_strips(
         &mut self,
         target: &Target<'_>,
-        strip: u32,
+        strips: &[u32],
         distances: &[f32],
         radius: f32,
-    ) -> Result<(), ReadError> {
-        let tile = strip / TILE_STRIPS;
+    ) -> Result<usize, ReadError> {
+        let tile = strips[0] / TILE_STRIPS;
         if self.tile != Some((target.segment, tile)) {
             self.start_tile(&Visit::new(target, tile, distances, radius))?;
             self.tile = Some((target.segment, tile));
         }
-        let (start, first_word) = (self.rows.len(), (strip % TILE_STRIPS) as usize * STRIP_WORDS);
-        let words = &as_words(&mut self.lines)[first_word..];
-        list_bits(&words[..words.len().min(STRIP_WORDS)], strip * STRIP_ROWS, &mut self.rows);
+        let first_word = |strip: u32| {
+            (self.before.len() - 1).min((strip - tile * TILE_STRIPS) as usize * STRIP_WORDS)
+        };
+        let skipped = self.before[first_word(strips[0])];
+        let block = |strip: u32| target.index.codes.block_number(strip.saturating_mul(STRIP_ROWS));
+        let fits = |&&strip: &&u32| {
+            strip / TILE_STRIPS == tile
+                && self.before[first_word(strip + 1)] - skipped <= MAX_JOINED_ROWS
+                && block(strip + 1) - block(strips[0]) <= MAX_JOINED_BLOCKS
+        };
+        let joined = strips[1..].iter().take_while(fits).count();
+        let words = first_word(strips[0])..first_word(strips[joined] + 1);
+        let (start, listed) = (self.rows.len(), skipped..self.before[words.end]);
+        list_counted_bits(
+            &as_words(&mut self.lines)[words],
+            listed.len(),
+            strips[0] * STRIP_ROWS,
+            &mut self.rows,
+        );
         self.make_room();
 
-        let skipped = self.before[first_word];
-        let listed = skipped..skipped + (self.rows.len() - start) as u32;
         let first = self.ends.partition_point(|&end| end <= skipped);
         let distances = &distances[self.clusters.clone()][first..];
         runs::fill(&mut self.distances[start..], listed, &self.ends[first..], distances);
-        Ok(())
+        Ok(1 + joined)
     }
 
     fn start_tile(&mut self, visit: &Visit<'_, '_>) -> Result<(), ReadError> {
@@ -110,7 +128,7 @@ impl Listed {
         visit.sift(&mut self.lines, &self.ends, &mut self.gains)?;
 
         let words = as_words(&mut self.lines);
-        self.before.resize(words.len(), 0);
+        self.before.resize(words.len() + 1, 0);
         runs::rank_bits(words, &mut self.ends, &mut self.before);
         Ok(())
     }
@@ -172,28 +190,6 @@ impl<'v, 'a> Visit<'v, 'a> {
         spread_over_bundles(clusters, ends, bundles);
         self.target.sifter(space).sift(tile, bundles, lines);
         Ok(())
-    }
-}
-
-/// The bits of the word that has this `number` which are among `rows`. It has at least one.
-pub fn mask_of(rows: &Range<usize>, number: usize) -> u64 {
-    let (before, after) =
-        (rows.start.saturating_sub(64 * number), (64 * number + 64).saturating_sub(rows.end));
-    u64::MAX << before & u64::MAX >> after
-}
-
-/// Whether any of `rows`, of which there is at least one, has its bit set.
-#[inline]
-pub fn has_any(words: &[u64], rows: Range<usize>) -> bool {
-    let (from_start, up_to_end) =
-        (u64::MAX << (rows.start % 64), u64::MAX >> (rows.end.wrapping_neg() % 64));
-    match words[rows.start / 64..rows.end.div_ceil(64)] {
-        // One test that is nearly always true, or nearly always false, is predicted well.
-        [first, ref inner @ .., last] => {
-            first & from_start | last & up_to_end | inner.first().unwrap_or(&0) != 0
-                || inner.iter().any(|&word| word != 0)
-        }
-        ref words => words.iter().any(|word| word & from_start & up_to_end != 0),
     }
 }
 

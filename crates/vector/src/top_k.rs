@@ -11,7 +11,7 @@ use freshet_model::{Measure, Metric, Vector};
 
 use crate::frame::{inverse_length, normalizer};
 use crate::kernels::floats;
-use crate::sieve::SieveFloors;
+use crate::sieve_floors::SieveFloors;
 use crate::standing::Floors;
 use crate::{Neighbor, Part};
 

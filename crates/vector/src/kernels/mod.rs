@@ -10,6 +10,7 @@ mod avx2;
 mod avx512;
 mod batch;
 mod bisection;
+mod bits;
 pub mod floats;
 mod layout;
 #[cfg(target_arch = "aarch64")]
@@ -29,7 +30,7 @@ pub use layout::{
     CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch, prefetch_start,
 };
 pub use panel::Panel;
-pub use select::{list_bits, select};
+pub use select::{list_bits, list_counted_bits, select};
 #[cfg(test)]
 pub use simd::for_each_instruction_set;
 pub(crate) use simd::vectorised;

@@ -10,13 +10,14 @@ use super::simd::vectorised;
 
 vectorised! {
     /// Replaces each of `ends`, which are places among the bits of `words` and not 0, by how many bits
-    /// are set before it. `before` is room for a number for each word.
+    /// are set before it. `before` is room for a number for each word, and the total.
     pub fn rank_bits(words: &[u64], ends: &mut [u32], before: &mut [u32]) {
         let mut total = 0;
         for (word, before) in words.iter().zip(&mut *before) {
             *before = total;
             total += word.count_ones();
         }
+        before[words.len()] = total;
         for end in ends {
             let last = (*end - 1) as usize / 64;
             *end = before[last] + (words[last] << (end.wrapping_neg() % 64)).count_ones();

@@ -19,10 +19,9 @@
 //! its query is largest. Short vectors are rotated into more dimensions, to give it larger ones to choose.
 //!
 //! A sieve only saves time, so it is used if it is in memory, and never fetched. An answer is the same
-//! either way, since a row's [floor](floors) is worked out from its full vector.
+//! either way, since a row's [floor](crate::sieve_floors) is worked out from its full vector.
 
 mod build;
-mod floors;
 mod gaps;
 mod limits;
 mod sifter;
@@ -32,7 +31,6 @@ mod tests;
 mod tile;
 
 pub use build::SieveBuilder;
-pub use floors::SieveFloors;
 pub use gaps::{Gaps, SPREAD_BUNDLES, gains_of, is_any_far, spread_over_bundles};
 #[cfg(test)]
 pub use limits::TESTED_DEVIATIONS;

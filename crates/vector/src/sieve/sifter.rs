@@ -83,7 +83,7 @@ impl Sifter {
     }
 
     /// The count that [`Self::sift`] would reach for a row with this `residual`, after each octet.
-    pub(super) fn counts_of(&self, residual: &[f32]) -> [u8; MAX_OCTETS] {
+    pub fn counts_of(&self, residual: &[f32]) -> [u8; MAX_OCTETS] {
         let (mut counts, mut count, mut room) = ([0; MAX_OCTETS], 0u8, Recycled::default());
         let values = self.space.coordinates(residual, &mut room);
         for (octet, so_far) in self.octets.iter().zip(&mut counts) {
@@ -97,7 +97,7 @@ impl Sifter {
     }
 
     /// Whether a row with these `counts` fails at some depth, at this `step` or a smaller one.
-    pub(super) fn may_fail(&self, counts: &[u8; MAX_OCTETS], step: u8) -> bool {
+    pub fn may_fail(&self, counts: &[u8; MAX_OCTETS], step: u8) -> bool {
         let step = usize::from(step);
         let least = |limits: &[u8; STEPS]| limits[..=step].iter().copied().fold(u8::MAX, u8::min);
         counts.iter().zip(&self.limits.counts).any(|(&count, limits)| count > least(limits))

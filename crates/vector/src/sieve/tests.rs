@@ -77,7 +77,7 @@ fn failures_on_the_edge(dimensions: usize, spread: f32, way: f32, trials: usize)
         let (mut distances, mut listed) = (Vec::new(), Listed::default());
         target.measure(&Vec::from_iter(0..index.directory.clusters()), &mut distances).unwrap();
         listed
-            .add_strip(&target, (row / 64 / STRIP_WORDS) as u32, &distances, best.radius())
+            .add_strips(&target, &[(row / 64 / STRIP_WORDS) as u32], &distances, best.radius())
             .unwrap();
         !listed.rows.contains(&(row as u32))
     };

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::kernels::select::{PLACES, list_by_fours};
+use crate::kernels::bits::{PLACES, list_by_fours};
 
 /// See [`crate::kernels::list_bits`]. It visits only the bytes that have a bit. `rows` has room for them all, and 8 more.
 #[target_feature(enable = "avx2,popcnt,bmi1")]

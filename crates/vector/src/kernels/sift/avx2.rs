@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::{Bits, ByBundle, LAST_STEP, LINE_BUNDLES, Line, OnLines, STEPS};
+use super::line::{Bits, ByBundle, LAST_STEP, LINE_BUNDLES, Line, OnLines, STEPS};
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
 pub fn run<W: OnLines>(work: W) -> W::Output {

@@ -1,6 +1,6 @@
 //! Lines as plain loops, which the compiler vectorises for the target's baseline.
 
-use super::{Bits, ByBundle, Counts, LAST_STEP, LINE_BUNDLES, Line, STEPS};
+use super::line::{Bits, ByBundle, Counts, LAST_STEP, LINE_BUNDLES, Line, STEPS};
 
 /// Rounds a `value` that is not negative down, to at most `most`. A cast would not vectorise.
 #[inline(always)]

@@ -1,4 +1,4 @@
-//! The sieve's part in a row's [standing](crate::standing).
+//! The [sieve](crate::sieve)'s part in a row's [standing](crate::standing).
 //!
 //! How deeply a row is tested depends on the radius that the search has come to, and on the rows beside it.
 //! So its floor is the least radius from which on it passes at every depth, whatever rows share its bundle.
@@ -8,10 +8,10 @@
 
 use freshet_format::{ReadError, Reader};
 
-use super::{Gaps, Lengths, Sifter};
 use crate::index::Index;
 use crate::kernels::sift::step_for;
 use crate::recycled::Recycled;
+use crate::sieve::{Gaps, Lengths, Sifter};
 
 /// What a search keeps of one segment, to judge a row as a search for any number of rows might.
 pub struct SieveFloors {
