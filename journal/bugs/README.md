@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 341: 14 open, 22 partly fixed, 304 fixed, 1 refuted.
+There are 341: 13 open, 22 partly fixed, 305 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -17,7 +17,6 @@ There are 341: 14 open, 22 partly fixed, 304 fixed, 1 refuted.
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [pages_across_warming](pages_across_warming.md) | open | wrong answer | Two ANN pages by offset can share or skip a row if only one of them finds a sieve in memory |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
@@ -128,6 +127,7 @@ There are 341: 14 open, 22 partly fixed, 304 fixed, 1 refuted.
 | [not_of_no_tokens](not_of_no_tokens.md) | fixed | wrong answer | `Not` of a text with no tokens left nothing out |
 | [other_receipts](other_receipts.md) | fixed | wrong answer | Receipts were accepted under another object's name, so a keyed write was applied twice |
 | [pages_across_a_merge](pages_across_a_merge.md) | fixed | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
+| [pages_across_warming](pages_across_warming.md) | fixed | wrong answer | Two ANN pages by offset can share or skip a row if only one of them finds a sieve in memory |
 | [paging](paging.md) | fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
 | [percentile_takes_next_rank](percentile_takes_next_rank.md) | fixed | wrong answer | `ApproxPercentile` gave the next value for some shares |
 | [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
