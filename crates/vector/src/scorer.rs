@@ -173,6 +173,10 @@ impl<'a, 't> Scorer<'a, 't> {
             *measures_early = shortlist.measure_promising(measure)?;
             shortlist.tighten(Cutoff::of_measured(self.best));
         }
+        // Measured distances need no second pass, however many rows nearly tie.
+        if !*measures_early {
+            shortlist.tighten_by_estimates();
+        }
         Ok(())
     }
 }

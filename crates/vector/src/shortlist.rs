@@ -194,13 +194,17 @@ impl Shortlist {
         let more = self.due_bytes().saturating_sub(self.charged_bytes);
         hold(more);
         self.charged_bytes += more;
+    }
+
+    /// Lowers its cutoff as far as the latest batch's estimates suggest. That may prove too far.
+    pub fn tighten_by_estimates(&mut self) {
         if self.is_fixed {
             return;
         }
         // An estimate beyond the cutoff cannot tighten it, however little it is raised.
         let (limit, known) = (self.cutoff.radius.powi(2), self.least.len());
         let counts = |entry: &&Entry| entry.is_promising(self.inner_radius, limit);
-        let raised = self.entries[start..].iter().filter(counts).map(Entry::raised);
+        let raised = self.entries[self.latest..].iter().filter(counts).map(Entry::raised);
         self.least.extend(raised.filter(|&raised| raised < limit));
         if self.least.len() > known && self.least.len() >= self.count {
             self.tighten_cutoff();
