@@ -68,6 +68,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The rest of the query language](query-language.md)
 - [Percentiles and distinct values](percentiles.md)
 - [Partial answers, and one query over many namespaces](partial-answers.md)
+- [Expressions, groups and patterns over many rows](expressions.md)
+- [Dropping a vector, and editing arrays](dropping-a-vector.md)
 - [A request that would lose part of itself is refused](nothing-lost.md)
 - [Kinds of index, and several vectors](index-kinds.md)
 - [Filter indexes](filter-indexes.md)
@@ -106,6 +108,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [What a start checks of the store](checks-at-start.md)
 - [Import, export and verify](tools.md)
 - [Reading the files that people have](reading-files.md)
+- [Moving many namespaces](moving-namespaces.md)
 - [The bucket emulator and the local cluster](emulator.md)
 
 ## Testing

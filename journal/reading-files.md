@@ -29,3 +29,5 @@ A spreadsheet's serial number for a date stays an integer, and an undeclared dat
 a line of only spaces, a first line `sep=;`, and `1.25E+03` in a column that is not declared.
 
 The first version left PostgreSQL's `t` and `{a,b}` as strings unless they were declared, which is the same fault again. But `f` is also a sex, so only a column with both letters and nothing else is a `bool`.
+
+Six samples were later rewritten in 303 ways. Again no value changed, but two kinds of refusal named no cause. JSON with `NaN`, a comment or bare carriage returns got only a position, and [a `.tsv` with commas](bugs/tsv_with_commas.md) was said to lack a vector.
