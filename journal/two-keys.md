@@ -31,6 +31,24 @@ The last three rows are a prototype's, at 200 batches a second. Heads are not mi
 - **The check is repeated if a resend won, the process was paused, or the PUTs took over a second.** Repeating it after every hedge gave the prototype a p99 of 400-427 ms.
 - **Beside the PUTs, the owner reads its previous entry, or the floor once that covers it.** The prototype read nothing once the entry was folded, and so would have acknowledged a lone write on a copy that had only the pulse up to date.
 
+## Measured
+
+`freshet bench writes --seconds 20`, on 32 cores whose load average was over 100. The new figures are a development build's, and the old an optimised one's.
+
+| Batches a second | Before: p50; p99, ms | After | GETs; PUTs a second, before | After |
+|---|---|---|---|---|
+| 4,000 | 434; 573 | 223; 262, and in another run 231; 356 | 260; 41 | 129; 55 |
+| 400 | | 213; 250 | | 108; 52 |
+
+**The target of 220; 270 is not shown to be met at 4,000.** Repeat that on a quiet machine. At 100-200 ms, the slowest of four requests takes 184 ms at the median, and a batch first waits 22 ms for its entry.
+
+A lone write to an open namespace went from four round trips to one. One each was saved by the marker beside the PUTs, by sending on the strength of the last routine read of the roster, and by the mirror.
+A claim now reads the floor beside its swap, which saves a first write one more. A write to an idle namespace takes three, where it took six. A creation still takes five, where it took eight: the head, the claim, the entry, the head again, and its floor.
+
+With one write a second allowed to a key, twenty writes in a row took 107 ms at the median, where they took 1,425. They met 12 refusals of the head and the floor, in place of 126. The checks at start-up meet about 70 more, since they race on one key by design.
+
+It costs a second PUT of every entry's bytes, twice the GETs in a replay, and one more round trip in a takeover.
+
 ## What is given back
 
 Each needs a broken assumption, and keeps a test that is expected to fail.

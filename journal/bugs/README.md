@@ -232,6 +232,7 @@ There are 341: 13 open, 22 partly fixed, 305 fixed, 1 refuted.
 | [expired_token_waits](expired_token_waits.md) | fixed | lost service | An expired session token did not stop a process at its start |
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
+| [floor_beyond_recorded_end](floor_beyond_recorded_end.md) | fixed | lost service | After both seals were lost, a replaced owner's floor made a sound namespace answer 500 |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [folder_marker_loops](folder_marker_loops.md) | fixed | lost service | A folder's marker made a listing go on for ever |
 | [follower_of_other_build_gives_409](follower_of_other_build_gives_409.md) | fixed | lost service | A follower of another build gives a 409 for a text index that its owner has in full |

@@ -223,7 +223,8 @@ impl Prober {
         known: &Stretch,
         log: &Onward<Peeked>,
     ) -> Result<(), Error> {
-        if planted("follower-trusts-one-seal") {
+        // This also refuses most seals in collected slots, and so would hide the second bug.
+        if planted("follower-trusts-one-seal") || planted("probe-head-against-last-slot") {
             return Ok(());
         }
         let found = known.entries.iter().map(|entry| entry.position);

@@ -135,3 +135,22 @@ fn a_deletion_whose_owner_died_before_its_marker_landed_is_purged_unprompted() {
         assert!(!has(&segment), "the row is still in the bucket");
     });
 }
+
+#[test]
+fn a_write_takes_five_round_trips_to_a_new_namespace_and_three_to_an_idle_one() {
+    let adjust = |plan: &mut Plan| {
+        with_sponsors(plan);
+        plan.settings.idle_release = ms(3_000);
+    };
+    tell(adjust, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        for round_trips in [5, 3] {
+            let began = world.now();
+            succeed(client, 0, upsert(client, [1], 0)).await;
+            let taken = world.now() - began;
+            assert!(taken < ROUND_TRIP * (round_trips + 1), "{taken:?} for {round_trips}");
+            sleep(ms(20_000)).await;
+            assert_eq!(fleet.holders(NAME), [0; 0]);
+        }
+    });
+}

@@ -165,7 +165,6 @@ impl FloorKeeper {
     pub async fn note_stored(&self, position: Position) {
         // We hold the sender, so the channel cannot close.
         let _ = self.first_gap.subscribe().wait_for(|gap| *gap == position).await;
-        self.note_log_end(position.next());
         self.first_gap.send_replace(position.next());
     }
 

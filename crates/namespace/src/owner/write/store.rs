@@ -64,7 +64,13 @@ pub(super) async fn store(
     if planted("no-proof-after-puts") {
         return Ok(());
     }
-    Box::pin(tenure.fence.before_acknowledging(saved)).await
+    if let Saved::Change = saved {
+        tenure.floor.note_log_end(position.next());
+    }
+    Box::pin(tenure.fence.before_acknowledging(saved)).await?;
+    // Before the proof, this could be an entry in place of lost seals, and the floor would refuse the true head.
+    tenure.floor.note_log_end(position.next());
+    Ok(())
 }
 
 /// Stores the entry under both keys. Says whether a check of the store has covered those PUTs.
