@@ -51,6 +51,24 @@ fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
     });
 }
 
+/// Its successor records an earlier end, so the two would pass for objects of different clusters.
+#[test]
+fn a_deposed_owner_does_not_raise_the_floor_for_an_entry_in_place_of_lost_seals() {
+    tell_of_a_deposed_owner(async |client, owner, other| {
+        let (world, seals) = (&client.fleet.world, both_keys(1, 1));
+        let is_filled = || seals.iter().all(|key| world.storage.read(key).is_some());
+        let late_write = async {
+            world.wait_for(ms(5_000), is_filled).await.unwrap();
+            world.storage.overwrite(&seals[0], None);
+            let floor = world.storage.read(FLOOR);
+            client.attempt(owner, NAME, &remove(2), None, FLOOR_LAG).await;
+            assert!(is_filled(), "the entry took the seals' place");
+            assert_eq!(world.storage.read(FLOOR), floor);
+        };
+        tokio::join!(late_write, succeed(client, other, READ));
+    });
+}
+
 #[test]
 fn while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on() {
     // The longer one outlasts the owner's patience.
@@ -95,7 +113,11 @@ fn a_write_outlasts_lost_replies_about_its_floor() {
 #[test]
 fn a_follower_shows_no_entry_that_only_the_floor_mentions() {
     tell(
-        |plan| plan.indexers = 0,
+        |plan| {
+            plan.indexers = 0;
+            // Only an entry with one key waits for its floor.
+            without_mirrors(plan);
+        },
         async |client| {
             let world = &client.fleet.world;
             let (owner, follower) = create_with_follower(client).await;

@@ -80,8 +80,10 @@ fn a_late_entry_in_place_of_one_lost_seal_never_counts_and_the_other_seal_stays(
             let held = rig.world.hold_append(NODE, keys[0].clone());
             tokio::time::timeout(ms(500), rig.write(NAME, &[7], &[])).await.unwrap_err();
             rig.restart_node().await;
+            rig.fleet.await_fences().await;
             let expected = rig.rows(NAME).await;
             let seal = storage.read(&keys[lost]);
+            assert!(seal.is_some(), "a successor has come");
             storage.overwrite_one(&keys[lost], None);
             drop(held);
             sleep(ms(10)).await;
