@@ -41,6 +41,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Collection](collection.md)
 - [Purging](purging.md)
 - [Copying a namespace](copies.md)
+- [Restore points, undo and legal holds](restore-points.md)
 
 ## Vector search and recall
 

@@ -6,6 +6,7 @@
 mod across;
 mod aggregate;
 mod computed;
+mod copy;
 mod explain;
 mod filter;
 mod fusion;
@@ -26,6 +27,7 @@ mod text;
 mod write;
 
 pub use across::{QueryAcross, Selection, parse_query_across, render_error_in};
+pub use copy::{check_undeletion, render_ending, render_poll, render_started};
 pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
@@ -42,4 +44,4 @@ pub use reply::{
 pub use reply_size::is_brief_reply;
 pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
 pub use status::{retry_after, status};
-pub use write::{Write, check_deletion, parse_schema_update, parse_write};
+pub use write::{Write, check_deletion, parse_background_copy, parse_schema_update, parse_write};

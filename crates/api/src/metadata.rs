@@ -1,5 +1,7 @@
 //! The body of an update to a namespace's metadata.
 
+use std::time::Duration;
+
 use freshet_model::{Error, MetadataUpdate, refuse};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
@@ -9,12 +11,17 @@ use crate::json::{Object, parse_body, parse_part};
 /// The most replicas that pinning can ask for.
 pub(crate) const MAX_PINNED_REPLICAS: u16 = 256;
 
+/// A year and a day.
+pub(crate) const MAX_RETENTION_SECONDS: u64 = 366 * 24 * 3600;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 struct MetadataBody<'a> {
     #[serde(default, deserialize_with = "even_if_null")]
     pinning: Option<&'a RawValue>,
     read_only: Option<bool>,
+    #[serde(default, deserialize_with = "even_if_null")]
+    retention_seconds: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -23,15 +30,27 @@ struct PinningBody {
     replicas: Option<u64>,
 }
 
-/// A null removes the pinning, while an absent field leaves it as it is.
+/// A null removes a setting, while an absent field leaves it as it is.
 fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<&'de RawValue>, D::Error> {
     Deserialize::deserialize(input).map(Some)
 }
 
 /// Parses the body of an update to a namespace's metadata.
 pub fn parse_metadata_update(body: &[u8]) -> Result<MetadataUpdate, Error> {
-    let MetadataBody { pinning, read_only } = parse_body(body)?;
-    Ok(MetadataUpdate { pinned_replicas: pinning.map(parse_pinning).transpose()?, read_only })
+    let MetadataBody { pinning, read_only, retention_seconds } = parse_body(body)?;
+    Ok(MetadataUpdate {
+        pinned_replicas: pinning.map(parse_pinning).transpose()?,
+        read_only,
+        retention: retention_seconds.map(parse_retention).transpose()?,
+    })
+}
+
+fn parse_retention(seconds: &RawValue) -> Result<Option<Duration>, Error> {
+    let seconds: Option<u64> = parse_part("retention_seconds", seconds)?;
+    if seconds > Some(MAX_RETENTION_SECONDS) {
+        refuse!("`retention_seconds` must be from 0 to {MAX_RETENTION_SECONDS}");
+    }
+    Ok(seconds.map(Duration::from_secs))
 }
 
 fn parse_pinning(pinning: &RawValue) -> Result<u16, Error> {

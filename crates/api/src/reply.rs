@@ -139,6 +139,9 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     if properties.read_only {
         reply["read_only"] = true.into();
     }
+    if let Some(retention) = properties.retention {
+        reply["retention_seconds"] = retention.as_secs().into();
+    }
     if let Some(branching) = &properties.branching {
         reply["branching"] = json!({"parent": branching.parent, "depth": branching.depth});
     }

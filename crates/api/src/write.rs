@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use freshet_governor::hold;
 use freshet_model::request::limits::{MAX_PATTERNS, MAX_QUERY_BYTES, RESIDENT_PER_QUERY_BYTE};
-use freshet_model::request::{ByFilter, Expression, Operations, Table, WriteRequest, unsupported};
+use freshet_model::request::{ByFilter, Expression, Operations, Table, WriteRequest};
 use freshet_model::text::Pattern;
-use freshet_model::{CopyRequest, Error, Metric, Name, refuse};
+use freshet_model::{CopyKind, CopyRequest, Error, Metric, refuse};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
+use crate::copy::{Encryption, check_encryption, parse_bare_source, parse_source, says_nothing};
 use crate::filter::parse_filter;
-use crate::json::{Later, Members, Object, as_text, parse_body, parse_part, refuse_later};
+use crate::json::{Members, Object, parse_body};
 use crate::rows::{Columns, Ids, Patch, Rows};
 use crate::schema::{DistanceMetric, SchemaBody, declarations};
 
@@ -58,18 +59,9 @@ struct WriteBody<'a> {
     #[serde(rename = "disable_backpressure")]
     _disable_backpressure: Option<bool>,
     branch_from_namespace: Option<&'a RawValue>,
+    read_only: Option<bool>,
     encryption: Option<Object<Encryption>>,
     sharding: Option<Object<Sharding>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Encryption {
-    mode: Option<String>,
-    key_name: Later,
-    encryption_context: Later,
-    /// The older SDKs' form of a customer's key.
-    cmek: Later,
 }
 
 #[derive(Deserialize)]
@@ -86,31 +78,44 @@ struct PatchByFilter<'a> {
     patch: Patch,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct CopySource {
-    source_namespace: String,
-    source_region: Later,
-    source_api_key: Later,
-    dest_encryption: Option<Object<Encryption>>,
-}
-
 /// Parses the body of a write, a copy or a branch.
 pub fn parse_write(body: &[u8]) -> Result<Write, Error> {
     let write: WriteBody = parse_body(body)?;
     check_encryption(&write.encryption)?;
     let shards = write.sharding.as_ref().map(|Object(sharding)| sharding.checked()).transpose()?;
+    let read_only = write.read_only;
+    let copy = |field, source, kind, allowed: &[&str]| {
+        let request = parse_source(field, source, kind)?;
+        check_alone(body, field, allowed)?;
+        Ok(Write::Copy(CopyRequest { shards, read_only, ..request }))
+    };
     if let Some(source) = write.branch_from_namespace {
-        let source = parse_source(body, "branch_from_namespace", source, &[])?;
-        return Ok(Write::Copy(CopyRequest { source, is_branch: true, shards: None }));
+        return copy("branch_from_namespace", source, CopyKind::Branch, &["read_only"]);
     }
     if let Some(source) = write.copy_from_namespace {
-        let source =
-            parse_source(body, "copy_from_namespace", source, &["encryption", "sharding"])?;
-        return Ok(Write::Copy(CopyRequest { source, is_branch: false, shards }));
+        let allowed = ["encryption", "sharding", "read_only"];
+        return copy("copy_from_namespace", source, CopyKind::Copy, &allowed);
+    }
+    if read_only.is_some() {
+        refuse!("only a copy or a branch takes `read_only`: to set it, PATCH the metadata");
     }
     let operations = Operations { shards, ..write.into_operations()? };
     Ok(Write::Batch(Arc::new(WriteRequest::new(operations)?)))
+}
+
+/// Parses a request to start a copy in the background. The SDKs send the body of a write, while turbopuffer's
+/// specification has the source alone.
+pub fn parse_background_copy(body: &[u8]) -> Result<CopyRequest, Error> {
+    let Members::<IgnoredAny, MAX_FIELDS>(fields) = parse_body(body)?;
+    if fields.iter().any(|(name, _)| &**name == "source_namespace") {
+        return parse_bare_source(body, CopyKind::Background);
+    }
+    match parse_write(body)? {
+        Write::Copy(request) if request.kind == CopyKind::Copy => {
+            Ok(CopyRequest { kind: CopyKind::Background, ..request })
+        }
+        _ => refuse!("only `copy_from_namespace` can run in the background"),
+    }
 }
 
 /// Parses a bare schema map into a write that needs the namespace to exist.
@@ -125,9 +130,7 @@ pub fn parse_schema_update(body: &[u8]) -> Result<WriteRequest, Error> {
 
 /// Refuses a deletion of a namespace whose body says anything. Its client means to delete only some rows.
 pub fn check_deletion(body: &[u8]) -> Result<(), Error> {
-    if matches!(body.trim_ascii(), b"" | b"null")
-        || parse_body::<Members<IgnoredAny, 0>>(body).is_ok()
-    {
+    if says_nothing(body) {
         return Ok(());
     }
     refuse!(
@@ -136,41 +139,12 @@ pub fn check_deletion(body: &[u8]) -> Result<(), Error> {
     )
 }
 
-/// The namespace that `field` names. The write may have no other fields than the `allowed` ones.
-fn parse_source(
-    body: &[u8],
-    field: &'static str,
-    source: &RawValue,
-    allowed: &[&str],
-) -> Result<Name, Error> {
-    let source = match as_text(source) {
-        Some(name) => name.into_owned(),
-        None => {
-            let Object::<CopySource>(source) = parse_part(field, source)?;
-            refuse_later([
-                ("source_region", source.source_region),
-                ("source_api_key", source.source_api_key),
-            ])?;
-            check_encryption(&source.dest_encryption)?;
-            source.source_namespace
-        }
-    };
+/// Beside `field`, the write may have no other fields than the `allowed` ones.
+fn check_alone(body: &[u8], field: &str, allowed: &[&str]) -> Result<(), Error> {
     let Members::<Option<IgnoredAny>, MAX_FIELDS>(fields) = parse_body(body)?;
     let mut given = fields.iter().filter(|(_, value)| value.is_some()).map(|(name, _)| &**name);
     if let Some(other) = given.find(|name| *name != field && !allowed.contains(name)) {
         refuse!("`{field}` must be the only field of its write, but `{other}` is given too");
-    }
-    Name::new(&source).map_err(|error| Error::Invalid(format!("{field}: {error}")))
-}
-
-/// Only the bucket's own encryption is accepted: a key that was ignored would mislead its owner.
-fn check_encryption(encryption: &Option<Object<Encryption>>) -> Result<(), Error> {
-    let Some(Object(Encryption { mode, key_name, encryption_context, cmek })) = encryption else {
-        return Ok(());
-    };
-    let names_key = key_name.is_some() || encryption_context.is_some() || cmek.is_some();
-    if names_key || mode.as_deref() != Some("default") {
-        return Err(unsupported(r#"`encryption` other than {"mode": "default"}"#));
     }
     Ok(())
 }

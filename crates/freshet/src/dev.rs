@@ -68,6 +68,9 @@ struct NodeFlags {
     /// How soon deleted rows leave the bucket.
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     purge_within: Option<Duration>,
+    /// How long each namespace's past is kept, so that a copy can be taken as of any time in it.
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    retention: Option<Duration>,
     /// How long a node keeps an idle namespace.
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     idle_release: Option<Duration>,
@@ -103,6 +106,7 @@ impl NodeFlags {
             ("cache-memory", cache_memory.map(|bytes| bytes.to_string())),
             ("cache-disk", self.cache_disk.map(|bytes| bytes.to_string())),
             ("grace", self.grace.map(units::duration_text)),
+            ("retention", self.retention.map(units::duration_text)),
             ("purge-within", self.purge_within.map(units::duration_text)),
             ("idle-release", self.idle_release.map(units::duration_text)),
         ];

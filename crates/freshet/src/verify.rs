@@ -104,6 +104,7 @@ fn describe(found: &Verification, list_unused: bool) -> String {
     let Verification { segments, entries, receipt_objects, .. } = found;
     let mut lines = vec![match found.damage[..] {
         [_, ..] => "DAMAGED".into(),
+        [] if !found.lost_history.is_empty() => "sound, but some of its past is lost".into(),
         [] if !found.lost_safeguards.is_empty() => "sound, but unguarded".into(),
         [] if !found.exists => "sound (deleted)".into(),
         [] => format!(
@@ -111,7 +112,9 @@ fn describe(found: &Verification, list_unused: bool) -> String {
             HumanBytes(found.bytes)
         ),
     }];
-    lines.extend(found.damage.iter().chain(&found.lost_safeguards).cloned());
+    lines.extend(
+        found.damage.iter().chain(&found.lost_history).chain(&found.lost_safeguards).cloned(),
+    );
     let unused = [
         ("orphans", &found.orphans),
         ("unfinished", &found.unfinished),

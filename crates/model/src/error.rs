@@ -16,6 +16,11 @@ pub enum Error {
     /// There is no such namespace.
     #[error("namespace '{0}' was not found")]
     NotFound(String),
+    /// A deleted namespace cannot be brought back, since its name is in use.
+    #[error(
+        "namespace '{0}' exists; to get an earlier one of that name back, copy it with `as_of`"
+    )]
+    NameInUse(String),
     /// The API key has reached a limit on what it may store.
     #[error("{0}")]
     OverQuota(String),

@@ -123,7 +123,7 @@ pub struct QueryOutcome {
     pub size: Size,
     /// The share of the blocks needed that did not have to come from the bucket.
     pub cache_hit_ratio: f64,
-    /// When the last write in the snapshot was made, in milliseconds since 1970.
+    /// The commit stamp of the last change in the snapshot, in milliseconds since 1970.
     pub updated_at: i64,
 }
 
@@ -168,6 +168,8 @@ pub struct MetadataUpdate {
     pub pinned_replicas: Option<u16>,
     /// Whether writes and deletion are refused.
     pub read_only: Option<bool>,
+    /// For how long its past is kept. `Some(None)` leaves that to the operator again.
+    pub retention: Option<Option<Duration>>,
 }
 
 /// What an administrator can ask of a namespace's purging.

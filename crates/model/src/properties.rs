@@ -1,5 +1,7 @@
 //! What a namespace has besides its schema and its documents, and what a copy makes of that.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Name, refuse};
@@ -12,6 +14,9 @@ pub struct Properties {
     pub read_only: bool,
     /// `None` unless it was made as a branch.
     pub branching: Option<Branching>,
+    /// For how long its past is kept, if that was set for it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention: Option<Duration>,
 }
 
 /// Where a branch came from. It is only a record: the two share nothing.
@@ -23,15 +28,39 @@ pub struct Branching {
     pub depth: u32,
 }
 
-/// A request to fill an empty namespace from another.
+/// A request to fill an empty namespace from another, or a deleted one from its own past.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CopyRequest {
     /// The namespace to copy.
     pub source: Name,
-    /// Whether the copy is to be recorded as a branch of its source.
-    pub is_branch: bool,
+    /// How it was asked for.
+    pub kind: CopyKind,
     /// Takes the place of the source's number of shards.
     pub shards: Option<u16>,
+    /// Leaves out the changes whose commit stamps are later than this, in milliseconds since 1970.
+    pub as_of: Option<i64>,
+    /// Takes the place of the source's `read_only`.
+    pub read_only: Option<bool>,
+}
+
+/// The calls that fill a namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyKind {
+    /// A copy that its client waits for.
+    Copy,
+    /// One that its client polls.
+    Background,
+    /// One that is recorded as a branch of its source.
+    Branch,
+    /// The undoing of the namespace's own deletion.
+    Undelete,
+}
+
+impl CopyRequest {
+    /// Asks for `source` as it is, or as it last was.
+    pub fn new(source: Name, kind: CopyKind) -> Self {
+        Self { source, kind, shards: None, as_of: None, read_only: None }
+    }
 }
 
 impl Properties {
@@ -50,9 +79,16 @@ impl Properties {
 
     /// Those of the copy that `request` makes of a namespace with these.
     pub fn of_copy(&self, request: &CopyRequest) -> Self {
+        if request.kind == CopyKind::Undelete {
+            return self.clone();
+        }
         let depth = self.branching.as_ref().map_or(0, |branching| branching.depth);
         let branching =
             Branching { parent: request.source.clone(), depth: depth.saturating_add(1) };
-        Self { read_only: self.read_only, branching: request.is_branch.then_some(branching) }
+        Self {
+            read_only: request.read_only.unwrap_or(self.read_only),
+            branching: (request.kind == CopyKind::Branch).then_some(branching),
+            retention: None,
+        }
     }
 }

@@ -46,8 +46,8 @@ pub struct Context {
     pub settings: Settings,
     /// The memory of requests and of backlogs.
     pub memory: Governor,
-    /// The objects that copies and queries are still reading.
-    pub holds: Holds,
+    /// The segments that queries are still reading.
+    pub(crate) holds: Holds,
     /// Tells this process from every other. Unlike its incarnation, it outlasts an eviction.
     pub process_id: u64,
     /// When this process began.

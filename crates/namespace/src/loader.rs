@@ -10,7 +10,7 @@ use freshet_host::{Account, Lane, Share};
 use freshet_model::{Error, Name};
 use freshet_search::{IdLookups, Purpose, Segment, SegmentInfo, ranges_to_open};
 use freshet_storage::errors::{damaged, unreadable};
-use freshet_storage::paths::{self, Part};
+use freshet_storage::paths;
 
 use crate::context::Context;
 use crate::failure::fetch_failed;
@@ -348,7 +348,7 @@ fn reading_in_place<T>(
 
 /// A segment of the namespace `name`, as the cache knows it.
 pub(crate) fn segment_ref(name: &Name, info: &SegmentInfo) -> SegmentRef {
-    let key = Part::Segment(info.object).key(name).into();
+    let key = paths::segment(name, info).into();
     let (index, detail, rows) = (info.index_part(), info.detail_part(), info.row_part());
     SegmentRef { id: info.contents, key, index, detail, rows }
 }

@@ -24,6 +24,10 @@ pub struct Settings {
     pub grace: Duration,
     /// Deleted rows leave the bucket within this time, or sooner in a namespace that asks for that.
     pub purge_within: Duration,
+    /// For how long a namespace's past is kept, unless it has a time of its own. That lets any write be undone.
+    /// It is off because deleted rows then stay for that much longer, and the whole log is stored meanwhile.
+    /// Turn it on where mistakes cost more than that. See journal/restore-points.md.
+    pub retention: Option<Duration>,
     /// An unused namespace is released after this time.
     pub idle_release: Duration,
     /// Past this many, the least recently used namespaces are released early.
@@ -60,6 +64,7 @@ impl Default for Settings {
             read_memory_bytes: u64::MAX,
             grace: Duration::from_secs(30),
             purge_within: Duration::from_secs(24 * 3600),
+            retention: None,
             idle_release: Duration::from_secs(900),
             max_open_namespaces: 8192,
             drain_limit: Duration::from_secs(90),

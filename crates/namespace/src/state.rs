@@ -81,7 +81,7 @@ pub struct Live {
     pub snapshot: Snapshot,
     /// When it was created, in milliseconds since 1970.
     pub created_at: i64,
-    /// When it was last written, likewise.
+    /// The commit stamp of its last change, likewise.
     pub updated_at: i64,
 }
 
@@ -115,6 +115,8 @@ pub struct State {
     pub properties: Properties,
     /// Likewise, so that a reply shows both as of one head. Only an owner keeps it current.
     pub(crate) pinned_replicas: u16,
+    /// Likewise. See [`Head::has_remains`].
+    pub(crate) has_remains: bool,
     /// The first slot of the current epoch that is not applied.
     pub(crate) end: Position,
     /// The generation and the revision of the last head that it followed.
@@ -176,6 +178,12 @@ impl Documents {
     pub(crate) fn with_hidden_rows(&self) -> Vec<ObjectId> {
         let segments = self.snapshot().into_iter().flat_map(Snapshot::segments);
         segments.filter(|(_, hidden)| *hidden > 0).map(|(it, _)| it.info().object).collect()
+    }
+
+    /// The segments that it has yet to copy from their lender.
+    pub(crate) fn borrowed_segments(&self) -> Vec<SegmentInfo> {
+        let infos = self.snapshot().into_iter().flat_map(Snapshot::segments).map(|it| it.0.info());
+        infos.filter(|info| info.lender.is_some()).cloned().collect()
     }
 
     /// Whether a segment lacks a text index, or holds the values of an attribute that was dropped.
@@ -335,6 +343,7 @@ impl State {
             tail,
             properties,
             pinned_replicas,
+            has_remains: head.has_remains(),
             end: epoch.start(),
             generation,
             revision,
@@ -470,10 +479,11 @@ impl State {
         self.tail.iter().flat_map(|entry| entry.receipts.iter())
     }
 
-    /// When a segment next has to be rewritten, as a time of day. `None` if none holds anything that
+    /// When a segment next has to be rewritten or copied, as a time of day. `None` if none holds anything that
     /// was deleted or overwritten. Whatever `purging` has no date for is due at once.
     pub(crate) fn purge_due(&self, purging: &Purging, ceiling: Duration, now: i64) -> Option<i64> {
-        if purging.request.is_some() || self.documents.lags_behind_schema() {
+        let borrows = !self.documents.borrowed_segments().is_empty();
+        if purging.request.is_some() || self.documents.lags_behind_schema() || borrows {
             return Some(AT_ONCE);
         }
         let is_undated = |segment: &ObjectId| purging.since(*segment, now).is_none();

@@ -276,7 +276,7 @@ impl Namespaces {
     ) -> Result<(WriteOutcome, Option<Arc<Owned>>), Failure> {
         let first = FirstBinding::new(&self.registry.context, call, request.clone());
         let purpose = if request.reads_rows() { Purpose::Query } else { Purpose::Write };
-        let creation = creation_for(identity, Creation::ByWrite(first.clone()));
+        let creation = Creation::ByWrite(first.clone()).or_for_receipt(identity);
         let intent = Intent { may_claim: call.may_claim, creation, purpose, has_traces: false };
         match self.registry.open(&call.name, intent, call.deadline).await {
             Ok(owned) => {
@@ -300,6 +300,19 @@ impl Namespaces {
         identity: Identity,
     ) -> Result<WriteOutcome, Failure> {
         Box::pin(copy::copy(&self.registry, &self.local_indexer, call, request, identity)).await
+    }
+
+    /// The same for a copy that its client polls, with the time at which it ended. Once it may not be begun
+    /// any more, because its receipt could have expired, the one that is under way can still be finished.
+    pub async fn copy_in_background(
+        &self,
+        call: &Call,
+        request: &CopyRequest,
+        identity: Identity,
+        may_begin: bool,
+    ) -> Result<(WriteOutcome, i64), Failure> {
+        let (registry, local) = (&self.registry, &self.local_indexer);
+        Box::pin(copy::in_background(registry, local, (call, request), identity, may_begin)).await
     }
 
     /// Deletes the namespace.
@@ -476,7 +489,7 @@ impl Namespaces {
     }
 
     async fn open_to_change(&self, call: &Call, identity: Identity) -> Result<Arc<Owned>, Failure> {
-        let creation = creation_for(identity, Creation::Never);
+        let creation = Creation::Never.or_for_receipt(identity);
         let intent = Intent { creation, ..Intent::existing(call.may_claim) };
         self.registry.open(&call.name, intent, call.deadline).await
     }
@@ -516,9 +529,10 @@ impl Namespaces {
             Message::Describe { name, may_claim, asker } => {
                 return Ok(Box::pin(copy::describe(registry, &name, may_claim, asker)).await);
             }
-            Message::Hold(name, parts, id) => {
-                copy::renew_here(registry, &name, &parts, id.as_ref());
+            Message::Lend { name, may_claim, segments, loan } => {
+                return Ok(Box::pin(copy::lend(registry, &name, may_claim, segments, loan)).await);
             }
+            Message::StillCopying(name, _, id) => copy::renew_here(registry, &name, id.as_ref()),
             Message::Visit(name, markers) => {
                 match Box::pin(self.sweeper.visit(&name, markers, false)).await {
                     Ok(()) => {}
@@ -529,9 +543,4 @@ impl Namespaces {
         }
         Ok(Reply::Done)
     }
-}
-
-/// Even "not found" must stop a change's earlier attempts, and only an owner can save a receipt.
-fn creation_for(identity: Identity, otherwise: Creation) -> Creation {
-    if identity.may_be_resend() { Creation::Always } else { otherwise }
 }

@@ -4,16 +4,18 @@
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Rpc, Service, Standing};
+use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
 use freshet_namespace::{
-    Asker, Confirmation, Confirmations, Context, Description, News, Pull, no_longer_owner,
+    Asker, Confirmation, Confirmations, Context, Description, News, Pull, Rewind, no_longer_owner,
 };
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
 use freshet_storage::position::Position;
 use freshet_storage::retention::copies::CopyId;
+use freshet_storage::retention::loan::Loan;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{Assignment, Orders, Reports};
@@ -34,8 +36,9 @@ pub(crate) enum Message {
         #[serde(default)]
         asker: Asker,
     },
-    /// Do not delete these objects for a while, since this copy is reading them.
-    Hold(Name, Vec<Part>, Option<CopyId>),
+    /// This copy is still reading the namespace. Only earlier builds need to be told which objects.
+    #[serde(rename = "Hold")]
+    StillCopying(Name, Vec<Part>, Option<CopyId>),
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
     Visit(Name, Vec<Marker>),
     /// Say how far you have applied the log. You may rely on your lease only if I trust clocks too.
@@ -55,6 +58,8 @@ pub(crate) enum Message {
     ConfirmAll { names: Vec<Name>, trusts_clocks: bool },
     /// Succeed only if you are still waiting for the handover with this token, and have not been replaced.
     StillWaiting(Name, u64),
+    /// Keep these segments for as long as their borrower may need them.
+    Lend { name: Name, may_claim: bool, segments: Vec<ObjectId>, loan: Loan },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +79,10 @@ pub(crate) enum Reply {
     /// The bytes that the node has for requests.
     Memory(u64),
     ConfirmedAll(Confirmations),
+    /// The source of a copy is in its namespace's past.
+    DescribedPast(Rewind),
+    /// That part of its past is not kept.
+    Refused(String),
 }
 
 /// Everything that a successor needs to load the final state.
@@ -133,9 +142,10 @@ pub(crate) async fn ask(
 ) -> Result<Reply, Error> {
     let way = match message {
         // Only the owner can answer these. For the others, another node or the bucket will do.
-        Message::Describe { .. } | Message::Hold(..) | Message::Visit(..) => {
-            context.cluster.way_to(node)
-        }
+        Message::Describe { .. }
+        | Message::Lend { .. }
+        | Message::StillCopying(..)
+        | Message::Visit(..) => context.cluster.way_to(node),
         _ => node.into(),
     };
     let reply = context.cluster.ask(way, message).await;

@@ -49,10 +49,8 @@ impl Authorized {
             name: name.clone(),
             operation,
             tenant: self.tenant(),
-            grant: matches!(
-                operation,
-                Operation::Write | Operation::UpdateSchema | Operation::UpdateMetadata
-            )
+            grant: (operation.is_write()
+                || matches!(operation, Operation::UpdateSchema | Operation::UpdateMetadata))
             .then(|| self.grant.clone()),
             idempotency_key: identity::idempotency_key(&head.headers),
             is_key_random: identity::is_key_random(&head.headers),

@@ -30,6 +30,9 @@ pub(crate) enum Operation {
     PurgeCache,
     /// One [step](crate::step) of a query across namespaces. No client asks for it by itself.
     Part,
+    /// A copy that runs in the [background](crate::background).
+    StartCopy,
+    Undelete,
 }
 
 impl Operation {
@@ -43,12 +46,19 @@ impl Operation {
                 | Self::UpdateMetadata
                 | Self::PurgeNow
                 | Self::SetPurge
+                | Self::StartCopy
+                | Self::Undelete
         )
     }
 
     /// Whether it is a query, or a step of one.
     pub(crate) fn searches(self) -> bool {
         matches!(self, Self::Query | Self::Part)
+    }
+
+    /// Whether it brings documents, and so counts against a key's quotas.
+    pub(crate) fn is_write(self) -> bool {
+        matches!(self, Self::Write | Self::StartCopy | Self::Undelete)
     }
 
     /// Purging costs a rewrite of the namespace, so it is not for every key that can write.
@@ -62,6 +72,8 @@ impl Operation {
             Self::Part => "part",
             Self::Write => "write",
             Self::Delete => "delete",
+            Self::StartCopy => "background_copy",
+            Self::Undelete => "undelete",
             Self::UpdateSchema => "update_schema",
             Self::UpdateMetadata => "update_metadata",
             Self::Schema => "schema",
@@ -130,7 +142,6 @@ pub(crate) fn fetched_token<'a>(method: &Method, path: &'a str) -> Option<(Name,
 }
 
 fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, Reply> {
-    let unsupported = |feature| Err(freshet_api::unsupported(feature).into());
     let (allowed, operation) = match (version, action, method.as_str()) {
         ("/v2", "/query", _) => (Method::POST, Operation::Query),
         ("/v2", "", "DELETE") => (Method::DELETE, Operation::Delete),
@@ -146,7 +157,8 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v1", "/_debug/recall", _) => (Method::POST, Operation::Recall),
         ("/v2", "/explain_query", _) => (Method::POST, Operation::Explain),
         ("/v1", "/_debug/purge_cache", _) => (Method::GET, Operation::PurgeCache),
-        ("/v2", "/async", _) => return unsupported("async"),
+        ("/v2", "/async", _) => (Method::POST, Operation::StartCopy),
+        ("/v1", "/undelete", _) => (Method::POST, Operation::Undelete),
         ("/v1", _, _) if action.starts_with(OPERATIONS) => return Err(wrong_method()),
         _ => return Err(no_such_path()),
     };

@@ -128,6 +128,12 @@ pub(crate) async fn fingerprint(host: &Host, request: &Request) -> Option<u32> {
     Some(FixedState::default().hash_one(change) as u32)
 }
 
+/// A key that all the attempts at one call have in common, if its client sent one, and no other call.
+pub(crate) fn key_of_call(request: &Request) -> Option<RequestHash> {
+    let hashes = [request.idempotency_key?, hash_request(request)].map(|it| it.0.to_le_bytes());
+    Some(finish(Sha256::new_with_prefix(hashes.as_flattened())))
+}
+
 /// Covers the method, the path, the API key and the body.
 fn hash_request(request: &Request) -> RequestHash {
     // No header value holds a zero byte, so this is never also the hash of an idempotency key.
@@ -135,7 +141,7 @@ fn hash_request(request: &Request) -> RequestHash {
     let mut hasher = Sha256::new_with_prefix(format!("{operation}\0{name}\0{tenant}\0"));
     match request.operation {
         // These bodies are never parsed, and mean nothing.
-        Operation::Delete | Operation::PurgeNow => {}
+        Operation::Delete | Operation::Undelete | Operation::PurgeNow => {}
         // The Python SDK compresses each attempt to different bytes.
         _ if request.gzipped => {
             gzip::inflate_in_pieces(&request.body, |piece| hasher.update(piece))

@@ -15,6 +15,7 @@
 mod admission;
 mod arriving;
 mod authorized;
+mod background;
 mod changes;
 mod console;
 mod deferral;

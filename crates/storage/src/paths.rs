@@ -6,6 +6,7 @@
 use freshet_bucket::parse_upload_note;
 use freshet_format::ObjectId;
 use freshet_model::Name;
+use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::position::{Epoch, Position, Slot};
@@ -78,6 +79,11 @@ impl Marker {
 /// Holds every [`Part`] of the namespace.
 pub fn prefix(name: &Name) -> String {
     format!("{NAMESPACES}{name}/")
+}
+
+/// Where one of the namespace's segments is, which may be under its lender's prefix.
+pub fn segment(name: &Name, info: &SegmentInfo) -> String {
+    Part::Segment(info.object).key(info.lender.as_ref().unwrap_or(name))
 }
 
 /// The namespace under whose [`prefix`] `key` lies.

@@ -12,6 +12,10 @@ use crate::world::{Phase, Step};
 /// Rare things that a few hundred seeds must reach, besides an ambush on each side of every step.
 const MARKS: &[&str] = &[
     "backups",
+    "deletions undone",
+    "legal holds",
+    "rewinds",
+    "rewinds refused",
     "duplicates answered",
     "ends presumed",
     "ends shown by evidence",

@@ -61,6 +61,16 @@ impl Call {
             Operation::Write(batch) => Self::post(path, write_body(batch)),
             Operation::Delete => Self { method: Method::DELETE, path, body: None },
             Operation::Copy(source, _) => Self::post(path, json!({"copy_from_namespace": source})),
+            Operation::Branch { source, as_of, is_hold } => {
+                let as_of = freshet_model::request::format_datetime(*as_of).to_string();
+                let source = json!({"source_namespace": source, "as_of": as_of});
+                let read_only = is_hold.then_some(true);
+                Self::post(path, json!({"branch_from_namespace": source, "read_only": read_only}))
+            }
+            Operation::Undelete => {
+                Self::post(format!("/v1/namespaces/{namespace}/undelete"), json!({}))
+            }
+            Operation::Purge => Self::post(format!("/v1/namespaces/{namespace}/purge"), json!({})),
             Operation::SetReadOnly(value) => {
                 let body = Some(json!({"read_only": value}));
                 Self { method: Method::PATCH, body, ..Self::metadata(namespace) }
@@ -305,7 +315,8 @@ pub fn answer(
         (_, 200) => Answer::Yes,
         (_, 400) if reply["error"].as_str()?.contains("is read-only") => Answer::ReadOnly,
         (Operation::Read(query), 400) if query.needs_an_upsert() => Answer::Disallowed,
-        (Operation::Copy(..), 400) => Answer::Occupied,
+        (Operation::Copy(..), 400) | (Operation::Undelete, 409) => Answer::Occupied,
+        (_, 400) if reply["error"].as_str()?.contains("too early") => Answer::TooEarly,
         (_, 404) => Answer::Absent,
         _ => return None,
     })

@@ -18,7 +18,10 @@ const FAILURES: [(&str, &str); 10] = [
     ("401", "The key is missing or wrong."),
     ("403", "The key does not allow this."),
     ("404", "There is no such namespace."),
-    ("409", "A text index that the query needs is still being built; see `Retry-After`."),
+    (
+        "409",
+        "A text index that the query needs is still being built, or a name to undelete is in use.",
+    ),
     ("413", "The request is too large ever to be accepted."),
     ("422", "The request is JSON of the wrong shape."),
     ("429", "A backlog or a queue is full. Nothing was applied; see `Retry-After`."),
@@ -58,7 +61,7 @@ fn paths() -> Value {
     let change = |id, summary, body, reply| {
         operation(id, summary, body, reply, &["namespace", "Idempotency-Key"])
     };
-    let pin = |id| read(id, "Set pinning or read_only.", Some("MetadataUpdate"), "Metadata");
+    let pin = |id| read(id, "Change a namespace's settings.", Some("MetadataUpdate"), "Metadata");
     let page = ["prefix", "page_size", "cursor"];
     json!({
         "/v1/namespaces": {
@@ -67,6 +70,15 @@ fn paths() -> Value {
         "/v2/namespaces/{namespace}": {
             "post": change("write", "Write a batch, copy or branch.", Some("Write"), "Written"),
             "delete": change("delete", "Delete a namespace.", None, "Deleted"),
+        },
+        "/v2/namespaces/{namespace}/async": {
+            "post": change("startCopy", "Start a copy in the background.", Some("CopySource"), "Started"),
+        },
+        "/v1/namespaces/{namespace}/operations/{token}": {
+            "get": operation("pollCopy", "See how such a copy stands.", None, "Operation", &["namespace", "token"]),
+        },
+        "/v1/namespaces/{namespace}/undelete": {
+            "post": change("undelete", "Bring a deleted namespace back.", None, "Deleted"),
         },
         "/v2/namespaces/{namespace}/query": {
             "post": read("query", "Search, order or aggregate.", Some("Search"), "Found"),
@@ -115,6 +127,7 @@ fn parameters() -> Value {
     page_size["default"] = DEFAULT_PAGE_SIZE.into();
     json!({
         "namespace": parameter("namespace", "path", named("Name"), "The namespace."),
+        "token": parameter("token", "path", string(), "What starting the copy gave."),
         "prefix": parameter("prefix", "query", string(), "Only names that start with this."),
         "page_size": parameter("page_size", "query", page_size, "At most this many names."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),

@@ -18,6 +18,8 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Schema", schema()),
         ("Metadata", metadata()),
         ("Page", page()),
+        ("Started", record([("token", string(), "To poll the copy with.")])),
+        ("Operation", background_copy()),
         ("Purge", purge()),
         ("Recall", recall()),
     ];
@@ -145,8 +147,24 @@ fn metadata() -> Value {
         ("pinning", pinning, "Only if it is pinned."),
         ("awaits_first_upsert", boolean(), "Only if it is true: any vector can then still be added."),
         ("read_only", boolean(), "Only if it is true."),
+        ("retention_seconds", unsigned(), "Only if it was set for this namespace."),
         ("branching", branching, "Only if it was made as a branch."),
         ("sharding", named("Sharding"), "Only if that was asked for."),
+    ])
+}
+
+#[rustfmt::skip]
+fn background_copy() -> Value {
+    let error = record([
+        ("status_code", unsigned(), "The status that a client who waited would have had."),
+        ("detail", named("Error"), "And the reply."),
+    ]);
+    let success = record([("success", named("Written"), "What it wrote.")]);
+    object(&["status", "start_time"], [
+        ("status", one_of(&["running", "finished"]), "How it stands."),
+        ("start_time", time(), "When it was started."),
+        ("finish_time", time(), "Only once it has finished."),
+        ("result", either(&[success, record([("error", error, "Why it failed.")])]), "Likewise."),
     ])
 }
 

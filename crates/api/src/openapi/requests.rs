@@ -8,7 +8,7 @@ use freshet_model::{Metric, NAMESPACE, Operator, ScalarType};
 use serde_json::{Value, json};
 
 use super::shapes::*;
-use crate::metadata::MAX_PINNED_REPLICAS;
+use crate::metadata::{MAX_PINNED_REPLICAS, MAX_RETENTION_SECONDS};
 use crate::write::MAX_SHARDS;
 
 pub fn schemas() -> Vec<(String, Value)> {
@@ -35,6 +35,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Row", row("Value")),
         ("Columns", columns("Value")),
         ("Batch", batch()),
+        ("CopySource", copy_source()),
         ("Copy", copy()),
         ("Branch", branch()),
         ("Encryption", record([("mode", one_of(&["default"]), "The bucket's own.")])),
@@ -62,7 +63,12 @@ fn metadata_update() -> Value {
     let pinning = either(&[boolean(), null(), pinning]);
     let pinning = ("pinning", pinning, "`true` means one replica, and `false` or null unpins.");
     let read_only = "Refuses writes and deletion. Only an admin key can turn it off.";
-    object(&[], [pinning, ("read_only", boolean(), read_only)])
+    let seconds = either(&[with(unsigned(), "maximum", MAX_RETENTION_SECONDS), null()]);
+    let retention = "How long its past is kept. Null is the operator's time. For admin keys.";
+    object(
+        &[],
+        [pinning, ("read_only", boolean(), read_only), ("retention_seconds", seconds, retention)],
+    )
 }
 
 fn type_name() -> Value {
@@ -256,22 +262,33 @@ fn batch() -> Value {
 }
 
 #[rustfmt::skip]
-fn copy() -> Value {
-    let source = object(&["source_namespace"], [
+fn copy_source() -> Value {
+    object(&["source_namespace"], [
         ("source_namespace", named("Name"), "The namespace to copy."),
+        ("as_of", with(string(), "format", "date-time"), "Leaves out every later change."),
         ("dest_encryption", named("Encryption"), "At rest."),
-    ]);
+    ])
+}
+
+fn read_only_copy() -> Property {
+    ("read_only", boolean(), "By default, the source's. Only an admin key can give `false`.")
+}
+
+#[rustfmt::skip]
+fn copy() -> Value {
+    let source = either(&[named("Name"), named("CopySource")]);
     object(&["copy_from_namespace"], [
-        ("copy_from_namespace", either(&[named("Name"), source]), "Into one with no documents."),
+        ("copy_from_namespace", source, "Into one with no documents."),
         ("encryption", named("Encryption"), "At rest."),
         ("sharding", named("Sharding"), "By default, the source's."),
+        read_only_copy(),
     ])
 }
 
 fn branch() -> Value {
-    let source = record([("source_namespace", named("Name"), "The namespace to branch.")]);
-    let source = either(&[named("Name"), source]);
-    record([("branch_from_namespace", source, "A copy whose metadata names its parent.")])
+    let source = either(&[named("Name"), named("CopySource")]);
+    let source = ("branch_from_namespace", source, "A copy whose metadata names its parent.");
+    object(&["branch_from_namespace"], [source, read_only_copy()])
 }
 
 fn sharding() -> Value {

@@ -62,6 +62,10 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "DURATION", value_parser = units::duration)]
     #[arg(default_value = units::duration_text(Settings::default().purge_within))]
     purge_within: Duration,
+    /// How long each namespace's past is kept, so that a copy can be taken as of any time in it. Deleted rows
+    /// then stay for that much longer. Without it, only a namespace's deletion can be undone, for 15 minutes.
+    #[arg(long, env = "FRESHET_RETENTION", value_name = "DURATION", value_parser = units::duration)]
+    retention: Option<Duration>,
     /// How long the node keeps a namespace that nobody uses.
     #[arg(long, env = "FRESHET_IDLE_RELEASE", value_name = "DURATION", value_parser = units::duration)]
     #[arg(default_value = units::duration_text(Settings::default().idle_release))]
@@ -199,6 +203,7 @@ impl NodeArguments {
             read_memory_bytes: budget.read_bytes,
             grace: self.grace,
             purge_within: self.purge_within,
+            retention: self.retention,
             idle_release: self.idle_release,
             drain_limit: self.drain_limit,
             max_open_namespaces: self.max_open_namespaces,

@@ -438,6 +438,27 @@ async fn any_key_that_writes_can_place_a_hold_and_only_an_admin_can_lift_it() {
 }
 
 #[tokio::test]
+async fn only_an_admin_sets_a_retention_or_frees_a_copy_of_a_hold_and_no_key_copies_anothers_past()
+{
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a-").await;
+    tenants.create(&["a-1", "b-1"]).await;
+    let past = json!({"source_namespace": "b-1", "as_of": "2001-01-01"});
+    for (method, path, body) in [
+        ("PATCH", "/v1/namespaces/a-1/metadata", json!({"retention_seconds": 0})),
+        ("POST", "/v2/namespaces/a-2", json!({"copy_from_namespace": "a-1", "read_only": false})),
+        ("POST", "/v2/namespaces/a-2", json!({"copy_from_namespace": past})),
+        ("POST", "/v2/namespaces/a-2/async", past),
+        ("POST", "/v1/namespaces/b-1/undelete", json!({})),
+    ] {
+        for node in 0..2 {
+            let reply = send(&tenants.client(node, &key), method, path, &body.to_string()).await;
+            assert_eq!(reply.status, 403, "{path} {body}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up() {
     let tenants = Tenants::start().await;
     let assert_refused = |reply: Reply, status: u16, limit: &str| {

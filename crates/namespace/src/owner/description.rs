@@ -3,17 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_format::ObjectId;
-use freshet_format::envelope::{self, Stored};
 use freshet_host::planted;
 use freshet_model::{Error, Properties, Schema, Size};
 use freshet_search::{Checkpoint, SegmentInfo};
-use freshet_storage::age::Age;
-use freshet_storage::errors::unreadable;
+use freshet_storage::head::claims::Claims;
 use freshet_storage::indexer::job::{Inputs, Work};
 use freshet_storage::paths::Part;
-use freshet_storage::retention::copies::SpareSummary;
 use freshet_storage::retention::purging::{AT_ONCE, Purging};
 use serde::{Deserialize, Serialize};
 
@@ -38,13 +34,6 @@ pub struct Description {
     pub(crate) purge_times: Vec<(ObjectId, i64)>,
     /// The tail, oldest first.
     pub(crate) folds: Vec<Work>,
-    /// For a spare, the source's age when it was deleted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    kept_since: Option<Age>,
-}
-
-impl Stored for Description {
-    const MAGIC: [u8; 4] = SpareSummary::MAGIC;
 }
 
 impl Description {
@@ -61,36 +50,15 @@ impl Description {
         if planted("copy-drops-tombstones") {
             keep_tombstones = false;
         }
-        let fold = |(place, entries): (usize, Vec<&TailEntry>)| {
-            let text_bytes = entries.iter().map(|entry| entry.text_bytes).sum();
-            let old_entries = TailEntry::old_among(entries.iter().copied());
-            let entries = entries.into_iter().map(TailEntry::position_and_bytes);
-            // The segments of the earlier folds are older too.
-            let work = Work::fold(schema.clone(), entries, keep_tombstones || place > 0);
-            Work { claims: tenure.claims.clone(), old_entries, ..work.with_text(text_bytes) }
-        };
         Ok(Self {
             size: snapshot.size(),
             segments: snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
             hidden: snapshot.checkpoint(),
             purge_times,
-            folds: divide(&tail).into_iter().enumerate().map(fold).collect(),
+            folds: plan_folds(&schema, &tail, &tenure.claims, keep_tombstones),
             schema,
             properties,
-            kept_since: None,
         })
-    }
-
-    /// Its objects and its stored form, as a [spare](freshet_storage::retention::copies). The hidden rows are left
-    /// out, since they are large and can be worked out again.
-    pub(crate) fn into_spare(self, now: Age) -> (Vec<Part>, Bytes) {
-        let spare = Self { hidden: Checkpoint::default(), kept_since: Some(now), ..self };
-        (spare.parts(), envelope::encode(&spare))
-    }
-
-    /// Reads a spare that was found in the object at `key`.
-    pub(crate) fn decode_spare(bytes: &[u8], key: &str) -> Result<Self, Error> {
-        envelope::decode(bytes).map_err(|error| unreadable(key, error))
     }
 
     /// The source's objects that a copy reads.
@@ -103,6 +71,24 @@ impl Description {
         }
         parts
     }
+}
+
+/// The jobs that index `tail`, which `claims` wrote. It must `keep_tombstones` if it may hide a segment's rows.
+pub(crate) fn plan_folds(
+    schema: &Arc<Schema>,
+    tail: &VecDeque<TailEntry>,
+    claims: &Claims,
+    keep_tombstones: bool,
+) -> Vec<Work> {
+    let fold = |(place, entries): (usize, Vec<&TailEntry>)| {
+        let text_bytes = entries.iter().map(|entry| entry.text_bytes).sum();
+        let old_entries = TailEntry::old_among(entries.iter().copied());
+        let entries = entries.into_iter().map(TailEntry::position_and_bytes);
+        // The segments of the earlier folds are older too.
+        let work = Work::fold(schema.clone(), entries, keep_tombstones || place > 0);
+        Work { claims: claims.clone(), old_entries, ..work.with_text(text_bytes) }
+    };
+    divide(tail).into_iter().enumerate().map(fold).collect()
 }
 
 /// Cuts `tail` into runs that an indexer can fold. A run that reached across the adding of a vector

@@ -8,7 +8,7 @@
 //! 2. The replica follows only a *saved* head. Otherwise a query could see a deletion that a
 //!    successor then undoes.
 //! 3. Old objects are discarded last, so that their grace period starts once no new query can find
-//!    them.
+//!    them. Those that are still wanted are not, since the same swap takes a restore point of them.
 //!
 //! If the generation rises, the owner is [silent](crate::owner::tenure) from the swap until the update.
 //! If the head is saved and the replica cannot follow, the two would disagree, so the tenure ends.
@@ -19,6 +19,7 @@ use freshet_storage::head::{Head, SavedHead};
 
 use crate::owner::collect::{Collector, Output};
 use crate::owner::ending::Ending;
+use crate::owner::retention::keep_what_is_wanted;
 use crate::owner::tenure::Tenure;
 use crate::replica::{Superseded, Update};
 use crate::state::Documents;
@@ -33,13 +34,32 @@ pub(crate) struct HeadChange {
     pub update: Update,
 }
 
+impl HeadChange {
+    /// One that leaves the documents and the segments as they are.
+    pub fn bare(head: Head) -> Self {
+        Self { head, outputs: Vec::new(), update: Update::Publish(Vec::new()) }
+    }
+}
+
+/// Ends the restore points whose retention is over.
+pub(crate) async fn expire_points(tenure: &Tenure, collector: &Collector) -> Result<(), Error> {
+    let mut saved = tenure.head.lock().await;
+    tenure.context.persist(|| collector.ensure_marker()).await?;
+    // Once the tenure has ended, the head may be a successor's.
+    tenure.replica.read(|_| ())?;
+    let mut head = tenure.revise(&saved);
+    head.restore_points.expire(tenure.context.host.wall_time());
+    change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await
+}
+
 /// The caller holds the head's lock. After an error, `saved` shows whether the swap is known to stand.
 pub(crate) async fn change_head(
     tenure: &Tenure,
     collector: &Collector,
     saved: &mut SavedHead,
-    HeadChange { head, mut outputs, update }: HeadChange,
+    HeadChange { mut head, mut outputs, update }: HeadChange,
 ) -> Result<(), Error> {
+    keep_what_is_wanted(tenure, &saved.head, &mut head)?;
     let keeps_too_late = match update {
         Update::Replace(_) => planted("copy-cleans-unknown-swap"),
         Update::Append(_) | Update::Publish(_) => planted("clean-up-unknown-swap"),

@@ -16,6 +16,8 @@ pub(crate) mod part;
 pub(crate) mod planted;
 pub(crate) mod purge;
 mod query;
+pub(crate) mod renewals;
+pub(crate) mod retention;
 pub(crate) mod saved_receipts;
 pub(crate) mod tenure;
 pub(crate) mod write;
@@ -23,17 +25,19 @@ pub(crate) mod write;
 use std::sync::Arc;
 
 use freshet_cluster::Incarnation;
+use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, Metadata, MetadataUpdate, Pinning, PinningStatus, PurgeChange, PurgeStatus,
     QueryOutcome, Recall, Schema, WriteOutcome,
 };
-use freshet_storage::head::{Aspect, SavedHead};
+use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::indexer::Indexer;
 use freshet_storage::position::Position;
-use freshet_storage::receipts::encrypted_answers::alias;
-use freshet_storage::retention::copies::CopyId;
+use freshet_storage::retention::copies::{CopyId, FinishedCopy};
+use freshet_storage::retention::loan::Loan;
 use freshet_storage::retention::purging::AT_ONCE;
 use serde::de::DeserializeOwned;
 
@@ -41,9 +45,11 @@ use crate::call::Call;
 use crate::failure::Failure;
 use crate::feed::{Applied, Confirmation, News, Pull};
 use crate::owner::collect::Collector;
+use crate::owner::copy::borrowing::Borrower;
+use crate::owner::copy::choice::Asker;
 use crate::owner::copy::incoming::StagedCopy;
-use crate::owner::copy::outgoing::{Asker, OutgoingCopies};
-use crate::owner::description::Description;
+use crate::owner::copy::outgoing::OutgoingCopies;
+use crate::owner::copy::rewind::{Rewind, Source};
 use crate::owner::fence::floor_keeper::FirstFloor;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::PublisherHandle;
@@ -52,7 +58,7 @@ use crate::owner::tenure::Tenure;
 use crate::owner::write::{FirstBinding, Writer};
 use crate::receipts::descriptions::described;
 use crate::receipts::identity::Identity;
-use crate::replica::{Replica, Update, measure_recall};
+use crate::replica::{Replica, measure_recall};
 use crate::state::{Documents, State};
 
 /// A namespace that this node may answer for and change.
@@ -63,6 +69,7 @@ pub struct Owner {
     publisher: PublisherHandle,
     collector: Arc<Collector>,
     outgoing_copies: Arc<OutgoingCopies>,
+    borrower: Arc<Borrower>,
 }
 
 impl Owner {
@@ -79,10 +86,14 @@ impl Owner {
         let (replica, head) = (Arc::new(replica), saved.head.clone());
         let tenure = Arc::new(Tenure::new(replica.clone(), &state, (saved, floor), handed_over_at));
         let collector = Collector::start(tenure.clone());
-        let writer = Writer::start(tenure.clone(), collector.clone(), &state);
+        let writer = Writer::start(tenure.clone(), collector.clone(), &state, &head);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
         let outgoing_copies = OutgoingCopies::start(tenure.clone(), collector.clone(), &head);
-        Self { replica, tenure, writer, publisher, collector, outgoing_copies }
+        let borrower = Borrower::new(tenure.clone(), collector.clone());
+        if !state.documents.borrowed_segments().is_empty() {
+            borrower.start();
+        }
+        Self { replica, tenure, writer, publisher, collector, outgoing_copies, borrower }
     }
 
     /// Its copy of the namespace.
@@ -156,11 +167,15 @@ impl Owner {
         update: MetadataUpdate,
         status: PinningStatus,
     ) -> Result<Metadata, Failure> {
-        let describe_after = |MetadataUpdate { pinned_replicas, read_only }| {
+        if update.retention.is_some() {
+            retention::check_undo_is_on(&self.tenure.context, "`retention_seconds`")?;
+        }
+        let describe_after = |MetadataUpdate { pinned_replicas, read_only, retention }| {
             let mut metadata = self.replica.summary_after_update()?.metadata;
             let replicas = pinned_replicas.map_or(self.tenure.pinned_replicas(), usize::from);
             metadata.pinning = (replicas > 0).then_some(Pinning { replicas, status });
             metadata.properties.read_only = read_only.unwrap_or(metadata.properties.read_only);
+            metadata.properties.retention = retention.unwrap_or(metadata.properties.retention);
             Ok::<_, Error>(metadata)
         };
         let describe = || describe_after(update).ok();
@@ -262,9 +277,47 @@ impl Owner {
         self.writer.delete(call, identity).await
     }
 
-    /// Records a copy, describes a snapshot for it, and holds its objects for a start.
-    pub async fn describe(&self, asker: Asker, deadline: Instant) -> Result<Description, Failure> {
+    /// Records a copy, and describes a snapshot for it.
+    pub async fn describe(&self, asker: Asker, deadline: Instant) -> Result<Source, Failure> {
         self.outgoing_copies.describe(asker, deadline).await
+    }
+
+    /// The namespace as it was when it was deleted, if that is kept and its name is free.
+    pub async fn describe_deleted(&self, deadline: Instant) -> Result<Source, Error> {
+        let Tenure { context, name, claims, .. } = &*self.tenure;
+        let describe = |head: &Head| match head.undeletable(context.host.wall_time()) {
+            Some(point) => {
+                let (past, claims) = (point.past.clone(), claims.clone());
+                Ok(Source::Past(Rewind { past, as_of: head.stamp(), claims }))
+            }
+            None if head.contents.is_some() => Err(Error::NameInUse(name.to_string())),
+            None => Err(not_found(name)),
+        };
+        self.read_head(deadline, describe).await?
+    }
+
+    /// The latest copy into the namespace that ran in the background.
+    pub async fn filled_by(&self, deadline: Instant) -> Result<Option<FinishedCopy>, Error> {
+        self.read_head(deadline, |head| head.filled_by).await
+    }
+
+    /// Looks at a head that has every acknowledged change.
+    async fn read_head<T>(&self, deadline: Instant, look: impl Fn(&Head) -> T) -> Result<T, Error> {
+        let saved = self.tenure.context.host.until(deadline, self.tenure.head.lock()).await;
+        let seen = saved.map(|saved| look(&saved.head));
+        let seen = seen.map_err(|_| unavailable("the namespace's head is being changed"))?;
+        self.tenure.before_reply(Aspect::Settings, deadline).await?;
+        Ok(seen)
+    }
+
+    /// The terms on which this namespace would borrow another's segments.
+    pub async fn terms_of_loan(&self) -> Result<Loan, Error> {
+        self.borrower.terms().await
+    }
+
+    /// Keeps `segments` for as long as a borrower may need them. False if they are no longer there to lend.
+    pub async fn lend(&self, segments: Vec<ObjectId>, loan: Loan) -> Result<bool, Error> {
+        self.outgoing_copies.lend(segments, loan).await
     }
 
     /// Notes that a copy of this namespace is still running.
@@ -275,8 +328,7 @@ impl Owner {
     /// Identifies a copy into this namespace. `None` if that has documents or is read-only, so that it
     /// will be refused.
     pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
-        // The id is stored, which the key's own hash must not be.
-        let key = identity.key_of_whole_call().map(|key| alias(key).0);
+        let key = identity.stored_key();
         let if_empty = |state: &State| {
             state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;
@@ -292,10 +344,10 @@ impl Owner {
         &self,
         staged: &mut StagedCopy,
         request: &CopyRequest,
-        description: Description,
+        source: Source,
         fallback: &Indexer,
     ) -> Result<(), Error> {
-        staged.fill(&self.tenure, &self.collector, request, description, fallback).await
+        staged.fill(&self.tenure, &self.collector, request, source, fallback).await
     }
 
     /// Swaps in a complete `staged` copy, if `allowed` accepts the documents that are there.
@@ -306,6 +358,7 @@ impl Owner {
         allowed: impl Fn(&Documents) -> Result<(), Error>,
         staged: &mut StagedCopy,
     ) -> Result<WriteOutcome, Failure> {
+        self.borrower.start();
         self.writer.replace(call, identity, allowed, || staged.take()).await
     }
 
@@ -328,7 +381,7 @@ impl Owner {
         {
             let mut head = self.tenure.revise(&saved);
             head.replace_contents(Some(live.contents()));
-            let creation = HeadChange { head, outputs: vec![], update: Update::Publish(vec![]) };
+            let creation = HeadChange::bare(head);
             change_head(&self.tenure, &self.collector, &mut saved, creation).await?;
         }
         Ok(())
@@ -350,7 +403,7 @@ impl Owner {
             && self.replica.documents()?.existing().is_ok()
         {
             let head = self.tenure.revise(&saved);
-            let change = HeadChange { head, outputs: vec![], update: Update::Publish(vec![]) };
+            let change = HeadChange::bare(head);
             change_head(&self.tenure, &self.collector, &mut saved, change).await?;
         }
         Ok(())
@@ -400,7 +453,7 @@ impl Owner {
         }
     }
 
-    /// Whether all is indexed, no purge is due yet, no spare waits to expire, and no merge is worth doing.
+    /// Whether all is indexed, no purge is due yet, nothing is kept for a copy, and no merge is worth doing.
     pub fn is_compacted(&self) -> bool {
         let Ok(saved) = self.tenure.head.try_lock() else { return false };
         let now = self.tenure.context.host.wall_time();
@@ -412,7 +465,7 @@ impl Owner {
             state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
         };
         self.tenure.purge_due(&saved.head).is_ok_and(can_wait)
-            && !saved.head.copies.has_spares()
+            && !saved.head.restore_points.serve_copies()
             && self.replica.read(look) == Ok(true)
     }
 

@@ -3,14 +3,14 @@
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Error, PurgeChange, PurgeStatus, refuse};
-use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::errors::{not_found, unavailable, unreachable};
 use freshet_storage::head::Aspect;
 use freshet_storage::retention::purging::{Purging, wait_ms};
 
 use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
 use crate::settings::Settings;
-use crate::state::Documents;
+use crate::state::State;
 
 const KEEPS_VERSIONS: &str = "no purge is running, but deleted rows remain in the old versions that \
     the bucket keeps: let those expire, or turn versioning off, delete them and restart the nodes";
@@ -25,11 +25,11 @@ pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(
     Ok(())
 }
 
-/// What the head says of purging, and the documents that go with it. No proof vouches for them yet.
-async fn read(tenure: &Tenure, deadline: Instant) -> Result<(Purging, Documents), Error> {
+/// What the head says of purging, and the state that goes with it. No proof vouches for them yet.
+async fn read(tenure: &Tenure, deadline: Instant) -> Result<(Purging, State), Error> {
     let saved = tenure.context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
     let saved = saved.ok_or_else(|| unavailable("the namespace's head is being changed"))?;
-    Ok((saved.head.purging.clone(), tenure.replica.documents()?))
+    Ok((saved.head.purging.clone(), tenure.replica.read(State::clone)?))
 }
 
 /// How purging will stand after `change`. Call it while writes are paused, so that no other change comes between.
@@ -38,7 +38,7 @@ pub(crate) async fn foresee(
     change: PurgeChange,
     deadline: Instant,
 ) -> Result<PurgeStatus, Error> {
-    let (mut purging, documents) = read(tenure, deadline).await?;
+    let (mut purging, State { documents, .. }) = read(tenure, deadline).await?;
     if let PurgeChange::Within(time) = change {
         purging.within = time;
     }
@@ -48,10 +48,12 @@ pub(crate) async fn foresee(
 
 /// How purging stands, with every change that has been acknowledged.
 pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
-    let (purging, documents) = read(tenure, deadline).await?;
+    let (purging, State { documents, has_remains, .. }) = read(tenure, deadline).await?;
     tenure.before_reply(Aspect::Settings, deadline).await?;
     let with_hidden_rows = documents.with_hidden_rows();
-    documents.into_live(&tenure.name)?;
+    if documents.existing()?.is_none() && !has_remains {
+        return Err(not_found(&tenure.name).into());
+    }
     let status = describe(tenure, &purging, &with_hidden_rows);
     if !status.is_purging && can_never_finish(tenure).await? {
         return Err(Error::Invalid(KEEPS_VERSIONS.into()).into());

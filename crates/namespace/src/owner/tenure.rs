@@ -27,6 +27,7 @@ use freshet_storage::head::old_entries::OldEntries;
 use freshet_storage::head::{Aspect, Head, SavedHead, Unloaded};
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
+use freshet_storage::retention::purging::wait_ms;
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
@@ -37,6 +38,7 @@ use crate::owner::backlog::Backlog;
 use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
 use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
+use crate::owner::renewals::Renewals;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State, TailEntry};
 
@@ -67,6 +69,7 @@ pub struct Tenure {
     pub(crate) feed: Feed,
     pub(crate) floor: Arc<FloorKeeper>,
     pub(crate) fence: Fence,
+    pub(crate) renewals: Renewals,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     end: EndSignal,
@@ -80,14 +83,17 @@ impl Tenure {
     pub(crate) fn new(
         replica: Arc<Replica>,
         state: &State,
-        (saved, floor): (SavedHead, FirstFloor),
+        (mut saved, floor): (SavedHead, FirstFloor),
         handed_over_at: Option<Position>,
     ) -> Self {
         assert_eq!(state.end, saved.head.epoch.start(), "a tenure starts with an empty log");
         assert_eq!(state.generation, saved.head.generation, "the replica follows the head");
         let context = replica.context().clone();
         let now = context.host.now();
+        // A head that was handed over has not been read from the bucket.
+        saved.head.convert_spares();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
+        let age = issued.fold(saved.head.age, Ord::max);
         let floor =
             FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch, floor);
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
@@ -114,7 +120,8 @@ impl Tenure {
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
-            clock: AgeClock::resume(issued.fold(saved.head.age, Ord::max), now),
+            clock: AgeClock::resume(age, now),
+            renewals: Renewals::new(&saved.head.copies, age),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
             sent_generation: AtomicU64::new(saved.head.generation.0),
             replica,
@@ -328,10 +335,23 @@ impl Tenure {
         Ok(())
     }
 
-    /// When a purge is next due, as a time of day. The caller holds the head's lock.
+    /// When to look next whether a retention is over, as a time of day. A sweep takes a reminder that is further
+    /// ahead than any purge for a clock's mistake, so a long retention is waited out in steps.
+    pub(crate) fn next_expiry(&self, head: &Head) -> Option<i64> {
+        if planted("retention-never-ends") {
+            return None;
+        }
+        let now = self.context.host.wall_time();
+        let latest = now.saturating_add(wait_ms(self.context.settings.purge_within).max(1_000));
+        head.restore_points.next_expiry(now).map(|expiry| expiry.min(latest))
+    }
+
+    /// When a purge or the end of a retention is next due, as a time of day. The caller holds the head's lock.
     pub(crate) fn purge_due(&self, head: &Head) -> Result<Option<i64>, Error> {
         let (ceiling, now) = (self.context.settings.purge_within, self.context.host.wall_time());
-        self.replica.read(|state| state.purge_due(&head.purging, ceiling, now))
+        let for_rows = self.replica.read(|state| state.purge_due(&head.purging, ceiling, now))?;
+        let for_points = self.next_expiry(head).filter(|_| !planted("release-forgets-retention"));
+        Ok(for_rows.into_iter().chain(for_points).min())
     }
 
     /// How the tenure would end if the namespace were released now. The caller holds the head's lock.
@@ -340,7 +360,9 @@ impl Tenure {
             && self.replica.read(|state| state.tail.is_empty()) == Ok(true);
         match self.purge_due(head) {
             Ok(purge_due)
-                if is_indexed && head.receipts.is_empty() && !head.copies.has_spares() =>
+                if is_indexed
+                    && head.receipts.is_empty()
+                    && !head.restore_points.serve_copies() =>
             {
                 Ending::Tidy { purge_due }
             }

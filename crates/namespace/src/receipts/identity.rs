@@ -5,6 +5,7 @@
 //! comes back. An idempotency key prevents this. The official SDKs send none, but they number their
 //! attempts, and a request's contents can stand in for a key as long as a wrong match only refuses.
 
+use freshet_storage::receipts::encrypted_answers::alias;
 use freshet_storage::receipts::{Gap, RequestHash};
 
 /// What a request that changes state says of its other attempts.
@@ -58,6 +59,11 @@ impl Identity {
             Self::Keyed { key, origin: KeyOrigin::Client, .. } => Some(key),
             _ => None,
         }
+    }
+
+    /// What stands for that key in a head, where its own hash must not be.
+    pub fn stored_key(self) -> Option<u128> {
+        self.key_of_whole_call().map(|key| alias(key).0)
     }
 
     /// Whether an earlier attempt at it may be in the network. Its answer must then leave a receipt

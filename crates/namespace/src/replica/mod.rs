@@ -209,6 +209,7 @@ impl Replica {
                 (state.generation, state.revision) = (head.generation, head.revision);
                 state.properties.clone_from(&head.properties);
                 state.pinned_replicas = head.pinned_replicas;
+                state.has_remains = head.has_remains();
             }
             update.install(state, after)
         })?;

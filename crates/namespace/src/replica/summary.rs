@@ -30,7 +30,9 @@ impl Summary {
             size: snapshot.size(),
             up_to_date: state.tail.is_empty()
                 && !snapshot.segments().any(|(it, _)| {
-                    it.needs_text_index(schema) || it.has_outdated_text_index(schema)
+                    it.info().lender.is_some()
+                        || it.needs_text_index(schema)
+                        || it.has_outdated_text_index(schema)
                 }),
             created_at: *created_at,
             updated_at: *updated_at,

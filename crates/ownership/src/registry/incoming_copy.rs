@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_host::{Instant, Task};
 use freshet_model::CopyRequest;
-use freshet_namespace::{Description, MAX_RESEND_WAIT, StagedCopy};
+use freshet_namespace::{MAX_RESEND_WAIT, Source, StagedCopy};
 use freshet_storage::receipts::RequestHash;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
@@ -35,14 +35,14 @@ pub(crate) struct Progress {
     pub unchanged_since: Option<Instant>,
 }
 
-/// A snapshot whose objects are held between attempts too. If the source is deleted, they are all that
+/// A snapshot whose objects are kept between attempts too. If the source is deleted, they are all that
 /// is left of it.
 pub(crate) struct HeldSnapshot {
-    pub description: Description,
+    pub source: Source,
     /// How often staging it has failed.
     pub failures: u32,
-    /// Renews the holds until it is dropped.
-    pub _renewals: Task<Infallible>,
+    /// Tells the source so, until it is dropped.
+    pub _renewals: Option<Task<Infallible>>,
 }
 
 impl Progress {

@@ -4,7 +4,7 @@
 //! for a request that will create it, or whose answer must leave a receipt. Otherwise every typing
 //! mistake would stay in the bucket.
 
-use freshet_namespace::FirstBinding;
+use freshet_namespace::{FirstBinding, Identity};
 use freshet_search::Purpose;
 
 #[derive(Clone, Default)]
@@ -26,6 +26,13 @@ pub(crate) enum Creation {
     /// Only if this write would create it. Finding out takes time, and is seldom needed.
     ByWrite(FirstBinding),
     Always,
+}
+
+impl Creation {
+    /// Even "not found" must stop a change's earlier attempts, and only an owner can save a receipt.
+    pub fn or_for_receipt(self, identity: Identity) -> Self {
+        if identity.may_be_resend() { Self::Always } else { self }
+    }
 }
 
 impl Intent {

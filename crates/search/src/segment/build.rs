@@ -119,6 +119,7 @@ pub(super) fn build(
             directory_block,
         ),
         family: None,
+        lender: None,
         unknown: Unknown::NONE,
     };
     Ok(Some(Built { info, bytes: writer.finish() }))

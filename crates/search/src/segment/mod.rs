@@ -65,6 +65,9 @@ pub struct SegmentInfo {
     /// Equal among the adjacent segments that one split merge built, each for a region of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub family: Option<u64>,
+    /// The namespace that has the object, if it is only borrowed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lender: Option<freshet_model::Name>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,

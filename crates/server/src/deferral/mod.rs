@@ -63,6 +63,8 @@ impl Deferrals {
     /// the refusal must stand.
     pub(crate) fn defer(&self, request: &Request, head: &Head, resend: Resend) -> Option<Reply> {
         let body = match resend {
+            // The answer to its fetch would be that of a poll.
+            _ if request.operation == Operation::StartCopy => return None,
             Resend::Safe | Resend::Overtaken if request.body.len() <= MAX_CARRIED_BYTES => {
                 Body::Carried(request.body.clone())
             }
@@ -72,8 +74,25 @@ impl Deferrals {
             }
             _ => return None,
         };
+        let (_, token) = self.issue(request, body);
+        // A relative address also works behind a proxy that serves the API under a prefix.
+        let root = "../".repeat(head.uri.path().matches('/').count() - 1);
+        let location = format!("{root}v1/namespaces/{}/operations/{token}", request.name);
+        metrics::counter!("freshet_deferred_changes_total").increment(1);
+        let running = Reply::ok(&br#"{"status":"running"}"#[..]);
+        Some(Reply { status: 202, location: Some(location.into()), ..running })
+    }
+
+    /// A token that carries the body of `request`, which must be small, and that token's text.
+    pub(crate) fn issue_carrying(&self, request: &Request) -> (Token, String) {
+        self.issue(request, Body::Carried(request.body.clone()))
+    }
+
+    fn issue(&self, request: &Request, body: Body) -> (Token, String) {
+        let random =
+            || RequestHash(u128::from(self.host.random()) << 64 | u128::from(self.host.random()));
         let token = Token {
-            key: RequestHash(u128::from(self.host.random()) << 64 | u128::from(self.host.random())),
+            key: identity::key_of_call(request).unwrap_or_else(random),
             operation: request.operation,
             issued_ms: self.host.wall_time(),
             issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
@@ -81,13 +100,8 @@ impl Deferrals {
             body,
         };
         let secret = &self.cluster.view().roster.secret;
-        let token = token.seal(&self.host, secret, (&request.name, request.tenant));
-        // A relative address also works behind a proxy that serves the API under a prefix.
-        let root = "../".repeat(head.uri.path().matches('/').count() - 1);
-        let location = format!("{root}v1/namespaces/{}/operations/{token}", request.name);
-        metrics::counter!("freshet_deferred_changes_total").increment(1);
-        let running = Reply::ok(&br#"{"status":"running"}"#[..]);
-        Some(Reply { status: 202, location: Some(location.into()), ..running })
+        let text = token.seal(&self.host, secret, (&request.name, request.tenant));
+        (token, text)
     }
 
     /// Reads a token that was issued for `name` to the same `tenant`.

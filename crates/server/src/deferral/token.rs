@@ -26,13 +26,13 @@ use crate::endpoint::Operation;
 const OLD_AFTER: Duration = Duration::from_secs(240);
 
 /// A change that waits to be fetched.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Token {
     /// Stands for the hash of an idempotency key.
-    pub(super) key: RequestHash,
+    pub(crate) key: RequestHash,
     pub(crate) operation: Operation,
     /// Since 1970.
-    pub(super) issued_ms: i64,
+    pub(crate) issued_ms: i64,
     /// The node that issued it, and that node's uptime then.
     #[serde(default)]
     pub(super) issuer: Option<(Incarnation, Duration)>,
@@ -40,7 +40,7 @@ pub(crate) struct Token {
     pub(super) body: Body,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Carried(Bytes),
     /// It is among that node's [held bodies](super::held).

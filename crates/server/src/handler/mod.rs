@@ -15,7 +15,7 @@ use freshet_governor::{Pool, Reservation, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
-use freshet_model::{CopyRequest, Error, Name, PurgeChange};
+use freshet_model::{CopyKind, CopyRequest, Error, Name, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity, Presence};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use freshet_storage::receipts::Refusal;
@@ -233,7 +233,7 @@ impl Owner {
         let presence = |probes| Presence::new(probes, context.process_id, fingerprint);
         work.call.presence = request.probes.as_ref().map(presence);
         let reply = match request.operation {
-            Operation::Write => self.write(work).await,
+            operation if operation.is_write() => self.write(work).await,
             _ => self.manage(work).boxed().await,
         };
         let is_final = match &reply {
@@ -251,9 +251,14 @@ impl Owner {
     }
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
-        let (write, parsed) = self.parse(work.request, api::parse_write).await?;
-        if let api::Write::Copy(CopyRequest { source, .. }) = &write
-            && !work.request.grant.as_ref().is_some_and(|grant| grant.covers(source))
+        let (write, parsed) = match work.request.operation {
+            Operation::Write => self.parse(work.request, api::parse_write).await?,
+            _ => self.parse_other_copy(work).boxed().await?,
+        };
+        if let api::Write::Copy(CopyRequest { source, read_only, .. }) = &write
+            && !work.request.grant.as_ref().is_some_and(|grant| {
+                grant.covers(source) && (*read_only != Some(false) || grant.access == Access::Admin)
+            })
         {
             return Ok(Reply::forbidden());
         }
@@ -264,19 +269,45 @@ impl Owner {
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
         let refusal = self.check_quotas(work, &write).await?;
         self.check_writable(work)?;
-        let is_branch = matches!(&write, api::Write::Copy(request) if request.is_branch);
+        let kind = if let api::Write::Copy(request) = &write { Some(request.kind) } else { None };
+        let mut finished_at = None;
         let outcome = match (refusal, write) {
             // It may be an earlier attempt at this very write that reached the limit.
             (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
             (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
+            (None, api::Write::Copy(request)) if request.kind == CopyKind::Background => {
+                let may_begin = !work.request.is_token_old;
+                let copied = namespaces.copy_in_background(call, &request, identity, may_begin);
+                let (outcome, stamp) = copied.await?;
+                finished_at = Some(stamp);
+                outcome
+            }
             (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
         };
         let total = work.attempt.waited + (self.host.now() - work.began);
         let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
         let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
-        let render = if is_branch { api::render_branch } else { api::render_write };
-        let render = move || render(&outcome, total);
+        let finished_at = finished_at.unwrap_or_else(|| self.host.wall_time());
+        let render = move || match kind {
+            None | Some(CopyKind::Copy) => api::render_write(&outcome, total),
+            Some(CopyKind::Branch) => api::render_branch(&outcome, total),
+            Some(CopyKind::Undelete) => api::render_delete(),
+            Some(CopyKind::Background) => {
+                api::render_ending(200, &api::render_write(&outcome, total), finished_at)
+            }
+        };
         Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
+    }
+
+    /// Parses a call that is a copy, but has an address of its own.
+    async fn parse_other_copy(&self, work: &Work<'_>) -> Result<(api::Write, Reservation), Error> {
+        let (request, parsed) = if work.request.operation == Operation::Undelete {
+            let ((), parsed) = self.parse(work.request, api::check_undeletion).await?;
+            (CopyRequest::new(work.call.name.clone(), CopyKind::Undelete), parsed)
+        } else {
+            self.parse(work.request, api::parse_background_copy).await?
+        };
+        Ok((api::Write::Copy(request), parsed))
     }
 
     /// The refusal, if `write` would take its key further past a limit on namespaces. Writes that are
@@ -340,7 +371,8 @@ impl Owner {
                 // A legal hold must stand against the keys that it keeps from writing.
                 let is_admin =
                     work.request.grant.as_ref().is_some_and(|it| it.access == Access::Admin);
-                if update.read_only == Some(false) && !is_admin {
+                // A short retention would defeat undoing, and a long one purging.
+                if (update.read_only == Some(false) || update.retention.is_some()) && !is_admin {
                     return Ok(Reply::forbidden());
                 }
                 let identity = self.identity(work).await;
@@ -397,7 +429,11 @@ impl Owner {
                 };
                 account.run(work.share, measure.boxed()).await.map_err(refusal)??
             }
-            Operation::Query | Operation::Part | Operation::Write => {
+            Operation::Query
+            | Operation::Part
+            | Operation::Write
+            | Operation::StartCopy
+            | Operation::Undelete => {
                 unreachable!("`attempt` does these itself")
             }
         };

@@ -5,12 +5,15 @@
 
 pub mod checkpoint;
 pub mod claims;
+pub mod contents;
 pub mod failed_opens;
 pub mod mirroring;
 pub mod old_entries;
+pub mod past;
+pub mod restore_points;
+mod spares;
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
@@ -18,7 +21,7 @@ use freshet_cluster::{Incarnation, PulseMark};
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
 use freshet_host::planted;
-use freshet_model::{Error, MetadataUpdate, Name, Properties, Schema};
+use freshet_model::{Error, MetadataUpdate, Name, Properties};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
@@ -27,13 +30,16 @@ use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
 use crate::features::{CORRECTIONS, FORMAT_6};
 use crate::head::checkpoint::CheckpointInfo;
 use crate::head::claims::{Claims, LogEnds};
+pub use crate::head::contents::Contents;
 use crate::head::failed_opens::FailedOpens;
 use crate::head::mirroring::{Mirroring, RecordedEnds};
 use crate::head::old_entries::OldEntries;
+use crate::head::restore_points::{RestorePoint, RestorePoints};
 use crate::paths::{self, Part};
 pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
-use crate::retention::copies::Copies;
+use crate::retention::copies::{Copies, FinishedCopy};
+use crate::retention::loan::Loan;
 use crate::retention::purging::Purging;
 
 /// Each open epoch costs a takeover one seal. A head with more than this is not one of ours.
@@ -124,9 +130,18 @@ pub struct Head {
     /// A revision that the floor is known to have reached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor_revision: Option<u64>,
-    /// The unfinished copies of the namespace, and what is kept for them.
+    /// The unfinished copies of the namespace.
     #[serde(default, skip_serializing_if = "Copies::is_empty")]
     pub copies: Copies,
+    /// What is kept of its past, for those and for undoing.
+    #[serde(default, skip_serializing_if = "RestorePoints::is_empty")]
+    pub restore_points: RestorePoints,
+    /// The commit stamp of its latest deletion.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_at: Option<i64>,
+    /// The latest copy into it that ran in the background.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filled_by: Option<FinishedCopy>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -178,19 +193,6 @@ pub struct ReceiptsInfo {
     pub holds_no_ids: bool,
 }
 
-/// The indexed part of a namespace.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Contents {
-    /// As of the head's position, or later.
-    pub schema: Arc<Schema>,
-    /// Oldest first.
-    pub segments: Vec<SegmentInfo>,
-    /// When the namespace was created, in milliseconds since 1970.
-    pub created_at: i64,
-    /// When it was last written, likewise.
-    pub updated_at: i64,
-}
-
 /// A head as the bucket held it at some moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedHead {
@@ -232,7 +234,9 @@ impl Stored for Head {
 
     /// An older build's tools do not read the roster, and would misread what this head names.
     fn required_features(&self) -> Vec<Feature> {
-        let needs = [(CORRECTIONS, self.name.is_some()), (FORMAT_6, self.mirroring.is_some())];
+        let borrows = self.segments().iter().any(|info| info.lender.is_some());
+        let needs =
+            [(CORRECTIONS, self.name.is_some()), (FORMAT_6, self.mirroring.is_some() || borrows)];
         needs.into_iter().filter_map(|(feature, is_needed)| is_needed.then_some(feature)).collect()
     }
 }
@@ -272,6 +276,9 @@ impl Head {
             unloaded: None,
             old_entries: OldEntries::default(),
             copies: Copies::default(),
+            restore_points: RestorePoints::default(),
+            deleted_at: None,
+            filled_by: None,
             unknown: Unknown::NONE,
         }
     }
@@ -300,6 +307,7 @@ impl Head {
         let before = self.clone();
         self.pinned_replicas = update.pinned_replicas.unwrap_or(self.pinned_replicas);
         self.properties.read_only = update.read_only.unwrap_or(self.properties.read_only);
+        self.properties.retention = update.retention.unwrap_or(self.properties.retention);
         if self.properties != before.properties {
             self.raise_generation();
             self.settings_changes = Some(self.settings_changes.unwrap_or(0).wrapping_add(1));
@@ -396,12 +404,47 @@ impl Head {
         self.position.epoch <= self.epoch
     }
 
-    /// Whether an owner would find nothing: no documents, and nothing for a resent change.
+    /// Whether an owner would find nothing: no documents, no past, and nothing for a resent change.
     pub fn is_blank(&self) -> bool {
         self.contents.is_none()
             && !self.has_open_log()
             && self.receipts.is_empty()
-            && !self.copies.has_spares()
+            && !self.has_remains()
+    }
+
+    /// Whether it keeps any of the namespace's past, or a purge of that is not done.
+    pub fn has_remains(&self) -> bool {
+        !self.restore_points.is_empty() || self.purging.request.is_some()
+    }
+
+    /// The commit stamp of the latest change that it knows of. The log may have later ones.
+    pub fn stamp(&self) -> i64 {
+        self.contents.as_ref().map(|it| it.updated_at).or(self.deleted_at).unwrap_or(0)
+    }
+
+    /// The restore point from which a deleted namespace can be brought back at this time of day.
+    pub fn undeletable(&self, now: i64) -> Option<&RestorePoint> {
+        let stamp = self.deleted_at.filter(|_| self.contents.is_none())?;
+        self.restore_points.before_deletion(stamp, now)
+    }
+
+    /// The head as it would be if it kept nothing for undoing.
+    pub fn without_history(&self) -> Self {
+        let mut head = self.clone();
+        head.restore_points.edit(|point| point.retained = None);
+        head
+    }
+
+    /// Whether this head, or a later one, may yet come to name the segments of `loan`.
+    pub fn may_take_up(&self, loan: &Loan) -> bool {
+        let is_in_time =
+            self.owner.is_some() && self.generation <= loan.generation && self.age < loan.until;
+        self.epoch < loan.epoch || self.epoch == loan.epoch && is_in_time
+    }
+
+    /// Makes restore points of what an earlier build has kept for copies.
+    pub fn convert_spares(&mut self) {
+        spares::convert(&mut self.copies, &mut self.restore_points, self.revision, self.age);
     }
 
     /// Oldest first.
@@ -414,10 +457,10 @@ impl Head {
         self.receipts.iter().any(|info| info.object == object)
     }
 
-    /// Whether `part` is one of the head's objects, or lies in the log that follows it.
+    /// Whether `part` is one of the objects of the head or its restore points, or lies in the log that follows it.
     pub fn needs(&self, part: Part) -> bool {
         match part {
-            _ if self.copies.keeps(part) => true,
+            _ if self.restore_points.keeps(part) => true,
             Part::Log(position) => position >= self.position,
             Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
             Part::Receipts(id) => self.names_receipts(id),
@@ -436,7 +479,7 @@ impl Head {
             Ordering::Greater => false,
         };
         match part {
-            _ if self.copies.keeps(part) => false,
+            _ if self.restore_points.keeps(part) => false,
             Part::Log(position) => position < self.position,
             Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
             Part::Receipts(id) => orphaned(id) && !self.names_receipts(id),
@@ -457,7 +500,8 @@ impl Head {
 
     /// Checks the bytes, and that their numbers are in range.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let head: Self = envelope::decode(bytes)?;
+        let mut head: Self = envelope::decode(bytes)?;
+        head.convert_spares();
         let sound = head.epoch.0 < u32::MAX - 2
             && head.confirmed_end() <= head.epoch.next().start()
             && head.epoch.next().0 - head.position.epoch.0 <= MAX_OPEN_EPOCHS;

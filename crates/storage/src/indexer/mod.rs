@@ -379,7 +379,7 @@ impl Indexer {
         });
         let read = |(contents, range): (ObjectId, Range<u64>)| async move {
             let info = inputs.iter().find(|info| info.contents == contents);
-            let key = Part::Segment(info.expect("a merge reads only its inputs").object).key(name);
+            let key = paths::segment(name, info.expect("a merge reads only its inputs"));
             let start = BlockKey { object: contents, offset: range.start };
             let bytes = self.bucket.get_range(&key, range).await.map_err(unreachable)?;
             let bytes = bytes.ok_or_else(|| missing(&key))?;

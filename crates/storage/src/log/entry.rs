@@ -44,8 +44,8 @@ pub struct Entry {
     /// The slots before this were committed when the entry was sent. That lets a replay tell a
     /// lost object from the end of the log.
     pub committed: Slot,
-    /// When it was sent, in milliseconds since 1970. An entry that holds only receipts repeats the
-    /// time of the last change.
+    /// Its commit stamp: when it was sent, in milliseconds since 1970, but later than that of any earlier
+    /// change, whatever the clocks did. An entry that holds only receipts repeats that of the last change.
     pub written_at: i64,
     /// The schema afterwards, if the entry changes it or creates the namespace.
     pub schema: Option<Arc<Schema>>,

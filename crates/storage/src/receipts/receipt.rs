@@ -110,6 +110,7 @@ pub enum Refusal {
     NotFound(String),
     TooLarge(String),
     OverQuota(String),
+    NameInUse(String),
 }
 
 impl Refusal {
@@ -122,6 +123,7 @@ impl Refusal {
             Error::NotFound(text) => Self::NotFound(cut(text)),
             Error::TooLarge(text) => Self::TooLarge(cut(text)),
             Error::OverQuota(text) => Self::OverQuota(cut(text)),
+            Error::NameInUse(text) => Self::NameInUse(cut(text)),
             _ => return None,
         })
     }
@@ -131,7 +133,8 @@ impl Refusal {
         | Self::WrongShape(text)
         | Self::NotFound(text)
         | Self::TooLarge(text)
-        | Self::OverQuota(text)) = self;
+        | Self::OverQuota(text)
+        | Self::NameInUse(text)) = self;
         text
     }
 }
@@ -144,6 +147,7 @@ impl From<Refusal> for Error {
             Refusal::NotFound(text) => Self::NotFound(text),
             Refusal::TooLarge(text) => Self::TooLarge(text),
             Refusal::OverQuota(text) => Self::OverQuota(text),
+            Refusal::NameInUse(text) => Self::NameInUse(text),
         }
     }
 }

@@ -100,6 +100,17 @@ impl Purging {
         Some(if since == AT_ONCE || since > now { AT_ONCE } else { due })
     }
 
+    /// Makes all that it says of the segment `from` apply to its copy.
+    pub fn rename(&mut self, from: ObjectId, to: ObjectId) {
+        let dated = self.hidden_since.iter_mut().chain(&mut self.tombstones_since);
+        let asked = match &mut self.request {
+            Some(PurgeRequest::Rewrite(asked)) => &mut asked[..],
+            _ => &mut [],
+        };
+        let segments = dated.map(|(segment, _)| segment).chain(asked);
+        segments.filter(|segment| **segment == from).for_each(|segment| *segment = to);
+    }
+
     fn is_asked_for(&self, segment: ObjectId) -> bool {
         matches!(&self.request, Some(PurgeRequest::Rewrite(asked)) if asked.contains(&segment))
     }

@@ -115,16 +115,17 @@ impl Round<'_> {
         }
     }
 
-    /// Reads the entries that are kept for unfinished copies.
-    pub(super) async fn check_spare_entries(&mut self) -> Result<(), Error> {
+    /// Reads the entries that restore points keep.
+    pub(super) async fn check_kept_entries(&mut self) -> Result<(), Error> {
         let (name, head, room) = (self.name, self.head, &Room::default());
         let slots = self.verifier.slots(name, head, room);
         let check = async |at: Position| match slots.read(at).await? {
             Some(Record::Entry(_)) => Ok(()),
             other => Err(lost_entry(name, at, other.is_some())),
         };
-        let entry = |part| if let Part::Log(at) = part { Some(at) } else { None };
-        let entries = Vec::from_iter(head.copies.parts().filter_map(entry));
+        let kept = head.restore_points.all().iter().flat_map(|point| point.past.log.iter());
+        let is_unread = |at: &Position| !self.sound.contains(&Part::Log(*at));
+        let entries = Vec::from_iter(kept.filter(|at| *at < head.position).filter(is_unread));
         for batch in entries.chunks(CONCURRENT_READS) {
             for (at, checked) in batch.iter().zip(join_all(batch.iter().map(|at| check(*at))).await)
             {

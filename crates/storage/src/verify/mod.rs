@@ -54,6 +54,8 @@ pub struct Verification {
     /// The same for those that fail no request, but without which a further loss could go unnoticed,
     /// or could not be repaired.
     pub lost_safeguards: Vec<String>,
+    /// The same for those that are kept only for undoing. Only a request for that part of the past fails.
+    pub lost_history: Vec<String>,
     /// What no head can need again, and so awaits collection.
     pub orphans: Vec<Listed>,
     /// What an owner may yet commit or publish.
@@ -137,7 +139,8 @@ impl Verifier<'_> {
             let is_replaced = latest.replacements() != head.replacements();
             if !outrun && round.faults.keys().all(|part| !is_replaced && latest.needs(*part)) {
                 // A lost entry may be all that is wrong, and that has been found already.
-                if round.faults.is_empty() {
+                let present = head.without_history();
+                if !round.faults.keys().any(|part| present.needs(*part)) {
                     round.check_none_is_newer(&latest).await?;
                 }
                 let mut lost_safeguards = self.find_lost_safeguards(name, &latest).await?;
@@ -184,9 +187,9 @@ impl Verifier<'_> {
 impl Round<'_> {
     async fn check_objects(&mut self, known_sound: &BTreeSet<Part>) -> Result<(), Error> {
         let head = self.head;
-        self.sound.extend(
-            known_sound.iter().filter(|part| !matches!(part, Part::Log(_)) && head.needs(**part)),
-        );
+        let is_in_tail = |part: &Part| matches!(part, Part::Log(at) if *at >= head.position);
+        self.sound
+            .extend(known_sound.iter().filter(|part| !is_in_tail(part) && head.needs(**part)));
         for info @ &ReceiptsInfo { object: id, .. } in &head.receipts {
             if !self.sound.contains(&Part::Receipts(id)) {
                 let read = read_receipts(self.verifier.bucket, self.name, info).await;
@@ -197,7 +200,7 @@ impl Round<'_> {
             let read = read_checkpoint(self.verifier.bucket, self.name, id).await;
             self.note(Part::Checkpoint(id), read.map(drop))?;
         }
-        self.check_spare_entries().await?;
+        self.check_kept_entries().await?;
         self.check_segments().await
     }
 
@@ -252,6 +255,11 @@ impl Round<'_> {
             }
         }
         found.exists |= found.entries > 0;
-        Verification { damage: self.faults.into_values().collect(), ..found }
+        let present = self.head.without_history();
+        for (part, reason) in self.faults {
+            if present.needs(part) { &mut found.damage } else { &mut found.lost_history }
+                .push(reason);
+        }
+        found
     }
 }

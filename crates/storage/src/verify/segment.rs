@@ -20,12 +20,10 @@ const PIECE_BYTES: u64 = 16 << 20;
 const CONCURRENT_PIECES: usize = 8;
 
 impl Round<'_> {
-    /// Those of the contents, and those that are kept for unfinished copies.
+    /// Those of the contents, and those that restore points keep.
     pub(super) async fn check_segments(&mut self) -> Result<(), Error> {
-        let spares: Result<Vec<_>, _> = self.head.copies.summaries().collect();
-        let spares = spares.map_err(|error| unreadable(&paths::head(self.name), error))?;
-        let states = spares.iter().map(|spare| (&spare.schema, &spare.segments));
-        let states = states.chain(self.head.contents.iter().map(|it| (&it.schema, &it.segments)));
+        let kept = self.head.restore_points.all().iter().map(|point| &*point.past.contents);
+        let states = kept.chain(&self.head.contents).map(|it| (&it.schema, &it.segments));
         let segments =
             Vec::from_iter(states.flat_map(|(schema, all)| all.iter().map(move |it| (schema, it))));
         let total_bytes = segments.iter().map(|(_, info)| info.bytes).fold(0, u64::saturating_add);
@@ -50,8 +48,10 @@ impl Round<'_> {
         reached: impl Fn(u64),
     ) -> Result<(), Error> {
         let part = Part::Segment(info.object);
-        let key = part.key(self.name);
-        let bytes = *self.sizes.get(&part).ok_or_else(|| missing(&key))?;
+        let key = paths::segment(self.name, info);
+        // A borrowed one is not in this namespace's listing. Its lender's check covers its size.
+        let listed = if info.lender.is_some() { Some(&info.bytes) } else { self.sizes.get(&part) };
+        let bytes = *listed.ok_or_else(|| missing(&key))?;
         if bytes != info.bytes {
             return Err(damaged(&key, format!("it has {bytes} bytes, not {}", info.bytes)));
         }
@@ -77,7 +77,7 @@ impl Round<'_> {
         info: &SegmentInfo,
         range: Range<u64>,
     ) -> Result<Vec<(BlockKey, Block)>, Error> {
-        let key = Part::Segment(info.object).key(self.name);
+        let key = paths::segment(self.name, info);
         let start = BlockKey { object: info.contents, offset: range.start };
         let bytes = self.verifier.bucket.get_range(&key, range).await.map_err(unreachable)?;
         let bytes = bytes.ok_or_else(|| missing(&key))?;

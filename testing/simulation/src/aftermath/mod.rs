@@ -107,14 +107,16 @@ fn check_that_heads_and_segments_agree(client: &Client, namespaces: &Marks) {
 
 /// The deadline in `docs/guarantees.md`, counted from the deletion or from the end of the last fault.
 pub fn purge_deadline(settings: &Settings) -> Duration {
-    settings.purge_within + settings.grace * 3 + ms(60_000)
+    let retained = settings.retention.filter(|it| !it.is_zero());
+    let retained = retained.map(|it| it + it / 16 + settings.collect_within() / 4);
+    settings.purge_within + settings.grace * 3 + ms(60_000) + retained.unwrap_or_default()
 }
 
 /// Where processes have different settings, a row may be left to the one that takes longest.
 fn latest_purge_deadline(plan: &Plan) -> Duration {
     let purge_within = plan.greatest(|settings| settings.purge_within);
     let grace = plan.greatest(|settings| settings.grace);
-    purge_deadline(&Settings { purge_within, grace, ..Settings::default() })
+    purge_deadline(&Settings { purge_within, grace, ..plan.settings.clone() })
 }
 
 /// Sends nothing until the deadline, and only then asks which rows should have been in the bucket.

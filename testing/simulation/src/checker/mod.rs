@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use self::sightings::Sightings;
 use crate::history::{Event, Moment};
-use crate::reference::{Operation, State};
+use crate::reference::{Answer, Operation, State};
 
 /// After trying this many in all, the history counts as failed: no verdict is never a pass.
 const MAX_POSSIBILITIES: usize = 3_000_000;
@@ -26,6 +26,8 @@ const MAX_POSSIBILITIES: usize = 3_000_000;
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Possibility {
     state: State,
+    /// What the last deletion took, until the name is used again or purged.
+    deleted: State,
     /// Operations that have begun, and must take effect by their deadlines.
     owed: BTreeSet<usize>,
     /// Writes of unknown outcome that have begun, and may yet take effect.
@@ -100,8 +102,8 @@ impl Step<'_> {
             possibilities.into_iter().map(|it| (it.optional.len(), it)).collect();
         let (mut seen, mut survivors) = (BTreeMap::<_, Vec<BTreeSet<usize>>>::new(), Vec::new());
         while let Some((_, possibility)) = open.pop() {
-            let Possibility { state, owed, optional, is_foretold } = possibility.clone();
-            let rivals = seen.entry((owed, state, is_foretold)).or_default();
+            let Possibility { state, deleted, owed, optional, is_foretold } = possibility.clone();
+            let rivals = seen.entry((owed, state, deleted, is_foretold)).or_default();
             if rivals.iter().any(|rival| rival.is_superset(&optional)) {
                 continue;
             }
@@ -116,6 +118,9 @@ impl Step<'_> {
             if steps.iter().any(|step| step.state.is_some() != possibility.state.is_some()) {
                 steps.extend(possibility.foretelling(events));
             }
+            if !self.sightings.may_undelete {
+                steps.iter_mut().for_each(|next| next.deleted = None);
+            }
             steps.retain(|next| !self.loses_a_row(&possibility, next));
             let no_verdict = || format!("no verdict: too many orders to try at {}", events[due]);
             *budget = budget.checked_sub(steps.len()).ok_or_else(no_verdict)?;
@@ -126,8 +131,10 @@ impl Step<'_> {
 
     /// Whether going from `before` to `after` replaces a row that a read has yet to see.
     fn loses_a_row(&self, before: &Possibility, after: &Possibility) -> bool {
-        let is_kept = |id, row| after.state.as_ref().is_some_and(|it| it.rows.get(id) == Some(row));
-        let rows = before.state.iter().flat_map(|contents| contents.rows.iter());
+        let kept = after.state.as_ref().or(after.deleted.as_ref());
+        let is_kept = |id, row| kept.is_some_and(|it| it.rows.get(id) == Some(row));
+        let rows =
+            before.state.iter().chain(&before.deleted).flat_map(|contents| contents.rows.iter());
         let mut readers = rows
             .filter(|(id, row)| !is_kept(*id, *row))
             .flat_map(|(&id, &row)| self.sightings.readers(id, row));
@@ -160,8 +167,7 @@ impl Possibility {
 
     /// The possibility in which write `index` takes effect next, if its answer allows that.
     fn after(&self, events: &[Event], index: usize) -> Option<Self> {
-        let mut state = self.state.clone();
-        let answer = events[index].operation.apply(&mut state);
+        let (state, deleted, answer) = self.outcome_of(&events[index]);
         match &events[index].ended {
             Some((_, given)) if *given != answer => return None,
             None if state == self.state => return None,
@@ -171,13 +177,26 @@ impl Possibility {
         if is_foretold && state != self.state {
             return None;
         }
-        let mut next = Self { state, is_foretold, ..self.clone() };
+        let mut next = Self { state, deleted, is_foretold, ..self.clone() };
         next.owed.remove(&index);
         next.optional.remove(&index);
         // An abandoned attempt may take effect before its resend, but never after.
         next.optional.retain(|&other| !events[index].is_resend_of(&events[other]));
         next.place_reads(events, |_| true);
         Some(next)
+    }
+
+    /// The state after `event`, what can then be undeleted, and the answer.
+    fn outcome_of(&self, Event { operation, ended, .. }: &Event) -> (State, State, Answer) {
+        // Whether it may be too late depends on the time, so the workload judges that.
+        let is_too_late = matches!(ended, Some((_, Answer::Absent)));
+        if *operation == Operation::Undelete && self.deleted.is_some() && !is_too_late {
+            return (self.deleted.clone(), None, Answer::Yes);
+        }
+        let mut state = self.state.clone();
+        let answer = operation.apply(&mut state);
+        let is_kept = state.is_none() && *operation != Operation::Purge;
+        (state, self.state.clone().or(self.deleted.clone()).filter(|_| is_kept), answer)
     }
 
     /// The possibility in which the listings that do not fit yet are ahead of the queries.

@@ -14,11 +14,14 @@ pub(super) struct Sightings {
     readers: BTreeMap<(u64, Row), Vec<usize>>,
     /// By stamp, the earliest end of a read that saw it.
     first_seen: BTreeMap<u64, Moment>,
+    /// If so, the rows of a deleted namespace can come back too.
+    pub(super) may_undelete: bool,
 }
 
 impl Sightings {
     pub(super) fn of(events: &[Event]) -> Self {
-        let mut sightings = Self::default();
+        let may_undelete = events.iter().any(|event| event.operation == Operation::Undelete);
+        let mut sightings = Self { may_undelete, ..Self::default() };
         let mut repeatable = BTreeSet::from([TEMPLATE_STAMP]);
         for Event { operation, ended, numbered, .. } in events {
             if let (Operation::Write(batch), None, Some(_)) = (operation, ended, numbered) {

@@ -21,6 +21,8 @@ use crate::world::{Delays, Dice, Step, Temper, Weather, default_sponsors, ms};
 /// More than an ordinary row counts for in the backlog.
 const MAX_ROW_BYTES: u64 = 200;
 
+const UNDOING_CHANCE: f64 = 0.2;
+
 /// What a run consists of.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -142,6 +144,7 @@ impl Default for Plan {
 impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
         let plan = themes::apply_any(Self::draw_without_theme(dice), dice);
+        let plan = if dice.chance(UNDOING_CHANCE) { plan.with_undoing(dice) } else { plan };
         let leases =
             if plan.lease.is_zero() { "runs without a lease" } else { "runs with a lease" };
         metrics::counter!(leases).increment(1);
@@ -151,6 +154,20 @@ impl Plan {
         let count = dice.pick(&[0, 0, 1, 3]);
         let other_setups = (0..count).map(|_| plan.setup().varied(dice)).collect();
         Self { other_setups, ..plan }
+    }
+
+    /// Adds clients that go back in time, to whatever else the run is about.
+    fn with_undoing(mut self, dice: &Dice) -> Self {
+        self.settings.retention =
+            dice.pick(&[None, Some(5_000), Some(40_000), Some(200_000)]).map(ms);
+        self.actions.push(Action::Rewind);
+        self.actions.extend(dice.chance(0.6).then_some(Action::Undelete));
+        self.actions.extend(dice.chance(0.25).then_some(Action::Purge));
+        self
+    }
+
+    pub(crate) fn goes_back(&self) -> bool {
+        self.actions.iter().any(|action| matches!(action, Action::Rewind))
     }
 
     pub(crate) fn has_sponsors(&self) -> bool {
@@ -164,9 +181,9 @@ impl Plan {
     }
 
     pub(crate) fn deletes_namespaces(&self) -> bool {
-        self.actions
-            .iter()
-            .any(|action| matches!(action, Action::DeleteNamespace | Action::Restore))
+        self.actions.iter().any(|action| {
+            matches!(action, Action::DeleteNamespace | Action::Restore | Action::Undelete)
+        })
     }
 
     fn draw_without_theme(dice: &Dice) -> Self {

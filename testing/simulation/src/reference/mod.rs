@@ -169,6 +169,13 @@ pub enum Operation {
     Delete,
     /// Copies another namespace, which never changes and holds this.
     Copy(String, Arc<Contents>),
+    /// Branches another as it was at a commit stamp. No history has it, since nothing else is sent to a branch.
+    #[allow(missing_docs, reason = "described above")]
+    Branch { source: String, as_of: i64, is_hold: bool },
+    /// Undoes its deletion. Only the checker knows what that has left.
+    Undelete,
+    /// Asks for a purge, after which nothing is left.
+    Purge,
     /// Makes it read-only, or writable again.
     SetReadOnly(bool),
     /// A query.
@@ -184,7 +191,7 @@ pub enum Operation {
 pub enum Answer {
     /// No such namespace.
     Absent,
-    /// A copy's destination has documents.
+    /// A copy's destination has documents, or a name to undelete is in use.
     Occupied,
     /// The namespace is read-only.
     ReadOnly,
@@ -205,6 +212,8 @@ pub enum Answer {
     Count(u64),
     /// The schema does not allow the query.
     Disallowed,
+    /// A branch's time is no longer kept.
+    TooEarly,
 }
 
 impl Answer {
@@ -245,7 +254,9 @@ impl Operation {
                 *state = Some(contents.clone());
                 Answer::Yes
             }
+            (Self::Branch { .. } | Self::Purge, _) => Answer::Yes,
             (_, None) => Answer::Absent,
+            (Self::Undelete, _) => Answer::Occupied,
             (Self::Delete, _) => {
                 *state = None;
                 Answer::Yes

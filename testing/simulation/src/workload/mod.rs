@@ -8,6 +8,7 @@ mod probes;
 mod read_only;
 mod recovery;
 mod searches;
+mod undo;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,6 +52,11 @@ pub(crate) enum Action {
     BackUp,
     /// Makes the namespace read-only, and soon writable again.
     MakeReadOnly,
+    /// Branches the namespace as an earlier query saw it.
+    Rewind,
+    /// Deletes the namespace, and asks for it back.
+    Undelete,
+    Purge,
 }
 
 impl Action {
@@ -92,6 +98,7 @@ pub(crate) struct Workload {
     /// The template and the backups, which must hold these rows for ever.
     pub(crate) frozen: Mutex<Vec<(String, Arc<Contents>)>>,
     acknowledged: Mutex<Vec<Acknowledged>>,
+    pasts: Mutex<undo::Pasts>,
     /// What writers are doing, and until when.
     streak: Mutex<(Action, Duration)>,
     /// When the clients began.
@@ -146,6 +153,7 @@ impl Workload {
             namespaces,
             frozen: Mutex::new(vec![(TEMPLATE.into(), template)]),
             acknowledged: Mutex::default(),
+            pasts: Mutex::default(),
             streak: Mutex::new((Action::Upsert, Duration::ZERO)),
             began: world.now(),
             follow_ups: Mutex::default(),
@@ -189,6 +197,9 @@ impl Workload {
         let mut nodes = self.client.fleet.followers(&namespace);
         nodes.push(self.choose_node(&namespace));
         let node = if nodes.len() > 1 { dice.pick(&nodes) } else { nodes[0] };
+        if self.plan().goes_back() && dice.chance(0.3) {
+            return self.read_with_stamp(node, &namespace).await;
+        }
         self.read(node, &namespace).await;
     }
 
@@ -278,6 +289,7 @@ impl Workload {
                 Batch { options: Some(self.any_options()), ..batch }
             }
             Action::Duplicate => return self.duplicate().await,
+            Action::Rewind => return self.rewind(namespace).await,
             // These are rarer, to leave a namespace time to grow.
             _ if !dice.chance(self.plan().replacement_chance) => return,
             Action::DeleteNamespace => return self.submit(namespace, Operation::Delete, via).await,
@@ -286,6 +298,8 @@ impl Workload {
                 let (template, contents) = self.frozen.lock()[0].clone();
                 return self.submit(namespace, Operation::Copy(template, contents), via).await;
             }
+            Action::Undelete => return self.delete_and_undo(namespace).await,
+            Action::Purge => return self.purge(namespace).await,
             Action::BackUp => return self.back_up(namespace).await,
             Action::MakeReadOnly => return self.make_read_only_for_a_while(namespace).await,
         };

@@ -39,6 +39,7 @@ mod spreading;
 mod thorough_purging;
 mod throttled_keys;
 mod traps;
+mod undo;
 
 use std::time::Duration;
 

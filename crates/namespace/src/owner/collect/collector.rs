@@ -186,25 +186,21 @@ impl Collector {
         self.changed.notify_one();
     }
 
-    /// The garbage to delete now. What a copy still reads falls due again when its hold runs out, and
-    /// what a query reads after a pause.
+    /// The garbage to delete now. What a query still reads falls due again after a pause.
     fn take_due(&self, now: Instant) -> Vec<Garbage> {
-        let Tenure { context, name, .. } = &*self.tenure;
+        let context = &self.tenure.context;
         let Ledger { garbage, spared, .. } = &mut *self.ledger.lock();
         let time_spared = MIN_TIME_SPARED.max(context.settings.collect_within() / SPARED_ONE_IN);
         let mut due = Vec::from_iter(garbage.extract_if(.., |(due, _)| *due <= now).map(|it| it.1));
         due.retain(|item| {
-            let Some(part) = item.part() else { return true };
-            let mut held_until = context.holds.expiry(name, part, now);
-            if let (None, Part::Segment(id)) = (held_until, part) {
-                let limit = spared.remove(&id).unwrap_or(now + time_spared);
-                if now < limit && context.holds.is_queried(id) {
-                    spared.insert(id, limit);
-                    held_until = Some(now + MIN_PAUSE);
-                }
+            let Some(Part::Segment(id)) = item.part() else { return true };
+            let limit = spared.remove(&id).unwrap_or(now + time_spared);
+            let is_held = now < limit && context.holds.is_queried(id);
+            if is_held {
+                spared.insert(id, limit);
+                garbage.insert((now + MIN_PAUSE, *item));
             }
-            garbage.extend(held_until.map(|expiry| (expiry, *item)));
-            held_until.is_none()
+            !is_held
         });
         due
     }
@@ -216,6 +212,13 @@ impl Collector {
         let id = claims.object_id(applied, context.host.token());
         self.ledger.lock().open_outputs.insert(id);
         Output { collector: self.clone(), id, part: Some(kind(id)), markers: Vec::new() }
+    }
+
+    /// A reason for the marker to stay, until it is dropped.
+    pub(crate) fn keep_marker(self: &Arc<Self>) -> Output {
+        let mut output = self.new_output(Part::Segment);
+        output.part = None;
+        output
     }
 
     /// Stores one of the namespace's objects by `put`, in such a way that a sweep will find it even if
@@ -285,7 +288,7 @@ impl Collector {
     }
 
     /// Discards what `old` needed and the saved head `new` does not: the log `entries` that it
-    /// passed, segments, receipts, a checkpoint and spares.
+    /// passed, segments, receipts, a checkpoint and what restore points kept.
     pub(crate) fn discard_replaced(&self, old: &Head, new: &Head, entries: &[TailEntry]) {
         let context = &self.tenure.context;
         let mut parts: Vec<Part> = entries.iter().map(|entry| Part::Log(entry.position)).collect();
@@ -293,16 +296,12 @@ impl Collector {
             entries.iter().all(|entry| entry.position < new.position),
             "only indexed entries are collected"
         );
-        let is_replaced = |id: &ObjectId| new.segments().iter().all(|kept| kept.object != *id);
-        parts.extend(
-            old.segments().iter().map(|info| info.object).filter(is_replaced).map(Part::Segment),
-        );
-        let expired = old.receipts.iter().filter(|info| !new.names_receipts(info.object));
-        parts.extend(expired.map(|info| Part::Receipts(info.object)));
-        let checkpoint = old.checkpoint.as_ref().map(|info| Part::Checkpoint(info.object));
-        parts.extend(checkpoint.filter(|part| !new.needs(*part)));
-        parts.extend(old.copies.parts());
-        parts.retain(|part| !new.copies.keeps(*part));
+        parts.extend(old.segments().iter().map(|info| Part::Segment(info.object)));
+        parts.extend(old.receipts.iter().map(|info| Part::Receipts(info.object)));
+        parts.extend(old.checkpoint.as_ref().map(|info| Part::Checkpoint(info.object)));
+        let released = BTreeSet::from_iter(old.restore_points.parts_of_ended(&new.restore_points));
+        parts.extend(released);
+        parts.retain(|part| !new.needs(*part));
         if planted("leak-merged-segments") {
             parts.retain(|part| !matches!(part, Part::Segment(_)));
         }

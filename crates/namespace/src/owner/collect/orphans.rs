@@ -25,6 +25,9 @@ use crate::owner::tenure::Tenure;
 /// Ample for one request that deletes garbage.
 const DELETION_TIME: Duration = Duration::from_secs(2);
 
+/// The pause between a purge's looks at the restore points that it waits for.
+const POINTS_POLL: Duration = Duration::from_secs(1);
+
 impl Collector {
     /// Lists the namespace, and makes its orphans the owner's garbage, under the owner's own marker.
     /// Gives them, with the rest of the garbage that it listed.
@@ -121,9 +124,8 @@ impl Collector {
     /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.
     pub(crate) async fn collect_all(&self) -> Result<(), Error> {
         let Tenure { context, name, .. } = &*self.tenure;
-        if self.tenure.head.lock().await.head.copies.has_spares() {
-            return Err(unavailable("a copy still needs some deleted rows"));
-        }
+        let ended = context.host.timeout(context.settings.collect_within(), self.outlast_points());
+        ended.await.map_err(|_| unavailable("a copy still needs some deleted rows"))?;
         let garbage = self.adopt_orphans().await?;
         if garbage.is_empty() {
             return Ok(());
@@ -139,12 +141,22 @@ impl Collector {
         Ok(())
     }
 
+    /// Waits until the restore points that there are now have ended.
+    async fn outlast_points(&self) {
+        let Tenure { context, head, .. } = &*self.tenure;
+        let revision = head.lock().await.head.revision;
+        let has_any = |head: &Head| head.restore_points.all().iter().any(|it| it.id < revision);
+        while has_any(&head.lock().await.head) {
+            context.host.sleep(POINTS_POLL).await;
+        }
+    }
+
     /// Whether no head can come to need `part`, which is not a seal. The caller holds the head's lock,
     /// under which an output goes from being open to being named, and an entry from `tail` to a segment.
     fn is_orphan(&self, head: &Head, tail: &BTreeSet<Position>, part: Part) -> bool {
         head.is_done_with(part)
             || match part {
-                _ if head.copies.keeps(part) => false,
+                _ if head.restore_points.keeps(part) => planted("sweep-ignores-restore-points"),
                 Part::Log(position) if planted("collect-inherited-tail") => {
                     position.epoch < self.tenure.epoch
                 }

@@ -5,6 +5,9 @@
 //! epoch, so the two namespaces share no object, and the destination collects what it abandons like
 //! the output of any job. Hidden rows come along, and are purged when they would have been in the
 //! source. Nothing is visible until all of it is swapped in at once.
+//!
+//! Undoing a deletion is a copy from the namespace's own past, whose segments are already where they belong.
+//! A legal hold [borrows](super::borrowing) its segments at first.
 
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -12,15 +15,18 @@ use std::sync::Arc;
 
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
-use freshet_model::{Affected, CopyRequest, Error, Name, Size, WriteOutcome};
+use freshet_model::{Affected, CopyKind, CopyRequest, Error, Name, Size, WriteOutcome};
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
+use freshet_storage::features::FORMAT_6;
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::paths::{self, Part};
+use freshet_storage::retention::loan::Loan;
 use freshet_storage::retention::purging::{AT_ONCE, wait_ms};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::rewind::Source;
 use crate::owner::collect::{Collector, Output};
 use crate::owner::description::Description;
 use crate::owner::index::{RunOn, run_job};
@@ -29,7 +35,7 @@ use crate::owner::write::Replacement;
 use crate::state::{Documents, Live};
 
 /// Segments that the store copies at once, for one namespace. Most have fewer than this.
-const CONCURRENT_COPIES: usize = 32;
+pub(super) const CONCURRENT_COPIES: usize = 32;
 
 /// What a destination has of a copy so far. Dropping it abandons its objects.
 #[derive(Default)]
@@ -51,19 +57,43 @@ impl StagedCopy {
         self.rest.is_some()
     }
 
+    /// The segments that its source must lend before it can be swapped in.
+    pub fn to_borrow(&self) -> Vec<ObjectId> {
+        self.rest.iter().flat_map(Replacement::to_borrow).collect()
+    }
+
+    /// Notes that the source has lent them on these terms.
+    pub fn note_loan(&mut self, loan: Loan) {
+        if let Some(rest) = &mut self.rest {
+            rest.loan = Some(loan);
+        }
+    }
+
     /// Completes it with the described snapshot, reusing the segments that an earlier one also had.
     pub(crate) async fn fill(
         &mut self,
         tenure: &Tenure,
         collector: &Arc<Collector>,
         request: &CopyRequest,
-        Description { mut schema, properties, size, segments, hidden, purge_times, folds, .. }: Description,
+        described: Source,
         fallback: &Indexer,
     ) -> Result<(), Error> {
         let Tenure { context, name, .. } = tenure;
-        let source = &request.source;
+        let (source, is_undelete) = (&request.source, request.kind == CopyKind::Undelete);
         self.rest = None;
-        self.segments.retain(|object, _| segments.iter().any(|info| info.object == *object));
+        let (size, undoes, description) = match described {
+            Source::Present(description) => (Some(description.size), None, description),
+            Source::Past(rewind) => {
+                let undoes = is_undelete.then_some(rewind.as_of);
+                (None, undoes, Box::pin(rewind.describe(context, source)).await?)
+            }
+        };
+        let Description { mut schema, properties, segments, hidden, purge_times, folds, .. } =
+            description;
+        let borrows =
+            request.read_only == Some(true) && context.cluster.view().roster.is_on(FORMAT_6);
+        let foreign = if is_undelete || borrows { &[][..] } else { &segments };
+        self.segments.retain(|object, _| foreign.iter().any(|info| info.object == *object));
         // One at a time, since with no indexer they take this node's memory.
         let folds = async {
             let mut done = (Vec::new(), Vec::new());
@@ -76,33 +106,40 @@ impl StagedCopy {
         };
         // A fold that fails does not cancel the copying, whose results serve the next attempt too.
         let (copied, folded) =
-            futures::join!(self.copy_segments(tenure, collector, source, &segments), folds,);
+            futures::join!(self.copy_segments(tenure, collector, source, foreign), folds);
         copied?;
         let (folded, outputs) = folded?;
 
-        let rename = |object| self.segments.get(&object).map(Output::id);
-        let renamed = |info: SegmentInfo| SegmentInfo {
-            object: rename(info.object).expect("every segment is copied"),
-            ..info
+        let rename = |object| self.segments.get(&object).map_or(object, Output::id);
+        let renamed = |info: SegmentInfo| match self.segments.get(&info.object) {
+            Some(copy) => SegmentInfo { object: copy.id(), lender: None, ..info },
+            None if borrows && info.lender.is_none() => {
+                SegmentInfo { lender: Some(source.clone()), ..info }
+            }
+            None => info,
         };
         let mut segments = Vec::from_iter(segments.into_iter().map(renamed));
         segments.extend(folded.into_iter().flatten());
         if request.shards.is_some() {
             Arc::make_mut(&mut schema).shards = request.shards;
         }
-        let now = context.host.wall_time();
-        let contents = Contents { schema, segments, created_at: now, updated_at: now };
-        let hidden = ready(hidden.renamed(rename));
+        // It gets its commit stamp when it is swapped in.
+        let contents = Contents { schema, segments, created_at: 0, updated_at: 0 };
+        let hidden = ready(hidden.renamed(|object| Some(rename(object))));
         let live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
+        let size = size.unwrap_or(live.snapshot.size());
         if live.snapshot.size().rows != size.rows {
             return Err(damaged(&paths::prefix(source), "its copy has another number of rows"));
         }
         // The destination has the usual wait, so its dates are set back by as much as the source's was shorter.
         let wait = wait_ms(context.settings.purge_within);
-        let date = |(segment, due): (_, i64)| {
-            Some((rename(segment)?, due.saturating_sub(wait).max(AT_ONCE)))
-        };
-        let hidden_since = purge_times.into_iter().filter_map(date).collect();
+        let date =
+            |(segment, due): (_, i64)| (rename(segment), due.saturating_sub(wait).max(AT_ONCE));
+        let mut hidden_since = Vec::from_iter(purge_times.into_iter().map(date));
+        let dirty =
+            live.snapshot.segments().filter(|(it, hidden)| *hidden > 0 || it.info().tombstones > 0);
+        let dirty = Vec::from_iter(dirty.map(|(segment, _)| segment.info().object));
+        hidden_since.retain(|(segment, _)| dirty.contains(segment));
         self.rest = Some(Replacement {
             hidden_since,
             documents: Documents::Live(live),
@@ -110,6 +147,9 @@ impl StagedCopy {
             unloaded_receipts: Vec::new(),
             properties: properties.of_copy(request),
             outcome: outcome(request, size),
+            undoes,
+            loan: None,
+            is_polled: request.kind == CopyKind::Background,
         });
         Ok(())
     }
@@ -142,7 +182,7 @@ impl StagedCopy {
 
 /// As in turbopuffer's API, a copy counts as writing every row, and a branch as writing none.
 fn outcome(request: &CopyRequest, Size { rows, logical_bytes, .. }: Size) -> WriteOutcome {
-    if request.is_branch {
+    if matches!(request.kind, CopyKind::Branch | CopyKind::Undelete) {
         return WriteOutcome::default();
     }
     let upserted = Some(Affected { rows, ids: Vec::new() });
@@ -150,14 +190,14 @@ fn outcome(request: &CopyRequest, Size { rows, logical_bytes, .. }: Size) -> Wri
 }
 
 /// Gives the original's name, and the copy.
-async fn copy_segment(
+pub(super) async fn copy_segment(
     tenure: &Tenure,
     collector: &Arc<Collector>,
     source: &Name,
     original: &SegmentInfo,
 ) -> Result<(ObjectId, Output), Error> {
     let output = collector.new_output(Part::Segment);
-    let from = &Part::Segment(original.object).key(source);
+    let from = &paths::segment(source, original);
     let to = &Part::Segment(output.id()).key(&tenure.name);
     let copy = |bucket: Bucket| async move {
         let was_there = bucket.copy(from, to, original.bytes).await.map_err(unreachable)?;

@@ -3,42 +3,41 @@
 //!
 //! No copy gets a description before it is recorded. The record ends once the destination's head shows
 //! that the copy is over, or when nobody has wanted it for a while. That wait goes by the namespace's
-//! age, so an outage does not use it up. A spare also has a longest life, since deleted rows must go.
+//! age, so an outage does not use it up. Its restore points end with it, or sooner, since deleted rows must go.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::Error;
-use freshet_storage::age::Age;
-use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::errors::unavailable;
 use freshet_storage::head::Aspect;
 use freshet_storage::head::{Head, SavedHead};
-use freshet_storage::paths;
-use freshet_storage::retention::copies::{Copies, CopyId};
+use freshet_storage::retention::copies::CopyId;
+use freshet_storage::retention::loan::Loan;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{MutexGuard, Notify, oneshot};
 
+use super::choice::{Asker, Choice, MAX_RESEND_WAIT};
+use super::lending::{find_ended_loans, point_for_loan};
+use super::rewind::{Rewind, Source};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::owner::collect::Collector;
 use crate::owner::description::Description;
+use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::tenure::Tenure;
-use crate::replica::Update;
 use crate::state::State;
-
-/// How long a copy's objects are kept once nothing works on it. The SDKs resend within 8 s.
-pub const MAX_RESEND_WAIT: Duration = Duration::from_secs(30);
 
 /// A record lasts longer if this share of the time for collecting allows: five minutes by default.
 const RECORD_TIMES_PER_COLLECTION: u32 = 12;
 
-/// However short the time for collecting, a spare that is wanted outlasts a takeover and some resends.
-const MIN_SPARE_LIFE: Duration = MAX_RESEND_WAIT.saturating_mul(4);
+/// However short the time for collecting, what a deletion leaves for a copy outlasts a takeover and some resends.
+const MIN_FALLBACK_TIME: Duration = MAX_RESEND_WAIT.saturating_mul(4);
 
 /// The pause between looks at the destinations, and the limit for one.
 const REVIEW_STEP: Duration = Duration::from_secs(2);
@@ -47,17 +46,6 @@ const CONCURRENT_READS: usize = 128;
 /// The pause between a copy's looks for room in the record.
 const ROOM_STEP: Duration = Duration::from_millis(250);
 
-/// The copy for which a description is wanted.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Asker {
-    /// `None` if the copy is going to be refused.
-    pub copy: Option<CopyId>,
-    /// The destination has no snapshot that it could finish.
-    pub takes_spare: bool,
-    /// The request has a key, or a retry count above zero.
-    pub may_be_resend: bool,
-}
-
 pub(crate) struct OutgoingCopies {
     tenure: Arc<Tenure>,
     collector: Arc<Collector>,
@@ -65,14 +53,10 @@ pub(crate) struct OutgoingCopies {
     /// Ends the pause before the next review. If each copy that waits made its own, a burst would
     /// read every destination's head hundreds of times.
     room_is_wanted: Notify,
-    /// A spare that does not say since when it has been kept counts from here.
-    started: Age,
 }
 
 #[derive(Default)]
 struct Ledger {
-    /// When each copy in the head was last wanted. The head itself lags.
-    heard: BTreeMap<CopyId, Age>,
     /// The copies of the requests that wait for the head's lock, so that one swap records them all.
     waiting: BTreeSet<CopyId>,
     /// Whether a task is reviewing the record. It changes only under the head's lock.
@@ -82,25 +66,22 @@ struct Ledger {
 impl OutgoingCopies {
     pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, head: &Head) -> Arc<Self> {
         let (ledger, room_is_wanted) = Default::default();
-        let started = tenure.age();
-        let outgoing = Arc::new(Self { tenure, collector, ledger, room_is_wanted, started });
-        outgoing.follow(&head.copies);
+        let outgoing = Arc::new(Self { tenure, collector, ledger, room_is_wanted });
+        outgoing.follow(head);
         outgoing
     }
 
     /// Notes that the copy is still wanted.
     pub fn renew(&self, copy: &CopyId) {
-        if let Some(heard) = self.ledger.lock().heard.get_mut(copy) {
-            *heard = self.tenure.age();
-        }
+        self.tenure.renewals.renew(copy, self.tenure.age());
     }
 
-    /// Like a query's answer, the description has every acknowledged write, unless it is a spare.
+    /// Like a query's answer, the description knows of every acknowledged change.
     pub async fn describe(
         self: &Arc<Self>,
         asker: Asker,
         deadline: Instant,
-    ) -> Result<Description, Failure> {
+    ) -> Result<Source, Failure> {
         let Context { host, cluster, .. } = &*self.tenure.context;
         // In its own task, so that a caller which goes away cannot leave a swap unsettled.
         let (this, (done, finished)) = (self.clone(), oneshot::channel());
@@ -121,26 +102,51 @@ impl OutgoingCopies {
         self: &Arc<Self>,
         asker: &Asker,
         deadline: Instant,
-    ) -> Result<Description, Error> {
-        let tenure @ Tenure { context, name, .. } = &*self.tenure;
+    ) -> Result<Source, Error> {
+        let tenure = &*self.tenure;
         // Under the head's lock no swap is under way, and the state is in line with the head.
         let mut saved = self.lock_with_room(asker, deadline).await?;
         let state = tenure.look(deadline, State::clone).await?;
-        let exists = state.documents.existing()?.is_some();
-        let description = match self.choose_spare(&saved.head.copies, asker, exists) {
-            Some(spare) => Description::decode_spare(spare, &paths::head(name))?,
-            None if exists => {
-                if let Some(copy) = &asker.copy {
-                    self.record(&mut saved, copy).await?;
-                }
-                Description::of(tenure, state, &saved.head.purging)?
-            }
-            None => return Err(not_found(name)),
+        let choice = Choice::make(tenure, &saved.head, &state, asker)?;
+        if let Some(copy) = &asker.copy {
+            self.record(&mut saved, copy, choice.point()).await?;
+            self.renew(copy);
+        }
+        let Choice::Past(mut past, _) = choice else {
+            return Description::of(tenure, state, &saved.head.purging).map(Source::Present);
         };
-        asker.copy.iter().for_each(|copy| self.renew(copy));
-        // Held before the proof, which may take long enough for a merge to be published and collected.
-        context.holds.extend(name, &description.parts(), context.host.now());
-        Ok(description)
+        // Settings have no commit stamps, so a copy inherits those of the present.
+        if saved.head.contents.as_ref().is_some_and(|it| it.created_at == past.contents.created_at)
+        {
+            past.properties = state.properties;
+        }
+        let (as_of, claims) = (asker.as_of.unwrap_or(i64::MAX), tenure.claims.clone());
+        Ok(Source::Past(Rewind { past: *past, as_of, claims }))
+    }
+
+    /// See [`Owner::lend`](crate::Owner::lend).
+    pub async fn lend(
+        self: &Arc<Self>,
+        segments: Vec<ObjectId>,
+        loan: Loan,
+    ) -> Result<bool, Error> {
+        let (this, (done, finished)) = (self.clone(), oneshot::channel());
+        let record = async move {
+            let mut saved = this.tenure.head.lock().await;
+            let Some(point) = point_for_loan(&saved.head, &segments, loan)? else {
+                return Ok(false);
+            };
+            let mut head = this.tenure.revise(&saved);
+            head.restore_points.add(point);
+            this.save(&mut saved, head).await?;
+            // An older head would forget the loan, so the floor must rule that out.
+            this.tenure.floor.note_head(&saved.head, None);
+            Ok::<_, Error>(true)
+        };
+        self.tenure.context.host.detach(async move { _ = done.send(record.await) });
+        let is_lent = finished.await.map_err(|_| head_is_busy())??;
+        self.tenure.fence.before_acknowledging(Saved::Change).await?;
+        Ok(is_lent)
     }
 
     /// Locks the head once it has room for the copy, or that needs none, or time is running out.
@@ -153,11 +159,9 @@ impl OutgoingCopies {
         loop {
             let saved = context.host.until(deadline, head.lock()).await;
             let saved = saved.map_err(|_| head_is_busy())?;
-            let (copies, exists) = (&saved.head.copies, saved.head.contents.is_some());
-            let lacks_room = exists
-                && copies.is_full()
-                && asker.copy.as_ref().is_some_and(|copy| !copies.is_running(copy))
-                && self.choose_spare(copies, asker, exists).is_none();
+            let copies = &saved.head.copies;
+            let lacks_room =
+                copies.is_full() && asker.copy.as_ref().is_some_and(|it| !copies.is_running(it));
             if !lacks_room || context.host.now() + 4 * ROOM_STEP >= deadline {
                 return Ok(saved);
             }
@@ -168,48 +172,51 @@ impl OutgoingCopies {
         }
     }
 
-    /// Only a key shows that a request is not for a new namespace of the same name. One that shows no
-    /// sign of being a resend gets a spare for no longer than a destination would have waited for it.
-    fn choose_spare<'a>(&self, all: &'a Copies, asker: &Asker, exists: bool) -> Option<&'a [u8]> {
-        let copy = asker.copy.as_ref().filter(|_| asker.takes_spare)?;
-        let heard = *self.ledger.lock().heard.get(copy)?;
-        let is_recent = self.tenure.age().0 < heard.0 + MAX_RESEND_WAIT;
-        let is_its_own = copy.key.is_some() || !exists && (asker.may_be_resend || is_recent);
-        all.spare_for(copy).filter(|_| is_its_own).map(|spare| &spare[..])
+    /// Makes the head say that `copy` reads this restore `point`, or with `None` what the head itself needs.
+    async fn record(
+        self: &Arc<Self>,
+        saved: &mut SavedHead,
+        copy: &CopyId,
+        point: Option<u64>,
+    ) -> Result<(), Error> {
+        let (mut head, now) = (self.tenure.revise(saved), self.tenure.age());
+        if !head.copies.is_running(copy) {
+            if head.copies.is_full() {
+                return Err(unavailable("the source has too many unfinished copies"));
+            }
+            head.copies.begin(copy.clone(), now);
+            self.ledger.lock().waiting.iter().for_each(|it| head.copies.begin(it.clone(), now));
+        }
+        head.restore_points.edit(|it| {
+            if Some(it.id) == point {
+                it.readers.insert(copy.clone());
+            } else {
+                it.readers.remove(copy);
+                it.fallback_for.remove(copy);
+            }
+        });
+        self.save(saved, head).await
     }
 
-    async fn record(self: &Arc<Self>, saved: &mut SavedHead, copy: &CopyId) -> Result<(), Error> {
-        if saved.head.copies.is_running(copy) {
+    /// Swaps in `head`, if it says anything new of copies.
+    async fn save(self: &Arc<Self>, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
+        if head.restore_points != saved.head.restore_points {
+            self.collector.ensure_marker().await?;
+        } else if head.copies == saved.head.copies {
             return Ok(());
         }
-        if saved.head.copies.is_full() {
-            return Err(unavailable("the source has too many unfinished copies"));
-        }
-        let (mut copies, now) = (saved.head.copies.clone(), self.tenure.age());
-        copies.begin(copy.clone(), now);
-        self.ledger.lock().waiting.iter().for_each(|other| copies.begin(other.clone(), now));
-        self.save(saved, copies).await
-    }
-
-    async fn save(self: &Arc<Self>, saved: &mut SavedHead, copies: Copies) -> Result<(), Error> {
         // Once the tenure has ended, the head may be a successor's.
         self.tenure.replica.read(|_| ())?;
-        let head = Head { copies, ..self.tenure.revise(saved) };
-        let change = HeadChange { head, outputs: vec![], update: Update::Publish(vec![]) };
-        change_head(&self.tenure, &self.collector, saved, change).await?;
-        self.follow(&saved.head.copies);
+        change_head(&self.tenure, &self.collector, saved, HeadChange::bare(head)).await?;
+        self.follow(&saved.head);
         Ok(())
     }
 
-    /// Brings the ledger in line with the saved head's `copies`, and has them reviewed until none is left.
-    fn follow(self: &Arc<Self>, copies: &Copies) {
+    /// Has the saved `head`'s copies and loans reviewed until none is left.
+    fn follow(self: &Arc<Self>, head: &Head) {
+        self.tenure.renewals.follow(&head.copies);
         let mut ledger = self.ledger.lock();
-        let before = std::mem::take(&mut ledger.heard);
-        for copy in copies.all() {
-            let heard = ledger.heard.entry(copy.id.clone()).or_default();
-            *heard = copy.heard.max(*heard).max(before.get(&copy.id).copied().unwrap_or_default());
-        }
-        if !copies.is_empty() && !std::mem::replace(&mut ledger.is_reviewed, true) {
+        if needs_review(head) && !std::mem::replace(&mut ledger.is_reviewed, true) {
             self.tenure.context.host.detach(self.clone().review_until_none_is_left());
         }
     }
@@ -219,7 +226,7 @@ impl OutgoingCopies {
             let host = &self.tenure.context.host;
             let _ = host.timeout(REVIEW_STEP, self.room_is_wanted.notified()).await;
             let saved = self.tenure.head.lock().await;
-            if saved.head.copies.is_empty() || !self.tenure.replica.is_serving() {
+            if !needs_review(&saved.head) || !self.tenure.replica.is_serving() {
                 self.ledger.lock().is_reviewed = false;
                 return;
             }
@@ -231,35 +238,34 @@ impl OutgoingCopies {
 
     /// Forgets the copies that are over or abandoned, and now and then saves that the others are wanted.
     async fn review(self: &Arc<Self>) -> Result<(), Error> {
-        let ended = self.find_ended().await;
+        let (ended, returned) = futures::join!(self.find_ended(), find_ended_loans(&self.tenure));
         let mut saved = self.tenure.head.lock().await;
         let collect_within = self.tenure.context.settings.collect_within();
         let share = collect_within / RECORD_TIMES_PER_COLLECTION;
         let (lifetime, now) = (share.max(MAX_RESEND_WAIT), self.tenure.age());
-        let (mut copies, latest) = (saved.head.copies.clone(), self.ledger.lock().heard.clone());
-        copies.retain(|copy| {
-            let heard = latest.get(&copy.id).copied().unwrap_or(now);
+        let (mut head, renewals) = (self.tenure.revise(&saved), &self.tenure.renewals);
+        head.copies.retain(|copy| {
+            let heard = renewals.heard(&copy.id).unwrap_or(now);
             if heard.0 >= copy.heard.0 + lifetime / 4 {
                 copy.heard = heard;
             }
             now.0 < heard.0 + lifetime && !ended.contains(&copy.id)
         });
         // The other half is for the destination to give up what it has staged, and for the collectors.
-        let longest = (collect_within / 2).max(MIN_SPARE_LIFE);
-        copies.expire_spares(|since| since.unwrap_or(self.started).0 + longest <= now.0);
-        if copies == saved.head.copies {
-            return Ok(());
-        }
-        if saved.head.copies.has_spares() {
-            self.collector.ensure_marker().await?;
-        }
-        self.save(&mut saved, copies).await
+        let longest = (collect_within / 2).max(MIN_FALLBACK_TIME);
+        head.restore_points.edit(|point| {
+            point.loan.take_if(|_| returned.contains(&point.id));
+            let is_recent = point.deleted.is_some_and(|since| now < since + longest);
+            point.fallback_for.retain(|copy| head.copies.is_running(copy) && is_recent);
+            point.readers.retain(|it| head.copies.is_running(it) && renewals.is_reading(it, now));
+        });
+        self.save(&mut saved, head).await
     }
 
     /// The copies whose destination is seen to have moved on.
     async fn find_ended(&self) -> BTreeSet<CopyId> {
         let context = &self.tenure.context;
-        let copies = Vec::from_iter(self.ledger.lock().heard.keys().cloned());
+        let copies = self.tenure.renewals.copies();
         let if_ended = |copy: CopyId| async move {
             let read = SavedHead::read(&context.bucket, &copy.destination);
             let saved = context.host.timeout(REVIEW_STEP, read).await.ok()?.ok()??;
@@ -268,6 +274,10 @@ impl OutgoingCopies {
         let judged = stream::iter(copies).map(if_ended).buffer_unordered(CONCURRENT_READS);
         judged.filter_map(std::future::ready).collect().await
     }
+}
+
+fn needs_review(head: &Head) -> bool {
+    !head.copies.is_empty() || head.restore_points.serve_copies()
 }
 
 fn head_is_busy() -> Error {

@@ -4,7 +4,8 @@
 //! segment then would bring deleted rows back.
 //!
 //! So a fold is published only if it starts at the head's position, and a merge only if all its
-//! inputs are still listed side by side. Anything else is dropped.
+//! inputs are still listed side by side. Anything else is dropped. A segment can come back after a deletion, with
+//! other rows hidden, so a merge or a checkpoint is also dropped if the contents were replaced meanwhile.
 
 use std::ops::Range;
 
@@ -14,7 +15,6 @@ use freshet_model::Error;
 use freshet_search::SegmentInfo;
 use freshet_storage::head::checkpoint::CheckpointInfo;
 use freshet_storage::head::{Contents, Head, ReceiptsInfo};
-use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use freshet_storage::retention::purging::{AT_ONCE, PurgeRequest};
 
@@ -51,6 +51,11 @@ pub(super) enum Replaces {
 }
 
 impl Replaces {
+    /// Whether its result depends on which rows were hidden.
+    pub fn knows_hidden_rows(&self) -> bool {
+        matches!(self, Self::Segments { .. } | Self::Checkpoint { .. })
+    }
+
     /// Whether it may go into a head that has this `position`.
     ///
     /// A checkpoint hides the rows that the tail had replaced. A follower may answer from a head
@@ -154,17 +159,19 @@ fn find_run(segments: &[SegmentInfo], inputs: &[ObjectId]) -> Option<Range<usize
 pub(super) async fn publish(
     tenure: &Tenure,
     collector: &Collector,
-    finished: Vec<Finished>,
+    (mut finished, replacements): (Vec<Finished>, u64),
     expired: &[ObjectId],
     indexed_request: Option<PurgeRequest>,
 ) -> Result<(), Error> {
     let mut saved = tenure.head.lock().await;
+    let is_replaced = saved.head.replacements() != replacements;
+    finished.retain(|job| !(is_replaced && job.replaces.knows_hidden_rows()));
     let state = tenure.replica.read(State::clone)?;
     let now = tenure.context.host.wall_time();
     let Publication { mut head, steps, outputs } =
         Publication::plan(tenure.revise(&saved), &state, finished, now);
     let mut with_hidden_rows = state.documents.with_hidden_rows();
-    with_hidden_rows.retain(|segment| head.needs(Part::Segment(*segment)));
+    with_hidden_rows.retain(|segment| head.segments().iter().any(|it| it.object == *segment));
     head.purging.hidden_since = head.purging.dates_of(&with_hidden_rows, now);
     if indexed_request.is_some() && head.purging.request == indexed_request {
         let with_ids = head.receipts.iter().filter(|info| !info.holds_no_ids);

@@ -33,6 +33,7 @@ use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
 use super::tombstones::KeptFor;
 use crate::owner::collect::Collector;
+use crate::owner::head_change::expire_points;
 use crate::owner::tenure::Tenure;
 use crate::purge_times::purge_times;
 use crate::state::{State, TailEntry};
@@ -69,6 +70,7 @@ impl PublisherHandle {
             ),
             folds: Vec::new(),
             merges: Vec::new(),
+            replacements: head.replacements(),
             updates: tenure.replica.watch(),
             is_retiring: is_retiring.subscribe(),
             awaited_at: awaited_at.subscribe(),
@@ -101,6 +103,8 @@ struct Publisher {
     folds: Vec<Running>,
     /// And the other jobs that need not be published in order: a checkpoint, and the end of a purge.
     merges: Vec<Running>,
+    /// The head's [count](Head::replacements) when those were started.
+    replacements: u64,
     updates: watch::Receiver<()>,
     is_retiring: watch::Receiver<bool>,
     awaited_at: watch::Receiver<Instant>,
@@ -141,6 +145,11 @@ impl Publisher {
         let (position, receipts) = (saved.head.position, saved.head.receipts.clone());
         let checkpointed = saved.head.checkpoint.clone().map_or(Vec::new(), |info| info.segments);
         let purging = saved.head.purging.clone();
+        let expiry = self.tenure.next_expiry(&saved.head);
+        if self.replacements != saved.head.replacements() {
+            self.replacements = saved.head.replacements();
+            self.merges.retain(|job| !job.replaces.knows_hidden_rows());
+        }
         self.updates.mark_unchanged();
         let state = self.tenure.replica.read(State::clone)?;
         drop(saved);
@@ -149,6 +158,11 @@ impl Publisher {
         }
         let (now, wall_time) =
             (self.tenure.context.host.now(), self.tenure.context.host.wall_time());
+        if expiry.is_some_and(|expiry| expiry <= wall_time) {
+            drop(state);
+            return expire_points(&self.tenure, &self.collector).await.map(|()| Next::Step);
+        }
+        let expiry = expiry.map(|it| now + Duration::from_millis(it.abs_diff(wall_time)));
         self.cancel_overtaken(&state, &purging);
         self.cancel_merges_that_delay_purging(&state, &purging);
         self.decide_on_late_folds(now);
@@ -191,9 +205,10 @@ impl Publisher {
             return Ok(if any_failed {
                 Next::Step
             } else {
-                Next::Wait(alarm.into_iter().chain(next_look).min())
+                Next::Wait(alarm.into_iter().chain(next_look).chain(expiry).min())
             });
         }
+        let finished = (finished, self.replacements);
         publish(&self.tenure, &self.collector, finished, &expired_receipts, indexed_request)
             .await?;
         Ok(Next::Step)

@@ -16,6 +16,7 @@ mod commit;
 mod group_commit;
 mod lookups;
 mod queue;
+mod replacement;
 mod resolve;
 mod sequencer;
 mod store;
@@ -24,5 +25,5 @@ mod writer;
 
 pub use bind::FirstBinding;
 pub(crate) use group_commit::PausedWrites;
-pub(crate) use unlogged::Replacement;
+pub(crate) use replacement::Replacement;
 pub(crate) use writer::Writer;

@@ -39,8 +39,8 @@ pub(super) struct Sequencer {
     pub receipts: ReceiptTable,
     /// Whether a receipt could outlast the time in which the ids that it holds must be purged.
     pub encrypts_answers: bool,
-    /// When the rows or the schema last changed, in milliseconds since 1970.
-    updated_at: i64,
+    /// The commit stamp of the last change of the rows or the schema, be that a deletion.
+    pub updated_at: i64,
 }
 
 /// The batches that will make up the next entry. A batch is never split between entries.
@@ -203,7 +203,7 @@ impl Sequencer {
         let Group { writes, schema_changed, receipts, reserved_bytes, null_bytes } =
             std::mem::take(&mut self.group);
         if !writes.is_empty() || schema_changed {
-            self.updated_at = wall_time;
+            self.stamp(wall_time);
         } else if receipts.is_empty() {
             // Room may have been taken for receipts that were saved outside the log.
             backlog.unreserve(reserved_bytes);
@@ -228,6 +228,15 @@ impl Sequencer {
         })
     }
 
+    /// Gives the next change its commit stamp: the time of day, but later than every earlier stamp.
+    pub fn stamp(&mut self, wall_time: i64) -> i64 {
+        self.updated_at = wall_time.max(self.updated_at.saturating_add(1));
+        if planted("stamps-follow-the-clock") {
+            self.updated_at = wall_time;
+        }
+        self.updated_at
+    }
+
     /// Whether a replica that has the log before `applied` has all that was sequenced.
     pub fn is_settled(&mut self, applied: Position) -> bool {
         self.pending.retain(|(position, _)| *position >= applied);
@@ -239,7 +248,7 @@ impl Sequencer {
         assert!(self.pending.is_empty(), "writes are settled before they are replaced");
         let live = documents.existing().ok().flatten();
         self.schema = live.map(|live| live.snapshot.schema().clone());
-        self.updated_at = live.map_or(0, |live| live.updated_at);
+        self.updated_at = live.map_or(self.updated_at, |live| live.updated_at);
     }
 }
 

@@ -25,39 +25,24 @@ use freshet_storage::retention::purging::PurgeRequest;
 use tokio::sync::oneshot;
 
 use super::group_commit::{GroupCommit, PausedWrites};
+use super::replacement::Replacement;
 use super::writer::Writer;
 use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
-use crate::owner::collect::Output;
-use crate::owner::description::Description;
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
+use crate::owner::retention::chosen_period;
 use crate::owner::saved_receipts::{find_lost_receipts, find_unloaded_receipts};
 use crate::owner::tenure::Tenure;
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Verdict, ambiguous, issue};
 use crate::receipts::identity::Identity;
 use crate::replica::Update;
-use crate::state::{Documents, Live, State};
+use crate::state::{Documents, State};
 
 /// How long a deletion waits to see whether its log is still its own.
 const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
-
-/// What takes the place of a namespace's documents.
-pub(crate) struct Replacement {
-    /// They have no tail.
-    pub documents: Documents,
-    pub properties: Properties,
-    /// From when each segment that has hidden rows counts as having waited to be purged.
-    pub hidden_since: Vec<(ObjectId, i64)>,
-    /// Their segments.
-    pub outputs: Vec<Output>,
-    /// The receipts of the log that they replace, if the replica lacks those.
-    pub unloaded_receipts: Vec<Receipt>,
-    /// What the client is told.
-    pub outcome: WriteOutcome,
-}
 
 enum Change {
     Replace(Box<Replacement>),
@@ -93,6 +78,9 @@ impl Writer {
             outputs: vec![],
             unloaded_receipts,
             outcome: WriteOutcome::default(),
+            undoes: None,
+            loan: None,
+            is_polled: false,
         };
         let change = || Change::Replace(Box::new(nothing));
         self.change(call, identity, &lost, allowed, async { Ok(None) }, change).await.map(drop)
@@ -135,6 +123,7 @@ impl Writer {
             }
             let pinned = self.tenure.pinned_replicas();
             Ok(update.read_only.is_some_and(|it| it != state.properties.read_only)
+                || update.retention.is_some_and(|it| it != state.properties.retention)
                 || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
@@ -148,8 +137,11 @@ impl Writer {
         identity: Identity,
         change: PurgeChange,
     ) -> Result<WriteOutcome, Failure> {
+        let may_be_deleted = change == PurgeChange::Now;
         let allowed = |state: &State| {
-            state.documents.clone().into_live(&call.name)?;
+            if state.documents.existing()?.is_none() && !(may_be_deleted && state.has_remains) {
+                return Err(not_found(&call.name));
+            }
             Ok(change != PurgeChange::Within(self.tenure.purge_within()))
         };
         // A second purge undoes nothing, so a resend need not be told from a new request.
@@ -227,7 +219,7 @@ impl Writer {
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
         let (done, finished) = oneshot::channel();
         context.host.detach(async move {
-            let _ = done.send(swap(paused, change, issued, &lost).await);
+            let _ = done.send(swap(paused, (change, identity), issued, &lost).await);
         });
         let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
         swapped.ok_or_else(unsettled)??;
@@ -252,7 +244,7 @@ async fn is_log_foreign(tenure: &Tenure) -> bool {
 
 async fn swap(
     mut paused: PausedWrites,
-    change: Change,
+    (change, identity): (Change, Identity),
     mut issued: Vec<Receipt>,
     lost: &[ObjectId],
 ) -> Result<(), Error> {
@@ -273,44 +265,41 @@ async fn swap(
     head.receipts.retain(|info| !lost.contains(&info.object));
     let mut receipts = Vec::new();
     let (update, mut outputs) = match change {
-        Change::Replace(replacement) => {
-            let Replacement { documents, properties, hidden_since, outputs, .. } = *replacement;
-            issued.extend(replacement.unloaded_receipts);
+        Change::Replace(mut replacement) => {
+            issued.append(&mut replacement.unloaded_receipts);
             // Receipts outlive the documents, or a late duplicate would create the namespace again.
             receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
             if planted("delete-drops-tail-receipts") {
                 receipts.clear();
             }
-            if matches!(documents, Documents::Absent) {
-                let state = tenure.replica.read(State::clone)?;
-                if state.documents.existing().is_err() {
-                    // This is the repair, so whatever does not fit the earlier claims may go too.
-                    head.claims.forget_earlier();
-                }
-                // Nothing can be copied from a damaged namespace.
-                let describe = || Description::of(tenure, state, &saved.head.purging).ok();
-                head.copies.keep_spare(|| describe().map(|it| it.into_spare(tenure.age())));
+            if is_deletion && tenure.replica.documents()?.existing().is_err() {
+                // This is the repair, so whatever does not fit the earlier claims may go too.
+                head.claims.forget_earlier();
             }
             head.position = paused.end;
-            let own_settings = (head.pinned_replicas, head.purging.within);
-            head.replace_contents(documents.existing()?.map(Live::contents));
-            // A copy only fills a namespace, so what was chosen for that stays.
-            if !is_deletion {
-                (head.pinned_replicas, head.purging.within) = own_settings;
-            }
-            head.properties = properties;
-            head.purging.tombstones_since = hidden_since.clone();
-            head.purging.hidden_since = hidden_since;
-            (Update::Replace(documents), outputs)
+            let now = tenure.context.host.wall_time();
+            let stamp = sequencer.stamp(now);
+            replacement.install(&mut head, stamp, now)?;
+            head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
+            (Update::Replace(replacement.documents), replacement.outputs)
         }
         Change::Metadata(update) => {
             head.update_metadata(update);
+            if let (Some(_), Some(contents)) = (update.retention, &head.contents) {
+                let period = chosen_period(&tenure.context, &head.properties).unwrap_or_default();
+                head.restore_points.set_period(contents.created_at, period);
+            }
             (Update::Publish(Vec::new()), Vec::new())
         }
         Change::Purging(change) => {
             match change {
                 PurgeChange::Within(time) => head.purging.within = time,
-                PurgeChange::Now => head.purging.request = Some(PurgeRequest::Index(paused.end)),
+                PurgeChange::Now => {
+                    head.purging.request = Some(PurgeRequest::Index(paused.end));
+                    if !planted("history-outlasts-purge") {
+                        head = head.without_history();
+                    }
+                }
             }
             (Update::Publish(Vec::new()), Vec::new())
         }

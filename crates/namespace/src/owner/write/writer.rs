@@ -12,7 +12,7 @@ use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, WriteOutcome};
 use freshet_search::Snapshot;
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::Aspect;
+use freshet_storage::head::{Aspect, Head};
 use freshet_storage::receipts::Refusal;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Mutex as AsyncMutex, mpsc, oneshot};
@@ -58,10 +58,16 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Starts the task that sequences and commits. The tenure begins with `state`.
-    pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, state: &State) -> Self {
+    /// Starts the task that sequences and commits. The tenure begins with `state`, under `head`.
+    pub fn start(
+        tenure: Arc<Tenure>,
+        collector: Arc<Collector>,
+        state: &State,
+        head: &Head,
+    ) -> Self {
         let receipts = ReceiptTable::new(tenure.context.settings.idempotency_window);
         let mut sequencer = Sequencer::new(state, receipts);
+        sequencer.updated_at = sequencer.updated_at.max(head.stamp());
         sequencer.encrypts_answers = tenure.context.settings.purge_within < RECEIPTS_GO_WITHIN;
         let group_commit = GroupCommit::new(tenure.clone(), collector.clone(), sequencer);
         let group_commit = Arc::new(AsyncMutex::new(group_commit));

@@ -36,6 +36,28 @@ fn verify_names_a_lost_segment_that_only_an_unfinished_copy_needs() {
 }
 
 #[test]
+fn verify_names_a_lost_segment_of_the_past_and_undoing_fails_without_it() {
+    tell(
+        |_| {},
+        async |client| {
+            let rig = Rig { world: client.fleet.world.clone(), fleet: client.fleet.clone() };
+            create(client).await;
+            client.await_index(NAME).await;
+            let key = segments(client, NAME).remove(0);
+            client.perform(NAME, Operation::Delete).await;
+            client.fleet.replace_all().await;
+            let exact = rig.replace(&key, None);
+            let found = rig.verify().await.remove(0);
+            assert!(found.damage.is_empty() && found.lost_history[0].contains(&key), "{found:?}");
+            let path = format!("/v1/namespaces/{NAME}/undelete");
+            assert_eq!(client.status_of(0, "POST", path, json!({})).await, 500);
+            rig.replace(&key, exact);
+            assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Yes);
+        },
+    );
+}
+
+#[test]
 fn verify_names_every_other_damage_to_a_spare_and_passes_a_sound_one() {
     tell(adjust, async |client| {
         let fleet = &client.fleet;

@@ -1,7 +1,7 @@
 //! Copying a namespace, which two different nodes may own.
 //!
 //! The source's owner describes one fresh snapshot. The destination's owner *stages* it: it has the
-//! objects copied under its own names, while the source's owner [holds](freshet_namespace::Holds)
+//! objects copied under its own names, while the source's head [keeps](freshet_storage::head::restore_points)
 //! them. It then swaps them all in at once. So a copy is of one instant, and nobody sees part of it.
 //!
 //! Staging may take longer than any client waits, so it goes on when its request has ended. The swap
@@ -12,83 +12,41 @@
 //! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
 //! segments that are new in it. If it finds the source deleted, the earlier snapshot may be the last
 //! of that data, so a request that is like the earlier one in every way finishes that.
-//! If the destination has lost that snapshot, the request gets the [spare](freshet_storage::retention::copies) that
-//! the deletion left.
+//! If the destination has lost that snapshot, the request gets the restore point that the deletion left.
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
+mod source;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Standing};
 use freshet_host::planted;
-use freshet_model::{CopyRequest, Error, Name, WriteOutcome};
+use freshet_model::{Affected, CopyKind, CopyRequest, Error, WriteOutcome};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
-    Asker, Call, Description, Failure, Freshness, HOLD_TIME, Identity, no_longer_owner,
+    Asker, Call, Failure, Freshness, Identity, Source, check_undo_is_on, no_longer_owner,
 };
-use freshet_storage::errors::{not_found, unavailable};
-use freshet_storage::head::SavedHead;
+use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
-use freshet_storage::paths::Part;
 use freshet_storage::receipts::{Refusal, RequestHash};
-use freshet_storage::retention::copies::CopyId;
-use futures::future::join_all;
+use freshet_storage::retention::copies::FinishedCopy;
 use tokio::sync::oneshot;
 
-use crate::peer::{self, Message, Reply};
+use self::source::{DESCRIBE_LIMIT, ask_owner, borrow, renew};
+pub(crate) use self::source::{describe, lend, renew_here};
 use crate::registry::Registry;
 use crate::registry::incoming_copy::{HeldSnapshot, Progress, Turn};
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
-
-/// How long the source's owner may take to open it.
-const DESCRIBE_LIMIT: Duration = Duration::from_secs(10);
 
 /// How long past an ordinary write's deadline a request waits for staging, and then for the swap.
 /// Together they are less than the router's patience, so that the client is told what happened.
 const STAGING_OVERRUN: Duration = Duration::from_secs(20);
 const SWAP_LIMIT: Duration = Duration::from_secs(8);
 
-/// The pause between renewals of a hold, and the limit for each of a renewal's two steps.
-const RENEWAL_STEP: Duration = Duration::from_secs(2);
-const _: () = assert!(2 * 3 * RENEWAL_STEP.as_secs() < HOLD_TIME.as_secs(), "one renewal may fail");
-
 /// A snapshot may fail for a reason that a new one would not have. So after this many failures of one
 /// snapshot a resend asks for a new one, and after the second number the old one is given up.
 const FAILURES_BEFORE_NEW_SNAPSHOT: u32 = 3;
 const MAX_FAILURES: u32 = 20;
-
-/// The source's side.
-pub(crate) async fn describe(
-    registry: &Arc<Registry>,
-    name: &Name,
-    may_claim: bool,
-    asker: Asker,
-) -> Reply {
-    let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
-    let described = async {
-        // The destination, or the node that its client asked, may trust no clock.
-        registry.prove_without_lease(name, deadline).await?;
-        let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
-        owned.for_request().describe(asker, deadline).await
-    };
-    match described.await {
-        Ok(description) => Reply::Described(description),
-        Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
-        Err(Failure::Error(Error::NotFound(_))) => Reply::NotFound,
-        Err(Failure::Error(Error::Damaged(reason))) => Reply::Damaged(reason),
-        Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
-    }
-}
-
-/// Keeps the snapshot that is made of `parts` for a while longer, as far as this node has any of it.
-pub(crate) fn renew_here(registry: &Registry, source: &Name, parts: &[Part], id: Option<&CopyId>) {
-    registry.context.holds.extend(source, parts, registry.context.host.now());
-    if let Some((owned, id)) = registry.serving(source).zip(id) {
-        owned.owner.renew_copy(id);
-    }
-}
 
 /// The destination's side. With no indexer in the cluster, `local` folds the source's tail.
 pub(crate) async fn copy(
@@ -98,26 +56,21 @@ pub(crate) async fn copy(
     request: &CopyRequest,
     identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
-    // Its snapshot would be taken before the destination is found empty, and undo what came between.
-    if request.source == call.name {
-        return Err(Error::Invalid("a namespace cannot be copied onto itself".into()).into());
-    }
-    let host = &registry.context.host;
-    let intent =
-        Intent { may_claim: call.may_claim, creation: Creation::Always, ..Intent::default() };
-    let owned = registry.open(&call.name, intent, call.deadline).await?;
-    let attempt = Attempt { registry, owned, local, call, request, identity };
-    let staged = host.until(call.deadline + STAGING_OVERRUN, attempt.await_staging()).await;
-    let is_running = |_| unavailable("the copy is still running; send it again to finish it");
-    match staged.map_err(is_running)? {
-        Ok(Staging::Repeat(outcome)) => Ok(outcome),
-        Ok(Staging::Complete(turn)) => attempt.swap_in(turn).await,
-        // The source may yet be created, or the destination emptied.
-        Err(Failure::Error(error)) if Refusal::of(&error).is_some() => {
-            attempt.owned.owner.refuse(&attempt.renewed_call(), identity, error).await
-        }
-        Err(failure) => Err(failure),
-    }
+    Attempt::begin(registry, local, (call, request), identity).await?.run().await
+}
+
+/// See [`Namespaces::copy_in_background`](crate::Namespaces::copy_in_background).
+pub(crate) async fn in_background(
+    registry: &Arc<Registry>,
+    local: &Indexer,
+    asked: (&Call, &CopyRequest),
+    identity: Identity,
+    may_begin: bool,
+) -> Result<(WriteOutcome, i64), Failure> {
+    let attempt = Attempt { may_begin, ..Attempt::begin(registry, local, asked, identity).await? };
+    let outcome = attempt.run().await?;
+    let stamp = attempt.recorded_end().await.ok().flatten().map(|finished| finished.stamp);
+    Ok((outcome, stamp.unwrap_or_else(|| registry.context.host.wall_time())))
 }
 
 /// One attempt at a copy, on the destination's owner.
@@ -128,6 +81,8 @@ struct Attempt<'a> {
     call: &'a Call,
     request: &'a CopyRequest,
     identity: Identity,
+    /// Whether it may take a first snapshot, and not only go on from an earlier attempt.
+    may_begin: bool,
 }
 
 enum Staging {
@@ -137,12 +92,63 @@ enum Staging {
     Complete(Turn),
 }
 
-impl Attempt<'_> {
+impl<'a> Attempt<'a> {
+    /// Opens the destination.
+    async fn begin(
+        registry: &'a Arc<Registry>,
+        local: &'a Indexer,
+        (call, request): (&'a Call, &'a CopyRequest),
+        identity: Identity,
+    ) -> Result<Self, Failure> {
+        let mut creation = Creation::Always;
+        if request.kind == CopyKind::Undelete {
+            check_undo_is_on(&registry.context, "undoing a deletion")?;
+            creation = Creation::Never.or_for_receipt(identity);
+        } else if request.source == call.name {
+            // Its snapshot would be taken before the destination is found empty, and undo what came between.
+            return Err(Error::Invalid("a namespace cannot be copied onto itself".into()).into());
+        } else if request.as_of.is_some() {
+            check_undo_is_on(&registry.context, "`as_of`")?;
+        }
+        let intent = Intent { may_claim: call.may_claim, creation, ..Intent::default() };
+        let owned = registry.open(&call.name, intent, call.deadline).await?;
+        Ok(Self { registry, owned, local, call, request, identity, may_begin: true })
+    }
+
+    async fn run(&self) -> Result<WriteOutcome, Failure> {
+        let host = &self.registry.context.host;
+        let staged = host.until(self.call.deadline + STAGING_OVERRUN, self.await_staging()).await;
+        let is_running = |_| unavailable("the copy is still running; send it again to finish it");
+        match staged.map_err(is_running)? {
+            Ok(Staging::Repeat(outcome)) => Ok(outcome),
+            Ok(Staging::Complete(turn)) => self.swap_in(turn).await,
+            // The source may yet be created, or the destination emptied.
+            Err(Failure::Error(error)) if Refusal::of(&error).is_some() => {
+                self.owned.owner.refuse(&self.renewed_call(), self.identity, error).await
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// What the head remembers of this very copy.
+    async fn recorded_end(&self) -> Result<Option<FinishedCopy>, Error> {
+        if self.request.kind != CopyKind::Background {
+            return Ok(None);
+        }
+        let finished = self.owned.owner.filled_by(self.renewed_call().deadline).await?;
+        Ok(finished.filter(|finished| Some(finished.key) == self.identity.stored_key()))
+    }
+
     async fn await_staging(&self) -> Result<Staging, Failure> {
         let owner = self.owned.for_request();
         let mut turn = self.owned.incoming_copy.take_turn().await;
         // Asked only now, since another attempt may have finished the copy while this one waited.
         if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), self.identity).await? {
+            return Ok(Staging::Repeat(outcome));
+        }
+        if let Some(FinishedCopy { rows, logical_bytes, .. }) = self.recorded_end().await? {
+            let upserted = Some(Affected { rows, ids: Vec::new() });
+            let outcome = WriteOutcome { upserted, logical_bytes, ..WriteOutcome::default() };
             return Ok(Staging::Repeat(outcome));
         }
         let new = self.choose_snapshot(&turn).await?;
@@ -185,23 +191,36 @@ impl Attempt<'_> {
         if is_resend && failures < FAILURES_BEFORE_NEW_SNAPSHOT {
             return Ok(None);
         }
+        if !self.may_begin && progress.taken_for.as_ref() != Some(&signature) {
+            let reason = "this copy is not running, and its outcome is no longer known: \
+                          unless the destination has documents, start it again";
+            return Err(Error::Invalid(reason.into()));
+        }
+        if self.request.kind == CopyKind::Undelete {
+            let source = self.owned.owner.describe_deleted(self.renewed_call().deadline).await?;
+            return Ok(Some(HeldSnapshot { source, failures: 0, _renewals: None }));
+        }
         let (registry, source) = (self.registry.clone(), self.request.source.clone());
         let host = &self.registry.context.host;
         let id = self.owned.owner.copy_id(self.identity);
         let asker = Asker {
             copy: id.clone(),
-            takes_spare: !is_alike || failures >= FAILURES_BEFORE_NEW_SNAPSHOT,
+            takes_fallback: !is_alike || failures >= FAILURES_BEFORE_NEW_SNAPSHOT,
             may_be_resend: self.identity.may_be_resend(),
+            as_of: self.request.as_of,
         };
         let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
-        let (describer, description) =
+        let (describer, described) =
             match asked.map_err(|_| unavailable("the source is not open"))? {
                 Err(Error::NotFound(_)) if is_alike => return Ok(None),
+                // The past does not change, so what has since become too early is still right.
+                Err(Error::Invalid(_)) if is_alike => return Ok(None),
                 asked => asked?,
             };
-        let parts = description.parts();
-        let renewals = async move { renew_holds(&registry, &source, describer, parts, id).await };
-        Ok(Some(HeldSnapshot { description, failures: 0, _renewals: host.spawn(renewals) }))
+        let parts = if let Source::Present(it) = &described { it.parts() } else { Vec::new() };
+        let renewals = async move { renew(&registry, &source, describer, parts, id).await };
+        let renewals = Some(host.spawn(renewals));
+        Ok(Some(HeldSnapshot { source: described, failures: 0, _renewals: renewals }))
     }
 
     async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {
@@ -211,16 +230,37 @@ impl Attempt<'_> {
             }
             self.check_empty(documents)
         };
+        self.take_loan(&mut turn).await?;
         let (owner, call) = (&self.owned.owner, self.renewed_call());
         let result = owner.finish_copy(&call, self.identity, allowed, &mut turn.staged).await;
         // After a final answer the key may come again for a new request, which needs a new snapshot.
-        if matches!(result, Ok(_) | Err(Failure::Error(Error::Invalid(_)))) {
+        if matches!(result, Ok(_) | Err(Failure::Error(Error::Invalid(_) | Error::NameInUse(_)))) {
             *turn = Progress::default();
         }
         result
     }
 
+    /// Has the source lend whatever segments the staged copy has not copied.
+    async fn take_loan(&self, progress: &mut Progress) -> Result<(), Error> {
+        let segments = progress.staged.to_borrow();
+        if segments.is_empty() {
+            return Ok(());
+        }
+        let loan = self.owned.owner.terms_of_loan().await?;
+        if !borrow(self.registry, &self.request.source, segments, &loan).await? {
+            progress.staged = Default::default();
+            return Err(unavailable(
+                "the source has let go of the snapshot; send the request again",
+            ));
+        }
+        progress.staged.note_loan(loan);
+        Ok(())
+    }
+
     fn check_empty(&self, documents: &Documents) -> Result<(), Error> {
+        if self.request.kind == CopyKind::Undelete && documents.existing()?.is_some() {
+            return Err(Error::NameInUse(self.call.name.to_string()));
+        }
         if documents.existing()?.is_some_and(|live| live.snapshot.size().rows > 0) {
             let name = &self.call.name;
             return Err(Error::Invalid(format!("the destination '{name}' already has documents")));
@@ -245,12 +285,12 @@ async fn stage(
     let owner = &owned.owner;
     let mut snapshot = progress.unstaged.take().expect("a snapshot was chosen");
     progress.unchanged_since = None;
-    let description = snapshot.description.clone();
+    let source = snapshot.source.clone();
     let staged = tokio::select! {
         biased;
         // A later owner could publish none of it, since the names are of this epoch.
         _ = owner.tenure().ended() => Err(no_longer_owner()),
-        staged = owner.stage_copy(&mut progress.staged, request, description, local) => staged,
+        staged = owner.stage_copy(&mut progress.staged, request, source, local) => staged,
     };
     let outcome = if staged.is_ok() { "done" } else { "failed" };
     metrics::counter!("freshet_copy_stagings_total", "outcome" => outcome).increment(1);
@@ -260,58 +300,12 @@ async fn stage(
         progress.unstaged = Some(snapshot);
     }
     match staged {
-        // A hold was lost, or a successor has swept our output. Neither is damage. The next attempt
+        // A restore point has ended, or a successor has swept our output. Neither is damage. The next attempt
         // takes a new snapshot, and if that meets the very same, the source is damaged.
         Err(Error::Damaged(reason)) if progress.damage.as_ref() != Some(&reason) => {
             progress.damage = Some(reason.clone());
             Err(unavailable(format!("the copy lost one of its objects: {reason}")))
         }
         staged => staged,
-    }
-}
-
-/// Renews the hold on `parts` with every node that has owned `source` since it was described, since
-/// each may have some of them among its garbage. A new owner is found within its grace period.
-async fn renew_holds(
-    registry: &Registry,
-    source: &Name,
-    describer: Incarnation,
-    parts: Vec<Part>,
-    id: Option<CopyId>,
-) -> Infallible {
-    let context = &*registry.context;
-    let (host, mut owners) = (&context.host, BTreeSet::from([describer]));
-    loop {
-        host.sleep(RENEWAL_STEP).await;
-        let head = host.timeout(RENEWAL_STEP, SavedHead::read(&context.bucket, source)).await;
-        if let Ok(Ok(Some(saved))) = head {
-            owners.extend(saved.head.owner);
-        }
-        let view = context.cluster.view();
-        owners.retain(|owner| !matches!(view.standing(*owner), Standing::Evicted { .. }));
-        // Harmless if this node has never owned the source.
-        renew_here(registry, source, &parts, id.as_ref());
-        let peers = owners.iter().filter(|owner| Some(**owner) != view.me);
-        let hold = || Message::Hold(source.clone(), parts.clone(), id.clone());
-        let renewals = join_all(peers.map(|owner| peer::tell(context, *owner, hold())));
-        let _ = host.timeout(RENEWAL_STEP, renewals).await;
-    }
-}
-
-/// The source's owner, and its description.
-async fn ask_owner(
-    registry: &Arc<Registry>,
-    source: &Name,
-    asker: Asker,
-) -> Result<(Incarnation, Description), Error> {
-    let message =
-        |may_claim| Message::Describe { name: source.clone(), may_claim, asker: asker.clone() };
-    let here = |may_claim| describe(registry, source, may_claim, asker.clone());
-    match peer::ask_owner(&registry.context, source, None, message, here).await? {
-        (owner, Reply::Described(description)) => Ok((owner, description)),
-        (_, Reply::NotFound) => Err(not_found(source)),
-        (_, Reply::Damaged(reason)) => Err(Error::Damaged(reason)),
-        (_, Reply::Failed(reason)) => Err(unavailable(reason)),
-        _ => Err(no_longer_owner()),
     }
 }

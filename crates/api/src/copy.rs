@@ -1,0 +1,118 @@
+//! The source of a copy, the calls that run one in the background, and the call that undoes a deletion.
+
+use freshet_model::request::{format_datetime, parse_datetime, unsupported};
+use freshet_model::{CopyKind, CopyRequest, Error, Name, refuse};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use crate::json::{Later, Members, Object, as_text, parse_body, parse_part, refuse_later};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CopySource {
+    source_namespace: String,
+    as_of: Option<String>,
+    source_region: Later,
+    source_api_key: Later,
+    dest_encryption: Option<Object<Encryption>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Encryption {
+    mode: Option<String>,
+    key_name: Later,
+    encryption_context: Later,
+    /// The older SDKs' form of a customer's key.
+    cmek: Later,
+}
+
+impl CopySource {
+    fn into_request(self, field: &str, kind: CopyKind) -> Result<CopyRequest, Error> {
+        refuse_later([
+            ("source_region", self.source_region),
+            ("source_api_key", self.source_api_key),
+        ])?;
+        check_encryption(&self.dest_encryption)?;
+        let as_of = match self.as_of.as_deref().map(parse_datetime) {
+            Some(None) => refuse!("`as_of` must be a time such as \"2027-01-08T09:30:00Z\""),
+            as_of => as_of.flatten(),
+        };
+        Ok(CopyRequest { as_of, ..request_for(field, &self.source_namespace, kind)? })
+    }
+}
+
+fn request_for(field: &str, source: &str, kind: CopyKind) -> Result<CopyRequest, Error> {
+    let source = Name::new(source).map_err(|error| Error::Invalid(format!("{field}: {error}")))?;
+    Ok(CopyRequest::new(source, kind))
+}
+
+/// Parses the `field` of a write, which is a namespace's name or an object.
+pub(crate) fn parse_source(
+    field: &'static str,
+    source: &RawValue,
+    kind: CopyKind,
+) -> Result<CopyRequest, Error> {
+    match as_text(source) {
+        Some(name) => request_for(field, &name, kind),
+        None => parse_part::<Object<CopySource>>(field, source)?.0.into_request(field, kind),
+    }
+}
+
+/// Only the bucket's own encryption is accepted: a key that was ignored would mislead its owner.
+pub(crate) fn check_encryption(encryption: &Option<Object<Encryption>>) -> Result<(), Error> {
+    let Some(Object(Encryption { mode, key_name, encryption_context, cmek })) = encryption else {
+        return Ok(());
+    };
+    let names_key = key_name.is_some() || encryption_context.is_some() || cmek.is_some();
+    if names_key || mode.as_deref() != Some("default") {
+        return Err(unsupported(r#"`encryption` other than {"mode": "default"}"#));
+    }
+    Ok(())
+}
+
+/// Parses a body that is nothing but a source.
+pub(crate) fn parse_bare_source(body: &[u8], kind: CopyKind) -> Result<CopyRequest, Error> {
+    parse_body::<CopySource>(body)?.into_request("source_namespace", kind)
+}
+
+/// Whether a body is missing, null, or an object with no members.
+pub(crate) fn says_nothing(body: &[u8]) -> bool {
+    matches!(body.trim_ascii(), b"" | b"null") || parse_body::<Members<IgnoredAny, 0>>(body).is_ok()
+}
+
+/// Refuses a request to undo a deletion whose body says anything.
+pub fn check_undeletion(body: &[u8]) -> Result<(), Error> {
+    if !says_nothing(body) {
+        refuse!(
+            "`undelete` takes no options: for an earlier state, copy the namespace with `as_of`"
+        );
+    }
+    Ok(())
+}
+
+/// The reply to a request to start a copy.
+pub fn render_started(token: &str) -> Vec<u8> {
+    json!({"token": token}).to_string().into_bytes()
+}
+
+/// How a background copy ended, given the `status` and the `reply` that a client who waited would have had.
+pub fn render_ending(status: u16, reply: &[u8], finished_at: i64) -> Vec<u8> {
+    let reply: Value = serde_json::from_slice(reply).unwrap_or_default();
+    let result = match status {
+        200 => json!({"success": reply}),
+        _ => json!({"error": {"status_code": status, "detail": reply}}),
+    };
+    let finish_time = format_datetime(finished_at).to_string();
+    json!({"status": "finished", "finish_time": finish_time, "result": result}).to_string().into()
+}
+
+/// The reply to a poll of a copy, which is running unless it has an [`ending`](render_ending).
+pub fn render_poll(started_at: i64, ending: Option<&[u8]>) -> Vec<u8> {
+    let ending = ending.and_then(|it| serde_json::from_slice(it).ok()).map(Value::Object);
+    let mut reply = ending.unwrap_or_else(|| json!({"status": "running"}));
+    reply["start_time"] = format_datetime(started_at).to_string().into();
+    reply.to_string().into_bytes()
+}

@@ -1,0 +1,93 @@
+//! Describing a past state for a copy. Only the entries know their commit stamps, so the destination reads them.
+
+use std::collections::VecDeque;
+
+use freshet_host::planted;
+use freshet_model::{Error, Name, Size};
+use freshet_search::Checkpoint;
+use freshet_storage::head::claims::Claims;
+use freshet_storage::head::past::Past;
+use freshet_storage::log::{Record, Room, lost_entry, read_record_within};
+use freshet_storage::retention::purging::AT_ONCE;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::owner::description::{Description, plan_folds};
+use crate::state::TailEntry;
+
+/// Each entry's rows are let go as soon as it has been read.
+const CONCURRENT_READS: usize = 128;
+
+/// What a copy is made from.
+#[derive(Clone)]
+pub enum Source {
+    /// The namespace as its owner has it.
+    Present(Description),
+    /// The namespace as it was.
+    Past(Rewind),
+}
+
+/// A namespace as of one commit stamp.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Rewind {
+    pub(crate) past: Past,
+    /// No later change belongs to it.
+    pub(crate) as_of: i64,
+    /// Those of the source's head, one of which must have written each entry.
+    pub(crate) claims: Claims,
+}
+
+impl Rewind {
+    /// It does not know its size, nor which rows are hidden.
+    pub(crate) async fn describe(
+        self,
+        context: &Context,
+        source: &Name,
+    ) -> Result<Description, Error> {
+        let Self { past, as_of, claims } = &self;
+        let room = &Room::new(&context.host, &context.memory);
+        let bucket = &context.bucket.replaying();
+        let read_once = move |at| async move {
+            match read_record_within(&context.host, bucket, source, at, room).await? {
+                Some(Record::Entry(entry)) => {
+                    entry.check_claim(source, claims, &past.old_entries)?;
+                    Ok((TailEntry::of(&entry, context.host.now()), entry.written_at, entry.schema))
+                }
+                other => Err(lost_entry(source, at, other.is_some())),
+            }
+        };
+        let read = move |at| context.persist(move || read_once(at));
+        let positions = Vec::from_iter(past.log.iter());
+        let mut entries = stream::iter(positions).map(read).buffered(CONCURRENT_READS);
+        let (mut tail, mut schema) = (VecDeque::new(), past.contents.schema.clone());
+        let mut first_write = None;
+        while let Some((entry, stamp, new_schema)) = entries.try_next().await? {
+            if stamp > *as_of || planted("as-of-stops-short") && stamp == *as_of {
+                break;
+            }
+            first_write.get_or_insert(stamp);
+            schema = new_schema.unwrap_or(schema);
+            tail.push_back(entry);
+        }
+
+        // A row that the head had not dated was hidden by this log.
+        let since = first_write.unwrap_or(past.first_stamp());
+        let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
+        let (segments, purging) = (past.contents.segments.clone(), &past.purging);
+        let due = |segment| {
+            let for_rows = purging.due(segment, ceiling, since.min(now));
+            let due = purging.tombstones_due(segment, ceiling, now).unwrap_or(for_rows);
+            (segment, if purging.request.is_some() { AT_ONCE } else { due.min(for_rows) })
+        };
+        Ok(Description {
+            folds: plan_folds(&schema, &tail, claims, !segments.is_empty()),
+            purge_times: segments.iter().map(|info| due(info.object)).collect(),
+            properties: past.properties.clone(),
+            size: Size::default(),
+            hidden: Checkpoint::default(),
+            schema,
+            segments,
+        })
+    }
+}

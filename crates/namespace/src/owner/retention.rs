@@ -1,0 +1,105 @@
+//! Which of its namespace's past an owner keeps in [restore points](freshet_storage::head::restore_points),
+//! and for how long.
+//!
+//! Purging always wins. A purge that is asked for ends every retention, and nothing is retained until it is done.
+//! The time for undoing a deletion comes out of the deadline for purging, unless a retention was set.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_model::{Error, Properties, refuse};
+use freshet_storage::features::FORMAT_6;
+use freshet_storage::head::Head;
+use freshet_storage::head::past::Past;
+use freshet_storage::head::restore_points::{RestorePoint, Retained};
+use freshet_storage::retention::copies::CopyId;
+
+use crate::context::Context;
+use crate::owner::tenure::Tenure;
+use crate::state::State;
+
+/// Reading an entry takes about as long as indexing this much, however small it is.
+const MIN_ENTRY_BYTES: u64 = 64 << 10;
+
+/// Refuses a request that needs `what`, while a member may come that would collect what it relies on.
+pub fn check_undo_is_on(context: &Context, what: &str) -> Result<(), Error> {
+    if !context.cluster.view().roster.is_on(FORMAT_6) {
+        let name = FORMAT_6.name;
+        refuse!("{what} needs a feature that is off: run `freshet features --enable {name}`");
+    }
+    Ok(())
+}
+
+/// The retention that was set for a namespace with these `properties`, or else for all.
+pub(crate) fn chosen_period(context: &Context, properties: &Properties) -> Option<Duration> {
+    properties.retention.or(context.settings.retention)
+}
+
+/// For how long the states under `head` are kept once they are left behind. `None` if they are not.
+pub(crate) fn period(context: &Context, head: &Head, is_deletion: bool) -> Option<Duration> {
+    let is_purging = head.purging.request.is_some();
+    let by_default = || is_deletion.then(|| time_to_undelete(context, head));
+    let period = chosen_period(context, &head.properties).or_else(by_default)?;
+    let is_on = context.cluster.view().roster.is_on(FORMAT_6);
+    (is_on && !is_purging && !period.is_zero()).then_some(period)
+}
+
+/// A quarter of the time for collecting. Rows whose purge is overdue shorten it, since the last quarter of
+/// their time is for a sweep to come.
+fn time_to_undelete(context: &Context, head: &Head) -> Duration {
+    let (settings, purging, now) = (&context.settings, &head.purging, context.host.wall_time());
+    let dates = purging.hidden_since.iter().chain(&purging.tombstones_since);
+    let oldest = dates.map(|(_, since)| *since).fold(now, i64::min);
+    let allowed = purging.within(settings.purge_within) / 4 * 3;
+    let left = allowed.saturating_sub(Duration::from_millis(now.abs_diff(oldest)));
+    left.min(settings.collect_within() / 4)
+}
+
+/// What `head` keeps by itself, given the `state` that follows it. `None` if there is nothing to read.
+pub(crate) fn past_of(head: &Head, state: &State) -> Option<Past> {
+    state.documents.snapshot()?;
+    Some(Past {
+        contents: Arc::new(head.contents.clone()?),
+        log: state.tail.iter().map(|entry| entry.position).collect(),
+        properties: head.properties.clone(),
+        purging: head.purging.clone(),
+        old_entries: head.old_entries.clone(),
+    })
+}
+
+/// Has the `new` head keep what is still wanted of the `old` one. The caller holds the head's lock.
+pub(crate) fn keep_what_is_wanted(
+    tenure: &Tenure,
+    old: &Head,
+    new: &mut Head,
+) -> Result<(), Error> {
+    if old.contents.is_none() || (old.position, &old.contents) == (new.position, &new.contents) {
+        return Ok(());
+    }
+    let (context, points) = (&tenure.context, &old.restore_points);
+    let is_deletion = new.contents.is_none();
+    let copies_that = |test: &dyn Fn(&CopyId) -> bool| {
+        BTreeSet::from_iter(old.copies.all().map(|it| &it.id).filter(|it| test(it)).cloned())
+    };
+    let is_reading = |copy: &CopyId| tenure.renewals.is_reading(copy, tenure.age());
+    let readers = copies_that(&|copy| points.read_by(copy).is_none() && is_reading(copy));
+    let fallback_for = copies_that(&|copy| is_deletion && points.fallback_for(copy).is_none());
+    let period = period(context, old, is_deletion).filter(|_| new.stamp() > old.stamp());
+    if readers.is_empty() && fallback_for.is_empty() && period.is_none() {
+        return Ok(());
+    }
+
+    let state = tenure.replica.read(State::clone)?;
+    let Some(past) = past_of(old, &state) else { return Ok(()) };
+    let indexed = state.tail.iter().take_while(|entry| entry.position < new.position);
+    let log_bytes = indexed.map(|entry| entry.backlog_bytes.max(MIN_ENTRY_BYTES)).sum();
+    let (until_stamp, now) = (new.stamp(), context.host.wall_time());
+    let retain = |period| Retained { until_stamp, taken_at: now, grown_at: now, period, log_bytes };
+    // A log that holds another cluster's entries cannot be restored.
+    let retained = period.filter(|_| new.foreign_log_before == old.foreign_log_before).map(retain);
+    let (point, deleted) =
+        (RestorePoint::new(old.revision, past), is_deletion.then(|| tenure.age()));
+    new.restore_points.add(RestorePoint { deleted, retained, readers, fallback_for, ..point });
+    Ok(())
+}

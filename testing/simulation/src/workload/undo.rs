@@ -1,0 +1,143 @@
+//! Going back in time: copies as of a query's commit stamp, undoing deletions, and the purges that end both.
+//!
+//! Each such query is recorded, and so is held against the reference. A copy must then equal what it saw.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_model::request::parse_datetime;
+use tokio::time::sleep;
+
+use super::Workload;
+use crate::client::{Attempt, CALM_PATIENCE};
+use crate::faults::Fault;
+use crate::history::Moment;
+use crate::reference::{Answer, Contents, Operation, Query};
+use crate::wire::{self, Call};
+use crate::world::ms;
+
+const READ: Operation = Operation::Read(Query::All);
+const MAX_FROZEN: usize = 8;
+
+/// What clients know of each namespace's past.
+pub(super) type Pasts = BTreeMap<String, Past>;
+
+#[derive(Default)]
+pub(super) struct Past {
+    sights: Vec<Sight>,
+    /// Whether a purge has been sent.
+    may_be_purged: bool,
+    /// When the last one to be acknowledged was sent.
+    purged: Option<Moment>,
+}
+
+/// One query's answer.
+#[derive(Clone, Debug)]
+struct Sight {
+    began: Moment,
+    ended: Moment,
+    stamp: i64,
+    rows: Answer,
+}
+
+impl Past {
+    fn add(&mut self, new: Sight) {
+        for old in &self.sights {
+            let is_in_order = old.ended > new.began || old.stamp <= new.stamp;
+            assert!(is_in_order, "a commit stamp went back: {old:?}, and then {new:?}");
+            let is_one_state = old.stamp != new.stamp || old.rows == new.rows;
+            assert!(is_one_state, "two states have one commit stamp: {old:?} and {new:?}");
+        }
+        self.sights.push(new);
+    }
+
+    /// Whether the state that was seen had been replaced by the time of a purge.
+    fn has_purged(&self, sight: &Sight) -> bool {
+        self.sights.iter().any(|it| it.stamp > sight.stamp && Some(it.ended) < self.purged)
+    }
+}
+
+impl Workload {
+    /// Reads every row, and remembers that with its commit stamp.
+    pub(super) async fn read_with_stamp(&self, node: usize, namespace: &str) {
+        let (client, began) = (&self.client, self.client.moment());
+        let reply = client.send(node, Call::of(namespace, &READ), None, CALM_PATIENCE).await;
+        let Attempt::Answered((200, reply)) = reply else { return };
+        let rows = wire::answer(namespace, &READ, 200, &reply).expect("the reply has rows");
+        let stamp = reply["performance"]["last_included_write_at"].as_str();
+        let stamp = stamp.and_then(parse_datetime).expect("the reply has a stamp");
+        client.record(namespace, READ, began, Some(rows.clone()));
+        self.with_past(namespace, |it| {
+            it.add(Sight { began, ended: client.moment(), stamp, rows })
+        });
+    }
+
+    /// Branches the namespace as an earlier query saw it.
+    pub(super) async fn rewind(&self, source: &str) {
+        let (client, dice) = (&self.client, self.dice());
+        let choose = |past: &mut Past| {
+            let sight = (!past.sights.is_empty()).then(|| dice.pick(&past.sights))?;
+            Some((past.has_purged(&sight), sight))
+        };
+        let Some((is_purged, sight)) = self.with_past(source, choose) else { return };
+        if self.frozen.lock().len() >= MAX_FROZEN {
+            return;
+        }
+        let (key, is_hold) = (client.unique(), dice.chance(0.4));
+        let name = format!("rewound-{key}");
+        let branch = Operation::Branch { source: source.into(), as_of: sight.stamp, is_hold };
+        if client.insist(key, &name, &branch).await.0 != Answer::Yes {
+            assert!(!self.must_keep(source, sight.began), "`{source}` has forgotten {sight:?}");
+            return metrics::counter!("rewinds refused").increment(1);
+        }
+        assert!(!is_purged, "`{source}` was purged, and still has {sight:?}");
+        let (found, _) = client.insist(key, &name, &READ).await;
+        assert_eq!(found, sight.rows, "`{source}` as of {} is not what was seen", sight.stamp);
+        let frozen = Contents { rows: found.rows().into_iter().collect(), ..Contents::default() };
+        self.frozen.lock().push((name, Arc::new(frozen)));
+        metrics::counter!(if is_hold { "legal holds" } else { "rewinds" }).increment(1);
+    }
+
+    /// Deletes the namespace, and soon asks for it back.
+    pub(super) async fn delete_and_undo(self: &Arc<Self>, namespace: &str) {
+        let (client, began) = (&self.client, self.client.moment());
+        let was_deleted = client.perform(namespace, Operation::Delete).await == Answer::Yes;
+        sleep(self.dice().span(ms(3_000))).await;
+        if self.dice().chance(0.3) {
+            return self.submit(namespace, Operation::Undelete, None).await;
+        }
+        match client.perform(namespace, Operation::Undelete).await {
+            Answer::Yes => metrics::counter!("deletions undone").increment(1),
+            Answer::Absent if was_deleted && self.must_keep(namespace, began) => {
+                panic!("`{namespace}` was deleted at {began:?}, and cannot be brought back")
+            }
+            _ => {}
+        }
+        self.follow_up(namespace);
+    }
+
+    pub(super) async fn purge(&self, namespace: &str) {
+        let (client, began) = (&self.client, self.client.moment());
+        self.with_past(namespace, |past| past.may_be_purged = true);
+        let (node, purge) = (self.choose_node(namespace), Operation::Purge);
+        // One of unknown outcome is not recorded, since undoing may always come too late.
+        if client.attempt(node, namespace, &purge, None, CALM_PATIENCE).await
+            == Attempt::Answered(Answer::Yes)
+        {
+            client.record(namespace, purge, began, Some(Answer::Yes));
+            self.with_past(namespace, |past| past.purged = past.purged.max(Some(began)));
+        }
+    }
+
+    /// Whether the namespace is bound to have every state that it has had `since` then.
+    fn must_keep(&self, namespace: &str, since: Moment) -> bool {
+        let (plan, now) = (self.plan(), self.client.fleet.world.now());
+        plan.settings.retention.is_some_and(|retention| now < since.time + retention)
+            && !plan.faults.iter().any(|fault| matches!(fault, Fault::WallClockJump))
+            && !self.with_past(namespace, |past| past.may_be_purged)
+    }
+
+    fn with_past<T>(&self, namespace: &str, look: impl FnOnce(&mut Past) -> T) -> T {
+        look(self.pasts.lock().entry(namespace.into()).or_default())
+    }
+}

@@ -1,0 +1,293 @@
+//! Retention, copies as of a time, undoing deletions, legal holds and copies in the background.
+
+use freshet_simulation::purge_deadline;
+use serde_json::{Value, json};
+
+use super::copies::{KEY, adjust, choose_destination, segments, with_mark};
+use super::*;
+
+const MINUTE: Duration = ms(60_000);
+const HOUR: Duration = ms(3_600_000);
+
+fn path(name: &str, what: &str) -> String {
+    format!("/v1/namespaces/{name}/{what}")
+}
+
+async fn metadata(client: &Client) -> Value {
+    client.manage("GET", path(NAME, "metadata"), Value::Null).await
+}
+
+async fn retain(client: &Client, time: Duration) {
+    let body = json!({"retention_seconds": time.as_secs()});
+    client.manage("PATCH", path(NAME, "metadata"), body).await;
+}
+
+/// The present rows, and their commit stamp.
+async fn look(client: &Client) -> (i64, Answer) {
+    let rows = client.perform(NAME, READ).await;
+    let time = metadata(client).await["last_write_at"].clone();
+    (freshet_model::request::parse_datetime(time.as_str().unwrap()).unwrap(), rows)
+}
+
+/// The rows of a branch as of that stamp, or its refusal.
+async fn rewind(client: &Client, as_of: i64) -> Answer {
+    let name = format!("rewound-{}", client.unique());
+    let branch = Operation::Branch { source: NAME.into(), as_of, is_hold: false };
+    match client.insist(KEY, &name, &branch).await.0 {
+        Answer::Yes => client.insist(0, &name, &READ).await.0,
+        refusal => refusal,
+    }
+}
+
+fn holding_row_7(client: &Client) -> Vec<String> {
+    with_mark(client, "namespaces/tenant/", b"/0007")
+}
+
+#[test]
+fn every_retained_state_can_be_had_through_failures_and_none_outlives_its_retention() {
+    tell(
+        |plan| plan.settings.purge_within = 5 * MINUTE,
+        async |client| {
+            create(client).await;
+            retain(client, HOUR / 2).await;
+            let mut states = vec![look(client).await];
+            for id in 0..12 {
+                client.perform(NAME, remove(id)).await;
+                states.push(look(client).await);
+                client.perform(NAME, upsert(client, [15, 20 + id], id)).await;
+                states.push(look(client).await);
+                match id % 4 {
+                    0 => client.fleet.replace_all().await,
+                    1 => sleep(4 * MINUTE).await,
+                    _ => {}
+                }
+            }
+            for pair in states.windows(2) {
+                assert_eq!(rewind(client, pair[0].0).await, pair[0].1);
+                assert_eq!(rewind(client, pair[1].0 - 1).await, pair[0].1);
+            }
+            assert_eq!(rewind(client, states[0].0 - 1).await, Answer::TooEarly);
+
+            let mut settings = client.fleet.plan.settings.clone();
+            settings.retention = Some(HOUR / 2);
+            sleep(purge_deadline(&settings)).await;
+            assert_eq!(holding_row_7(client), [""; 0]);
+            let [.., before_last, last] = &states[..] else { unreachable!() };
+            assert_eq!(rewind(client, before_last.0).await, Answer::TooEarly);
+            assert_eq!(rewind(client, last.0).await, last.1);
+        },
+    );
+}
+
+#[test]
+fn stamps_rise_through_a_deletion_and_a_takeover_although_every_clock_goes_back() {
+    tell(
+        |plan| plan.settings.retention = Some(HOUR),
+        async |client| {
+            let mut states = Vec::new();
+            for round in 1..5 {
+                client.perform(NAME, upsert(client, [round], 0)).await;
+                states.push(look(client).await);
+                if round == 2 {
+                    client.perform(NAME, Operation::Delete).await;
+                }
+                client.fleet.replace_all().await;
+                for computer in client.fleet.addresses().filter_map(|it| client.fleet.computer(it))
+                {
+                    computer.set_wall_error(round as i64 * -86_400_000);
+                }
+            }
+            assert!(states.is_sorted_by(|earlier, later| earlier.0 < later.0), "{states:?}");
+            assert_eq!(rewind(client, states[2].0 - 1).await, Answer::Absent);
+            for (stamp, rows) in states {
+                assert_eq!(rewind(client, stamp).await, rows);
+            }
+        },
+    );
+}
+
+#[test]
+fn by_default_a_deletion_can_be_undone_for_a_quarter_of_an_hour_and_copies_no_segment() {
+    tell(
+        |_| {},
+        async |client| {
+            client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            let indexed = segments(client, NAME);
+            client.perform(NAME, upsert(client, [30], 0)).await;
+            let created_at = metadata(client).await["created_at"].clone();
+            assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Occupied);
+            client.perform(NAME, Operation::Delete).await;
+            client.fleet.replace_all().await;
+            sleep(14 * MINUTE).await;
+            assert_eq!(client.perform(NAME, Operation::Listed).await, Answer::Absent);
+            assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Yes);
+            assert_eq!(client.perform(NAME, Operation::Read(Query::Size)).await, Answer::Count(22));
+            assert!(client.fleet.world.storage.named_segments(NAME).starts_with(&indexed));
+            assert_eq!(metadata(client).await["created_at"], created_at);
+
+            client.perform(NAME, Operation::Delete).await;
+            sleep(16 * MINUTE).await;
+            assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Absent);
+        },
+    );
+}
+
+#[test]
+fn a_purge_ends_the_history_of_a_namespace_whether_or_not_it_has_been_deleted() {
+    tell(
+        |plan| plan.settings.retention = Some(100 * HOUR),
+        async |client| {
+            create(client).await;
+            let (stamp, _) = look(client).await;
+            client.perform(NAME, remove(7)).await;
+            client.await_index(NAME).await;
+            client.perform(NAME, Operation::Purge).await;
+            assert_eq!(rewind(client, stamp).await, Answer::TooEarly);
+            while client.manage("GET", path(NAME, "purge"), Value::Null).await["is_purging"] == true
+            {
+                sleep(ms(5_000)).await;
+            }
+            assert_eq!(holding_row_7(client), [""; 0]);
+
+            let (stamp, rows) = look(client).await;
+            client.perform(NAME, Operation::Delete).await;
+            assert_eq!(rewind(client, stamp).await, rows);
+            assert_eq!(client.perform(NAME, Operation::Purge).await, Answer::Yes);
+            assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Absent);
+            while client.status_of(0, "GET", path(NAME, "purge"), Value::Null).await != 404 {
+                assert!(client.fleet.world.now() < HOUR, "the purge does not end");
+                sleep(ms(5_000)).await;
+            }
+            assert_eq!(with_mark(client, "namespaces/tenant/", b""), [""; 0]);
+        },
+    );
+}
+
+#[test]
+fn a_purge_overtakes_an_undelete_that_is_under_way() {
+    tell(
+        |_| {},
+        async |client| {
+            let (owner, _) = create(client).await;
+            client.await_index(NAME).await;
+            let stall = client.fleet.world.hold_uploads(INDEXER);
+            client.perform(NAME, upsert(client, [30], 0)).await;
+            client.perform(NAME, Operation::Delete).await;
+            let undelete = Operation::Undelete;
+            let attempt = client.attempt(owner, NAME, &undelete, Some(KEY), ms(3_000)).await;
+            assert_eq!(attempt, Attempt::Unknown);
+            client.perform(NAME, Operation::Purge).await;
+            drop(stall);
+            assert_eq!(client.perform_under(KEY, NAME, undelete).await, Answer::Absent);
+        },
+    );
+}
+
+#[test]
+fn a_shorter_retention_applies_to_the_past_that_is_already_kept() {
+    tell(adjust, async |client| {
+        create(client).await;
+        retain(client, 100 * HOUR).await;
+        client.perform(NAME, remove(7)).await;
+        sleep(2 * MINUTE).await;
+        assert_ne!(holding_row_7(client), [""; 0]);
+        retain(client, Duration::ZERO).await;
+        sleep(purge_deadline(&client.fleet.plan.settings)).await;
+        assert_eq!(holding_row_7(client), [""; 0]);
+        client.perform(NAME, Operation::Delete).await;
+        assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Absent);
+    });
+}
+
+#[test]
+fn a_legal_hold_waits_for_no_segment_and_outlives_its_source_and_every_process() {
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        let rows = client.perform(NAME, READ).await;
+        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_uploads(it)));
+        for (name, source) in [("held", NAME), ("held-again", "held")] {
+            let hold = json!({"branch_from_namespace": source, "read_only": true});
+            client.manage("POST", format!("/v2/namespaces/{name}"), hold).await;
+            assert_eq!(client.insist(KEY, name, &Operation::Delete).await.0, Answer::ReadOnly);
+        }
+        // These have no keys, since their receipts would be held back too.
+        for change in [Operation::SetReadOnly(false), Operation::Delete] {
+            let attempt = client.attempt(0, "held", &change, None, CALM_PATIENCE).await;
+            assert_eq!(attempt, Attempt::Answered(Answer::Yes));
+        }
+        succeed(client, 0, Operation::Delete).await;
+        succeed(client, 0, Operation::Purge).await;
+        for _ in 0..2 {
+            sleep(6 * MINUTE).await;
+            fleet.replace_all().await;
+        }
+        assert_eq!(client.insist(0, "held-again", &READ).await.0, rows);
+        let purge = client.manage("GET", path(NAME, "purge"), Value::Null).await;
+        assert_eq!(purge["is_purging"], true);
+
+        fleet.replace_all().await;
+        drop(stalls);
+        sleep(purge_deadline(&fleet.plan.settings) * 2).await;
+        assert_eq!(with_mark(client, "", b""), segments(client, "held-again"));
+        fleet.replace_all().await;
+        assert_eq!(client.insist(0, "held-again", &READ).await.0, rows);
+    });
+}
+
+#[test]
+fn a_legal_hold_that_is_given_up_at_any_step_keeps_nothing_from_being_purged() {
+    tell(adjust, async |client| {
+        create(client).await;
+        client.await_index(NAME).await;
+        let (as_of, rows) = look(client).await;
+        let hold = Operation::Branch { source: NAME.into(), as_of, is_hold: true };
+        let names = Vec::from_iter((1..30).map(|step| (format!("held-{step}"), ms(step * 120))));
+        for (name, patience) in &names {
+            client.attempt(0, name, &hold, None, *patience).await;
+        }
+        client.perform(NAME, Operation::Delete).await;
+        sleep(purge_deadline(&client.fleet.plan.settings)).await;
+        assert_eq!(with_mark(client, "namespaces/tenant/", b""), [""; 0]);
+        client.fleet.replace_all().await;
+        for (name, _) in &names {
+            let (found, _) = client.insist(0, name, &READ).await;
+            assert!(found == rows || found == Answer::Absent, "{name}: {found:?}");
+        }
+    });
+}
+
+#[test]
+fn a_background_copy_ends_with_nobody_polling_and_no_late_poll_makes_it_again() {
+    tell(adjust, async |client| {
+        create(client).await;
+        client.await_index(NAME).await;
+        let (rows, (name, node)) = (client.perform(NAME, READ).await, choose_destination(client));
+        let stall = client.fleet.world.hold_uploads(node);
+        let body = json!({"copy_from_namespace": NAME});
+        let started = client.manage("POST", format!("/v2/namespaces/{name}/async"), body).await;
+        let operation = path(&name, &format!("operations/{}", started["token"].as_str().unwrap()));
+        let poll = || client.manage("GET", operation.clone(), Value::Null);
+        // Longer than a token lets a change begin.
+        sleep(5 * MINUTE).await;
+        assert_eq!(poll().await["status"], "running");
+        drop(stall);
+        sleep(MINUTE).await;
+        assert_eq!(client.insist(0, &name, &READ).await.0, rows);
+        let finished = poll().await;
+        assert_eq!(finished["result"]["success"]["rows_affected"], 20);
+
+        client.insist(KEY, &name, &Operation::Delete).await;
+        sleep(12 * MINUTE).await;
+        client.fleet.replace_all().await;
+        assert_eq!(client.insist(0, &name, &READ).await.0, Answer::Absent);
+        let mut late = poll().await;
+        while late["status"] == "running" {
+            late = poll().await;
+        }
+        assert_eq!(late["finish_time"], finished["finish_time"]);
+        assert_eq!(client.insist(0, &name, &READ).await.0, Answer::Absent);
+    });
+}
