@@ -111,7 +111,11 @@ fn the_upload_of_an_indexer_that_died_halfway_is_aborted() {
 
 #[test]
 fn a_dead_owners_entry_that_lands_after_the_sweep_is_collected() {
-    tell(purge_soon, async |client| {
+    let adjust = |plan: &mut Plan| {
+        purge_soon(plan);
+        plan.settings.retention = Some(Duration::ZERO);
+    };
+    tell(adjust, async |client| {
         let (fleet, world) = (&client.fleet, &client.fleet.world);
         let (owner, _) = create(client).await;
         let held = world.cut(Place::Process(owner), Place::Bucket);

@@ -79,8 +79,9 @@ fn a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded() {
 /// A store may refuse for good to delete one object, such as one under a legal hold.
 #[test]
 fn objects_that_cannot_be_deleted_keep_no_others_in_the_bucket() {
+    let no_undo = |plan: &mut Plan| plan.settings.retention = Some(Duration::ZERO);
     for is_inherited in [false, true] {
-        tell_afresh(async |rig| {
+        tell_adjusted(0, &Objects::new(), no_undo, async |rig| {
             rig.kill_indexer();
             rig.append(NAME, 0..40).await;
             let locked = BTreeSet::from([0, 1, 17].map(|place| slot(NAME, 1, place)));
@@ -98,6 +99,7 @@ fn objects_that_cannot_be_deleted_keep_no_others_in_the_bucket() {
             rig.world.storage.lock_against_deletion(BTreeSet::new());
             sleep(HOUR).await;
             assert_eq!(entries(), BTreeSet::new());
-        });
+        })
+        .unwrap();
     }
 }
