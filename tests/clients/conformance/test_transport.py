@@ -24,10 +24,13 @@ ENDPOINTS = [
 ]
 WRITE = ("POST", "/v2/namespaces/{}", {"upsert_rows": [{"id": 1}]})
 NOT_BUILT = [
-    ("POST", "/v2/namespaces/{}/async", {"copy_from_namespace": "a"}),
     ("GET", "/v1/namespaces/{}/operations/token", None),
 ]
-OTHERS = [("GET", "/v1/namespaces", None), ("POST", "/v2/namespaces/bad!name", b"{")]
+OTHERS = [
+    ("GET", "/v1/namespaces", None),
+    ("POST", "/v2/namespaces/bad!name", b"{"),
+    ("POST", "/v2/namespaces/{}/async", {"copy_from_namespace": "a"}),
+]
 
 
 @pytest.mark.parametrize("method, path, body", [WRITE, *ENDPOINTS, *NOT_BUILT, *OTHERS])
