@@ -467,6 +467,7 @@ fn a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage() {
             (plan.indexers, plan.weather) = (0, Weather::fair(1..=5));
             // The claimant is paused together with any sponsor, so no true evidence could fence it.
             plan.presumes_death = true;
+            plan.settings.retention = Some(Duration::ZERO);
         },
         async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);

@@ -16,6 +16,7 @@ fn tell_of_a_deposed_owner(story: impl AsyncFnOnce(&Client, usize, usize)) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
         (plan.indexers, plan.lease) = (0, ms(4_000));
+        plan.settings.retention = Some(Duration::ZERO);
         let client = Client::new(Fleet::launch(&world, plan));
         client.fleet.settle().await;
         let (owner, other) = create(&client).await;

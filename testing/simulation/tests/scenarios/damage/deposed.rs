@@ -7,7 +7,7 @@ fn a_node_that_is_deposed_while_it_samples_vectors_reports_no_damage() {
     let told = tell_adjusted(
         0,
         &Objects::new(),
-        |plan| plan.nodes = 2,
+        |plan| (plan.nodes, plan.settings.retention) = (2, Some(Duration::ZERO)),
         async |rig| {
             let (fleet, world) = (&rig.fleet, &rig.world);
             fleet.stop(NODE + 1).await;
