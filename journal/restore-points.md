@@ -58,7 +58,9 @@ Two nodes, a bucket of 100-200 ms, rows of 768 dimensions. One run each, of a de
 
 Queries run no new code. A commit gains one comparison, and no request. Of the counted costs only a namespace's first write moved, by 3% of its allocated bytes. The headline's CPU was not measured.
 
-SEEDS
+One seed in five has clients that go back in time. Seeds 0 to 599 passed, with 268 branches `as_of`, 203 legal holds and 117 deletions undone. Eight planted bugs were each caught within 100 seeds.
+With the commit under two keys, 365 of the first 375 seeds from 4,500,000 passed. Nine sent these calls before `format-6` was on, and were rightly refused, so such runs now leave them out.
+Seed 4,500,025, which had no such client, got a 500 that called its head or floor foreign. An undelete that a purge overtakes is covered by a staged story, and by no planted bug.
 
 The Promela models are unchanged, since no rule of claiming, sealing or following changed. Loans are checked only by the simulation.
 

@@ -56,6 +56,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
             Plan { has_queries_across: seed >= FIRST_SEED_ACROSS, ..Plan::draw(&world.dice) };
         tracing::info!(?plan, "drawn");
         let is_upgraded = seed % UPGRADES_PERIOD == FIRST_UPGRADE;
+        let plan = if is_upgraded { plan.without_undoing() } else { plan };
         if is_upgraded {
             upgrade::found_without_newest_feature(&world, &plan).await;
         }

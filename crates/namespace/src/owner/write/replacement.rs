@@ -1,7 +1,6 @@
 //! What a deletion, a copy or the undoing of a deletion makes of the head.
 
 use freshet_format::ObjectId;
-use freshet_host::planted;
 use freshet_model::{Error, Properties, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
@@ -56,7 +55,7 @@ impl Replacement {
         // A copy only fills a namespace, so what was chosen for that stays.
         let (pinned_replicas, mut within) = (head.pinned_replicas, head.purging.within);
         let retention = self.properties.retention.or(head.properties.retention);
-        if let Some(deletion) = self.undoes.filter(|_| !planted("undelete-no-recheck")) {
+        if let Some(deletion) = self.undoes {
             // Only the restore point has kept its segments from being collected.
             let point = head.undeletable(now).filter(|_| head.deleted_at == Some(deletion));
             let past = &point.ok_or_else(|| unavailable("the deletion has been overtaken"))?.past;
