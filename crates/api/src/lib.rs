@@ -14,6 +14,7 @@ mod json;
 mod list;
 mod metadata;
 mod openapi;
+mod packed_vectors;
 mod pattern;
 mod purge;
 mod query;

@@ -1,8 +1,9 @@
 //! The bodies of queries, multi-queries and recall measurements.
 
+use freshet_governor::release;
 use freshet_model::request::limits::{
     MAX_ATTRIBUTES, MAX_GROUND_TRUTH_ROWS, MAX_KEYS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
-    MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
+    MAX_RECALL_SAMPLES, MAX_SUBQUERIES, RESIDENT_PER_QUERY_BYTE,
 };
 use freshet_model::request::{
     Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
@@ -19,6 +20,7 @@ use crate::fusion::Fusion;
 use crate::json::{
     self, Elements, Object, as_text, count, inside_array, is_object, parse_body, parse_part,
 };
+use crate::packed_vectors::pack_vectors;
 use crate::schema::{DistanceMetric, parse_recall_target};
 use crate::score::parse_score;
 
@@ -126,6 +128,22 @@ pub fn check_length(body: &[u8]) -> Result<(), Error> {
 /// Parses the body of a query or a multi-query.
 pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     check_length(body)?;
+    // Errors come from the body as it was sent, since they quote it and name places in it.
+    if let Some(packed) = pack_vectors(body)
+        && let Ok((request, options)) = parse_queries(&packed.body)
+        && request.0.iter().filter(|query| is_by_vector(query)).count() == packed.vectors
+    {
+        release(body.len().saturating_sub(packed.body.len()) as u64 * RESIDENT_PER_QUERY_BYTE);
+        return Ok((request, options));
+    }
+    parse_queries(body)
+}
+
+fn is_by_vector(query: &Subquery) -> bool {
+    matches!(query.output, OutputRequest::Rows { rank_by: RankBy::Nearest { .. }, .. })
+}
+
+fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let mut query: QueryBody = parse_body(body)?;
     if let Some(Object(Consistency { level, max_staleness_seconds })) = query.consistency.take()
         && max_staleness_seconds.is_some()

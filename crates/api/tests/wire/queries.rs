@@ -33,6 +33,21 @@ fn a_query_vector_is_numbers_or_base64() {
     }
 }
 
+/// Only a vector under `rank_by` takes the short way, so `order_by` shows what the parser would say.
+#[test]
+fn numbers_that_are_read_in_one_pass_mean_what_they_do_to_the_parser() {
+    let pieces = ["", "0", "7", "-", "+", ".", "e", "E9", "e99", ",", " ", "\x0c", "]", "[", "inf"];
+    for choice in 0..pieces.len().pow(4) {
+        let piece = |place| pieces[choice / pieces.len().pow(place) % pieces.len()];
+        let numbers = String::from_iter((0..4).map(piece));
+        let [short, long] = [r#" "rank_by""#, r#""order_by""#].map(|field| {
+            let body = format!(r#"{{{field}: ["v", "ANN", [{numbers}]], "top_k": 1}}"#);
+            format!("{:?}", parse_query(body.as_bytes()))
+        });
+        assert_eq!(short, long, "{numbers}");
+    }
+}
+
 #[test]
 fn only_an_approximate_query_takes_a_recall_target() {
     let nearest = r#""top_k": 1, "rank_by": ["vector", "ANN", [1, 0]]"#;
