@@ -194,7 +194,7 @@ impl Namespaces {
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
         let follower = self.registry.follower(&call.name).ok_or(Failure::Elsewhere(None))?;
-        follower.query(call.deadline, request).await
+        follower.query(call, request).await
     }
 
     async fn open_and_query(
@@ -204,7 +204,7 @@ impl Namespaces {
     ) -> Result<QueryOutcome, Failure> {
         self.registry.context.cluster.check_no_outage()?;
         if let Some(follower) = self.registry.stand_in(&call.name) {
-            match follower.query(call.deadline, request).await {
+            match follower.query(call, request).await {
                 // Only an owner can answer, and the claim will say why there is none.
                 Err(Failure::Elsewhere(_) | Failure::Error(Error::SnapshotLost)) => {}
                 answer => return answer,

@@ -44,6 +44,7 @@ pub use self::listen::Upstream;
 use self::probe::{Probe, Prober};
 use self::questions::{JointQuestions, Questions};
 use self::rounds::Rounds;
+use crate::call::Call;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::feed::Applied;
@@ -85,6 +86,10 @@ pub struct Follower {
     questions: Questions,
     probes: Arc<Rounds<Arc<Probe>>>,
     last_probed: Mutex<Instant>,
+    /// The owner's latest answer, with a time before its question was sent.
+    last_answer: Mutex<Option<(Instant, Applied)>>,
+    /// The usual outcome of a query, whose labels are not worth looking up each time.
+    confirmed_answers: metrics::Counter,
     _tasks: [Task<()>; 4],
 }
 
@@ -123,7 +128,15 @@ impl Follower {
             host.spawn(catch_up::follow_heads(knowledge.clone())),
             host.spawn(Prober::new(knowledge.clone()).run(probes.clone(), probe_budget.clone())),
         ];
-        Self { knowledge, questions, probes, last_probed: Mutex::default(), _tasks: tasks }
+        Self {
+            knowledge,
+            questions,
+            probes,
+            last_probed: Mutex::default(),
+            last_answer: Mutex::default(),
+            confirmed_answers: queries("owner", "answered"),
+            _tasks: tasks,
+        }
     }
 
     /// Its copy of the namespace.
@@ -185,11 +198,12 @@ impl Follower {
     /// Answers one query or several, or says with [`Failure::Elsewhere`] or [`Error::SnapshotLost`] that the owner must.
     pub async fn query(
         &self,
-        deadline: Instant,
+        call: &Call,
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
+        let deadline = call.deadline;
         self.replica().usage().note_request();
-        let (proof, answer) = match self.prove(deadline).await {
+        let (proof, answer) = match self.prove_once(call).await {
             Ok(Proof::Confirmed(applied)) => {
                 let freshness = CatchUp { follower: self, applied };
                 ("owner", self.replica().query(&freshness, deadline, request, false).await)
@@ -215,17 +229,34 @@ impl Follower {
             }
             answer => ("answered", answer),
         };
-        metrics::counter!("freshet_follower_queries_total", "proof" => proof, "outcome" => outcome)
-            .increment(1);
+        match (proof, outcome) {
+            ("owner", "answered") => self.confirmed_answers.increment(1),
+            _ => queries(proof, outcome).increment(1),
+        }
         answer
+    }
+
+    /// Any question that was sent after a query came serves it. So one that is restarted asks no second.
+    async fn prove_once(&self, call: &Call) -> Result<Proof, Error> {
+        if !self.replica().is_serving() {
+            return Err(unavailable("the follower is still loading"));
+        }
+        let last_answer = *self.last_answer.lock();
+        if let Some((_, applied)) = last_answer.filter(|(asked, _)| call.arrived < *asked) {
+            return Ok(Proof::Confirmed(applied));
+        }
+        let asked = self.replica().context().host.now();
+        let proof = self.prove(call.deadline).await?;
+        if let Proof::Confirmed(applied) = proof {
+            let mut last_answer = self.last_answer.lock();
+            *last_answer = last_answer.filter(|(last, _)| *last > asked).or(Some((asked, applied)));
+        }
+        Ok(proof)
     }
 
     /// Asks the owner, and if that fails or the owner is silent, probes the bucket too.
     async fn prove(&self, deadline: Instant) -> Result<Proof, Error> {
         let Context { host, cluster, .. } = &**self.replica().context();
-        if !self.replica().is_serving() {
-            return Err(unavailable("the follower is still loading"));
-        }
         let mut question = pin!(self.questions.ask());
         let has_failed = tokio::select! {
             biased;
@@ -278,6 +309,10 @@ impl Follower {
             host.sleep_until(limit).await;
         }
     }
+}
+
+fn queries(proof: &'static str, outcome: &'static str) -> metrics::Counter {
+    metrics::counter!("freshet_follower_queries_total", "proof" => proof, "outcome" => outcome)
 }
 
 /// An owner's answer to a question that was sent after the query came.

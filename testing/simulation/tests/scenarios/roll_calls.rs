@@ -241,3 +241,42 @@ fn a_query_that_is_restarted_waits_for_no_second_proof() {
         },
     );
 }
+
+#[test]
+fn a_followers_query_that_is_restarted_asks_no_second_question_but_a_later_query_does() {
+    tell(
+        |plan| without_lease(plan, 3, 0),
+        async |client| {
+            let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+            let (follower, name) = ((owner + 1) % 3, Name::new(NAME).unwrap());
+            let (node, host) =
+                (fleet.node(follower).unwrap(), fleet.computer(follower).unwrap().host());
+            fleet.follow(follower, NAME, owner);
+            let is_ready = || node.namespaces().is_ready_follower(&name);
+            fleet.world.wait_for(ms(5_000), is_ready).await.unwrap();
+            let (query, _) = freshet_api::parse_query(br#"{"top_k": 3}"#).unwrap();
+            let runs = host.clone().spawn(async move {
+                let (mut arrived, mut waits) = (host.now(), Vec::new());
+                for is_restart in [false, true, false] {
+                    arrived = if is_restart { arrived } else { host.now() };
+                    // The simulated clock stands still while a query is parsed.
+                    host.sleep(ms(1)).await;
+                    let began = host.now();
+                    let call = Call {
+                        name: name.clone(),
+                        arrived,
+                        presence: None,
+                        ticket: None,
+                        deadline: began + CALM_PATIENCE,
+                        may_claim: false,
+                        held_bytes: 0,
+                    };
+                    node.namespaces().query_follower(&call, &query).await.unwrap();
+                    waits.push(host.now() - began > BETWEEN_PEERS);
+                }
+                waits
+            });
+            assert_eq!(runs.await, [true, false, true]);
+        },
+    );
+}
