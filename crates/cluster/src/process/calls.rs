@@ -4,6 +4,7 @@
 //! Either way a call runs at most once, and never on a member of another store. A client's change is
 //! dropped by any process on its way that may have held it through a [pause](crate::peers::pause).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,8 @@ const MAX_WAIT_AFTER_EVICTION: Duration = Duration::from_millis(100);
 /// A call over a cut link simply hangs. So one that is given up counts as lost, if its callee has
 /// answered nothing for this long since it was sent.
 const LOST_AFTER: Duration = Duration::from_secs(1);
+/// The least time between readings of a peer's clock for changes. A write takes a hundred times as long.
+const READING_SPACING: Duration = Duration::from_millis(4);
 /// A larger body is copied on the write lane, and not within the caller's task.
 const MAX_INLINE_BYTES: usize = 1 << 20;
 
@@ -73,10 +76,10 @@ impl Wire for Passed {
 }
 
 /// See [`crate::Cluster::spawn_near_links`].
-pub(super) fn spawn_near_links(
+pub(super) fn spawn_near_links<T: Send + 'static>(
     shared: &Shared,
-    task: impl Future<Output = ()> + Send + 'static,
-) -> Task<()> {
+    task: impl Future<Output = T> + Send + 'static,
+) -> Task<T> {
     let (task, handle) = task.remote_handle();
     shared.transport.spawn_near_links(&shared.host, task.boxed());
     handle
@@ -96,7 +99,7 @@ pub(super) fn decode<R: Wire>(reply: &Bytes) -> Result<R, CallError> {
 
 /// See [`crate::Cluster::call`].
 pub(super) async fn call(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     Way { to, via, change_held_since }: Way,
     service: Service,
     mut body: Bytes,
@@ -121,7 +124,7 @@ pub(super) async fn call(
 
 /// See [`crate::Cluster::pass_on`].
 pub(super) async fn pass_on(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     service: Service,
     Detour { to, is_change, body }: Detour,
     arrived: Instant,
@@ -146,24 +149,45 @@ pub(super) async fn ask(
 }
 
 /// Fails if this process may have stood still `since` it got a change for `callee`. Without a lease, that
-/// takes a look at one peer's clock, in case ours stood still too.
+/// takes a look at one peer's clock, in case ours stood still too. All the changes that came before a look
+/// was asked for share it.
 async fn check_not_paused(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     callee: Incarnation,
     since: Instant,
 ) -> Result<(), CallError> {
-    let (peer, asked) = {
-        let (state, now) = shared.lock();
-        (state.peers.clocks.as_ref().and_then(|clocks| clocks.best_for(callee, now)), now)
+    let reading = {
+        let (mut state, now) = shared.lock();
+        let peer = state.peers.clocks.as_ref().and_then(|clocks| clocks.best_for(callee, now));
+        peer.map(|peer| {
+            let read = read_clock(shared.clone(), peer, state.clock_checks.next_due);
+            let start = || spawn_near_links(shared, read).shared();
+            state.clock_checks.next.entry(peer).or_insert_with(start).clone()
+        })
     };
-    if let Some(peer) = peer {
-        let Some(uptime) = uptime_of(shared, peer).await else {
-            return Err(CallError::NotDelivered("no peer's clock could be read".into()));
-        };
-        compare_clocks(shared, peer, uptime, asked);
+    if let Some(reading) = reading
+        && !reading.await
+    {
+        return Err(CallError::NotDelivered("no peer's clock could be read".into()));
     }
     let unheld = shared.lock().0.stalls.last_pause.check_change_held_since(since);
     unheld.map_err(|error| CallError::NotDelivered(error.to_string()))
+}
+
+/// Whether `peer`, asked when that is `due`, has told us its clock.
+async fn read_clock(shared: Arc<Shared>, peer: Incarnation, due: Instant) -> bool {
+    if shared.host.now() < due {
+        shared.host.sleep_until(due).await;
+    }
+    let asked = {
+        let (mut state, now) = shared.lock();
+        state.clock_checks.next.remove(&peer);
+        state.clock_checks.next_due = now + READING_SPACING;
+        now
+    };
+    let Some(uptime) = uptime_of(&shared, peer).await else { return false };
+    compare_clocks(&shared, peer, uptime, asked);
+    true
 }
 
 /// Reads the monotonic clock of a member.
