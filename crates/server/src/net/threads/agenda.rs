@@ -4,6 +4,10 @@
 //! with nothing to do parks. While searches are being run, a watchdog looks in regularly. Work that
 //! waits behind a stalled thread goes to a parked one within two of its looks.
 //!
+//! A task costs several times as much on a thread that has just woken, or whose core has yet to fetch its
+//! state from another. So a *busy* leader naps where it would listen, and then takes the events in a batch,
+//! and helpers leave the tasks to it for as long as it keeps up.
+//!
 //! Tasks go before searches. They are shorter, and an excess of queries then gathers in front of the
 //! searches, where admission sees it, and not in the sockets, where it would delay everything.
 
@@ -15,6 +19,10 @@ use super::ready::{Priority, Ready};
 const TASKS_IN_A_SEARCH: usize = 4;
 /// More waiting work than this, in tasks, is worth waking another thread for.
 const MAX_WORK_WITHOUT_HELP: usize = 6;
+/// The same while the leader is busy, and work comes in batches. A query waits in this line about ten times.
+const MAX_BUSY_WORK_WITHOUT_HELP: usize = 12;
+/// The leader is busy above this many tasks between two of the watchdog's looks: some 2,000 queries a second.
+const BUSY_TASK_RATE: f32 = 20.0;
 /// Threads that never run out of work look at the sockets after this much of it.
 const WORK_BETWEEN_POLLS: usize = 16;
 /// Searches go on at this pace even when there is no end to the tasks.
@@ -22,7 +30,7 @@ const MAX_TASKS_BETWEEN_SEARCHES: usize = 64;
 /// While searches keep more than this share of one thread busy, the leader leaves them to helpers.
 /// Each hop of every query waits for the leader, so its queue must stay short.
 const MAX_LEADERS_SEARCH_LOAD: f32 = 0.3;
-/// That load is a moving average over about this many of the watchdog's looks.
+/// That load, and the rate of tasks, are moving averages over about this many of the watchdog's looks.
 const AVERAGED_LOOKS: f32 = 64.0;
 
 /// The tasks `T` and the searches `S` that are ready to run, and the threads, by their numbers.
@@ -41,6 +49,9 @@ pub(super) struct Agenda<T, S> {
     searching: Vec<usize>,
     /// How many threads have been searching lately, on average.
     search_load: f32,
+    tasks_since_look: u32,
+    /// The average of that.
+    task_rate: f32,
     /// Whether the leader has taken a step, and any thread begun a search, since the watchdog looked.
     has_leader_stepped: bool,
     has_searched: bool,
@@ -56,6 +67,8 @@ pub(super) enum Step<T, S> {
     Poll,
     /// Wait for the sockets' events.
     Listen,
+    /// Let events gather for a moment, and then take them.
+    Nap,
     Park,
 }
 
@@ -81,6 +94,8 @@ impl<T, S> Agenda<T, S> {
             waking: None,
             searching: Vec::new(),
             search_load: 0.0,
+            tasks_since_look: 0,
+            task_rate: 0.0,
             has_leader_stepped: false,
             has_searched: false,
             is_watched: false,
@@ -130,6 +145,9 @@ impl<T, S> Agenda<T, S> {
     }
 
     fn take_work(&mut self, thread: usize) -> Option<Step<T, S>> {
+        if !self.is_leader(thread) && self.leaves_tasks_to_leader() {
+            return self.take_search(thread);
+        }
         let has_helper_at_hand = self.waking.is_some() || !self.parked.is_empty();
         let delegates = self.is_leader(thread) && self.is_delegating() && has_helper_at_hand;
         let may_search = !delegates && !self.searches.is_empty();
@@ -148,23 +166,42 @@ impl<T, S> Agenda<T, S> {
         let is_overdue = self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES
             && self.tasks.count(Priority::Membership) == 0;
         if may_search && (self.tasks.is_empty() || is_overdue) {
-            self.tasks_since_search = 0;
             self.work_since_poll += TASKS_IN_A_SEARCH;
-            self.has_searched = true;
-            self.searching.push(thread);
-            return self.searches.pop_front().map(Step::Search);
+            return self.take_search(thread);
         }
         let task = self.tasks.pop()?;
         self.tasks_since_search += usize::from(!self.searches.is_empty());
         self.work_since_poll += 1;
+        self.tasks_since_look = self.tasks_since_look.saturating_add(self.is_watched.into());
         Some(Step::Task(task))
+    }
+
+    fn take_search(&mut self, thread: usize) -> Option<Step<T, S>> {
+        let search = self.searches.pop_front()?;
+        self.tasks_since_search = 0;
+        self.has_searched = true;
+        self.searching.push(thread);
+        Some(Step::Search(search))
+    }
+
+    fn is_busy(&self) -> bool {
+        self.task_rate > BUSY_TASK_RATE
+    }
+
+    /// Only while a parked thread could replace a leader that stalls.
+    fn leaves_tasks_to_leader(&self) -> bool {
+        self.is_busy()
+            && !self.is_leader_listening
+            && !self.parked.is_empty()
+            && self.tasks.count(Priority::Membership) == 0
+            && self.tasks.len() <= MAX_BUSY_WORK_WITHOUT_HELP
     }
 
     fn rest(&mut self, thread: usize) -> Step<T, S> {
         if self.is_leader(thread) {
-            self.is_leader_listening = true;
+            self.is_leader_listening = !self.is_busy();
             self.work_since_poll = 0;
-            return Step::Listen;
+            return if self.is_busy() { Step::Nap } else { Step::Listen };
         }
         self.parked.push(thread);
         Step::Park
@@ -180,9 +217,10 @@ impl<T, S> Agenda<T, S> {
     }
 
     fn needs_helper(&self) -> bool {
+        let most = if self.is_busy() { MAX_BUSY_WORK_WITHOUT_HELP } else { MAX_WORK_WITHOUT_HELP };
         // The times of searches have a long tail, so none waits for another to end.
         let has_spare_searches = !self.searches.is_empty();
-        self.work() > MAX_WORK_WITHOUT_HELP || self.is_delegating() && has_spare_searches
+        self.work() > most || self.is_delegating() && has_spare_searches
     }
 
     fn wake_helper(&mut self) -> Option<Wake> {
@@ -196,10 +234,12 @@ impl<T, S> Agenda<T, S> {
     /// The watchdog's regular look. It samples the load, and makes up for threads that have stalled.
     pub fn watch(&mut self) -> Option<Wake> {
         self.search_load += (self.searching.len() as f32 - self.search_load) / AVERAGED_LOOKS;
+        let tasks = std::mem::take(&mut self.tasks_since_look);
+        self.task_rate += (tasks as f32 - self.task_rate) / AVERAGED_LOOKS;
         let has_leader_stepped = std::mem::take(&mut self.has_leader_stepped);
         let has_searched = std::mem::take(&mut self.has_searched);
         let is_idle = self.is_leader_listening && self.work() == 0 && self.searching.is_empty();
-        self.is_watched = has_searched || !is_idle || self.is_delegating();
+        self.is_watched = has_searched || !is_idle || self.is_delegating() || self.is_busy();
 
         if self.is_leader_listening {
             // A helper may have stalled with work behind it.

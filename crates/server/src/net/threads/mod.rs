@@ -7,7 +7,7 @@
 //! the leader has stalled. The `agenda` has those rules.
 //!
 //! The lease, the bucket's client and the namespaces' own tasks run on Tokio's threads, which never
-//! search. Tasks here use Tokio's timers and channels all the same.
+//! search. Tasks here use Tokio's channels all the same, and its timers for all but short waits.
 
 mod agenda;
 mod pool;
@@ -17,6 +17,7 @@ mod stealing;
 #[cfg(test)]
 mod tests;
 mod time_slice;
+mod timers;
 
 use std::io;
 use std::net::TcpStream;
@@ -25,6 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_host::{Host, Instant, Lane, Machine};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use self::pool::Pool;
@@ -136,7 +138,10 @@ impl Machine for Searching {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.machine.sleep(duration)
+        match self.pool.short_timer(duration) {
+            Some(timer) => timer.map(drop).boxed(),
+            None => self.machine.sleep(duration),
+        }
     }
 
     fn random(&self) -> u64 {

@@ -9,23 +9,28 @@ use std::sync::atomic::{
 };
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags};
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use super::agenda::{Agenda, Step, Wake};
 use super::ready::Priority;
 use super::socket::Sockets;
 use super::time_slice;
+use super::timers::{MAX_SHORT_WAIT, Timers};
 
 /// The most events that a thread takes at once.
 const MAX_EVENTS: usize = 64;
 /// A leader that stays at one step is replaced after one to two of these. Each look is a wake-up, and
 /// at half of this they took 4% of the time of a node with tiny namespaces.
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Linux adds 50 µs of slack. Longer naps saved no more. See `journal/query-overhead.md`.
+const NAP: Duration = Duration::from_micros(100);
 /// Marks the events of [`Pool::listener`]. Those of sockets carry their descriptors.
 const WAKE_UP: Token = Token(usize::MAX);
 
@@ -43,6 +48,7 @@ pub(super) struct Pool {
     /// A copy of [`Agenda::arrivals`], which every query reads.
     pub arrivals: AtomicUsize,
     pub sockets: Arc<Sockets>,
+    timers: Mutex<Timers>,
     poller: Mutex<(Poll, Events)>,
     /// Wakes the thread that is waiting in the poller.
     listener: Waker,
@@ -60,6 +66,7 @@ impl Pool {
             arrivals: AtomicUsize::new(0),
             sockets: Sockets::new(poll.registry().try_clone()?),
             listener: Waker::new(poll.registry(), WAKE_UP)?,
+            timers: Mutex::default(),
             poller: Mutex::new((poll, Events::with_capacity(MAX_EVENTS))),
             threads: vec![OnceLock::new(); threads],
             watchdog: OnceLock::new(),
@@ -105,6 +112,17 @@ impl Pool {
         self.add(|agenda| agenda.add_search(search));
     }
 
+    /// `None` unless the wait is short, and it is one of these threads that asks.
+    pub fn short_timer(&self, wait: Duration) -> Option<oneshot::Receiver<()>> {
+        if wait > MAX_SHORT_WAIT || !std::ptr::eq(OWN_POOL.get(), self) {
+            return None;
+        }
+        let timer = self.timers.lock().add(Instant::now() + wait);
+        let wake = self.agenda.lock().call_leader();
+        wake.into_iter().for_each(|whom| self.wake(whom));
+        Some(timer)
+    }
+
     fn add(&self, add: impl FnOnce(&mut Agenda<Runnable, Search>)) {
         let mut agenda = self.agenda.lock();
         add(&mut agenda);
@@ -136,13 +154,12 @@ impl Pool {
             match step {
                 Step::Task(task) => drop(catch_unwind(AssertUnwindSafe(|| task.run()))),
                 Step::Search(search) => drop(catch_unwind(AssertUnwindSafe(search))),
-                Step::Listen => self.poll(number, &mut self.poller.lock(), None),
-                Step::Poll => {
-                    // If another thread has the poller, that takes the events.
-                    if let Some(mut poller) = self.poller.try_lock() {
-                        self.poll(number, &mut poller, Some(Duration::ZERO));
-                    }
+                Step::Listen => self.listen(number),
+                Step::Nap => {
+                    thread::sleep(NAP);
+                    self.poll_at_once(number);
                 }
+                Step::Poll => self.poll_at_once(number),
                 Step::Park => thread::park(),
             }
         }
@@ -150,12 +167,33 @@ impl Pool {
         self.wake(Wake::Listener);
     }
 
-    /// Adds the tasks that were waiting for the sockets' events to the agenda.
+    /// Waits for the sockets' events, or for the next timer.
+    fn listen(&self, number: usize) {
+        let mut poller = self.poller.lock();
+        let mut timeout = self.timers.lock().time_to_next();
+        // The poller would round this up to a millisecond. If the wait fails, we only come back sooner.
+        if let Some(wait) = timeout.filter(|wait| wait.as_millis() == 0) {
+            let mut events = [PollFd::new(poller.0.registry(), PollFlags::IN)];
+            let _ = rustix::event::poll(&mut events, Some(&wait.try_into().unwrap_or_default()));
+            timeout = Some(Duration::ZERO);
+        }
+        self.poll(number, &mut poller, timeout);
+    }
+
+    /// If another thread has the poller, that takes the events.
+    fn poll_at_once(&self, number: usize) {
+        if let Some(mut poller) = self.poller.try_lock() {
+            self.poll(number, &mut poller, Some(Duration::ZERO));
+        }
+    }
+
+    /// Adds the tasks that were waiting for timers, or for the sockets' events, to the agenda.
     fn poll(&self, number: usize, (poll, events): &mut (Poll, Events), timeout: Option<Duration>) {
         if let Err(error) = poll.poll(events, timeout) {
             // A process that was stopped and continued is interrupted.
             return assert_eq!(error.kind(), ErrorKind::Interrupted, "the poller is open");
         }
+        std::iter::from_fn(|| self.timers.lock().take_due()).for_each(drop);
         let mut has_work_for_leader = false;
         IS_POLLING.set(true);
         for event in &*events {

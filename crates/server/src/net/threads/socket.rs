@@ -4,7 +4,7 @@
 //! that is using the socket. None is lost, because each is counted: a reader that found the socket
 //! empty tries again if the count has changed since *before* it looked.
 
-use std::io::{self, ErrorKind, IoSlice, Write};
+use std::io::{self, ErrorKind, IoSlice};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
@@ -224,6 +224,11 @@ fn receive(stream: &TcpStream, buffer: &mut ReadBuf<'_>) -> io::Result<usize> {
     Ok(bytes)
 }
 
+/// `writev` would take the longer way of a file's write.
+fn send(stream: &TcpStream, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+    socket2::SockRef::from(stream).send_vectored(slices)
+}
+
 impl AsyncWrite for Socket {
     fn poll_write(
         self: Pin<&mut Self>,
@@ -245,11 +250,11 @@ impl AsyncWrite for Socket {
         let is_full = |result: &io::Result<usize>| {
             result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         };
-        let mut written = (&*self.stream).write_vectored(slices);
+        let mut written = send(&self.stream, slices);
         if is_full(&written) {
             // Room may have been made, and its event handled, before the waker was in place.
             self.readiness.writer.register(context.waker());
-            written = (&*self.stream).write_vectored(slices);
+            written = send(&self.stream, slices);
         }
         if is_full(&written) {
             return Poll::Pending;

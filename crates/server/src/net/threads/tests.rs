@@ -109,6 +109,53 @@ fn a_leader_that_stalls_is_replaced_and_comes_back_as_a_helper() {
     assert_eq!(step(agenda, 0).0, Step::Park);
 }
 
+/// Has the leader run so many tasks that it naps.
+fn busy_with_tasks() -> Named {
+    let mut agenda = busy_with_searches();
+    assert_eq!(step(&mut agenda, 2).0, Step::Search("search"));
+    for _ in 0..100 {
+        for _ in 0..50 {
+            agenda.add_task("task", Priority::Begun);
+            assert_eq!(step(&mut agenda, 0), (Step::Task("task"), None));
+        }
+        assert_eq!(agenda.watch(), None);
+    }
+    assert_eq!(step(&mut agenda, 0), (Step::Nap, None));
+    agenda
+}
+
+#[test]
+fn a_busy_leader_keeps_the_tasks_and_needs_no_waking_until_the_load_has_gone() {
+    let agenda = &mut busy_with_tasks();
+    agenda.add_task("reply", Priority::Begun);
+    assert_eq!((step(agenda, 2), agenda.call_leader()), ((Step::Park, None), None));
+    assert_eq!(step(agenda, 0).0, Step::Task("reply"));
+    assert!((0..1000).any(|_| agenda.watch().is_none() && step(agenda, 0).0 == Step::Listen));
+}
+
+#[test]
+fn tasks_are_not_left_to_a_busy_leader_that_falls_behind_or_stalls() {
+    let agenda = &mut busy_with_tasks();
+    (0..13).for_each(|_| agenda.add_task("task", Priority::Begun));
+    assert_eq!([step(agenda, 2).0, step(agenda, 2).0], [Step::Task("task"), Step::Park]);
+    agenda.add_task("ping", Priority::Membership);
+    assert_eq!([agenda.watch(), agenda.watch()], [None, Some(Wake::Parked(2))]);
+    assert_eq!(step(agenda, 2).0, Step::Task("ping"));
+}
+
+#[tokio::test]
+async fn short_waits_end_in_order_and_not_early_though_no_socket_has_an_event() {
+    let threads = NetworkThreads::start(2).unwrap();
+    let host = threads.searching_for(&Host::system(1));
+    let waits = threads.spawn(async move {
+        let began = host.now();
+        let [long, short] = [8, 1].map(|it| host.sleep(Duration::from_millis(it)));
+        long.await;
+        assert!(host.now() - began >= Duration::from_millis(8) && short.now_or_never().is_some());
+    });
+    assert_eq!(waits.fallible().await, Some(()));
+}
+
 /// A connection of the threads, and its other end.
 fn connect(threads: &NetworkThreads) -> (Box<dyn Io>, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
