@@ -303,6 +303,11 @@ impl Freshness {
         self.roll_calls.next(me, &self.tally, now)
     }
 
+    /// When the next roll call may begin, if it is being held back. Until then, no request need prompt it.
+    pub(crate) fn held_until(&self, now: Instant) -> Option<Instant> {
+        self.roll_calls.held_until(now)
+    }
+
     /// Whether time alone may change what [`Self::next_call`] or [`Self::poll`] says.
     pub(crate) fn is_calling(&self, now: Instant) -> bool {
         self.roll_calls.is_busy(&self.tally, now)

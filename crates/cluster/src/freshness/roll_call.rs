@@ -3,8 +3,9 @@
 //! One roll call is open at a time, and stands for all the tickets that were drawn before it. It goes to
 //! the quickest sponsors that make a quorum, and to another if one is late or says no.
 //!
-//! No timer paces the calls, since setting one costs about as much as a call. A roll call begins when a
-//! ticket is drawn after a quiet moment, or else when some request has nothing left to do but wait for it.
+//! A roll call begins when a ticket is drawn after a quiet moment, or else when some request has nothing
+//! left to do but wait for it. Its four messages cost more than a small search. So if it is shared by
+//! several requests, the next is *held* back for more to gather. A lone client is never held up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,9 @@ use crate::Incarnation;
 
 /// A roll call for which nobody is waiting yet begins no sooner than this after the last.
 const SPACING: Duration = Duration::from_millis(1);
+/// Each further ticket that a roll call stands for holds the next back by this much, up to `SPACING`.
+/// So however few clients take turns, holding leaves them over 3,000 requests a second.
+const HOLD_PER_TICKET: Duration = Duration::from_micros(400);
 /// A sponsor is late once it has taken this much longer than it usually does, or `MAX_PATIENCE`.
 const LATE_BY: Duration = Duration::from_millis(2);
 const MAX_PATIENCE: Duration = Duration::from_millis(8);
@@ -49,6 +53,7 @@ pub(super) struct RollCalls {
     called: u64,
     wanted_at: Instant,
     called_at: Instant,
+    held_until: Instant,
     sponsors: BTreeMap<Incarnation, Sponsor>,
 }
 
@@ -64,6 +69,11 @@ impl RollCalls {
 
     pub(super) fn on_wait(&mut self, ticket: u64, now: Instant) {
         (self.awaited, self.wanted_at) = (self.awaited.max(ticket), now);
+    }
+
+    /// When the next roll call may begin, unless it may already.
+    pub(super) fn held_until(&self, now: Instant) -> Option<Instant> {
+        (now < self.held_until).then_some(self.held_until)
     }
 
     /// Whether there are tickets that calls could yet pass.
@@ -82,9 +92,12 @@ impl RollCalls {
             return None;
         }
         if self.called <= tally.passed() {
-            if self.awaited <= tally.passed() && now < self.called_at + SPACING {
+            let is_awaited = self.awaited > tally.passed();
+            if now < if is_awaited { self.held_until } else { self.called_at + SPACING } {
                 return None;
             }
+            let further = u32::try_from(self.drawn - tally.passed() - 1).unwrap_or(u32::MAX);
+            self.held_until = now + SPACING.min(HOLD_PER_TICKET * further);
             (self.called, self.called_at) = (self.drawn, now);
         }
         let state = |sponsor| self.sponsors.get(&sponsor).copied().unwrap_or_default();

@@ -108,6 +108,24 @@ fn a_ticket_needs_a_quorum_of_calls_that_were_sent_after_it() {
 }
 
 #[test]
+fn a_roll_call_that_many_shared_holds_the_next_back_but_a_lone_client_never_waits() {
+    let mut node = Process::sponsored();
+    for requests in [1, 1, 1, 5] {
+        (1..requests).for_each(|_| _ = node.freshness.draw(node.now));
+        let (ticket, calls) = node.ask();
+        node.hear_yes(&calls);
+        assert!(node.covers(ticket));
+    }
+    let (ticket, calls) = node.ask();
+    assert!(calls.is_empty() && !node.covers(ticket));
+    assert_eq!(node.freshness.held_until(node.now), Some(node.now + ms(1)));
+    node.now = node.now + ms(1);
+    let calls = node.calls();
+    node.hear_yes(&calls);
+    assert!(node.covers(ticket));
+}
+
+#[test]
 fn a_late_sponsor_has_the_spare_asked_and_at_last_the_roster() {
     let mut node = Process::sponsored();
     let ((ticket, calls), since) = (node.ask(), node.now);

@@ -13,9 +13,11 @@ pub(super) const OUTAGE_CHECK: Duration = Duration::from_millis(500);
 
 /// See [`crate::Cluster::draw_ticket`].
 pub(super) fn draw(shared: &Shared) -> Ticket {
-    let ticket = hurrying_reader(shared, Freshness::draw);
+    let (ticket, held_until) =
+        hurrying_reader(shared, |it, now| (it.draw(now), it.held_until(now)));
     match ticket.first_need {
         Need::Nothing => {}
+        Need::RollCall if held_until.is_some() => {}
         Need::RollCall => shared.roll_call_wanted.notify_one(),
         Need::RosterRead => count_wait(),
     }
@@ -47,12 +49,14 @@ pub(super) async fn redeem(
     let mut since = None;
     loop {
         let called = shared.roll_called.notified();
-        let need = {
+        let (need, held_until) = {
             let (mut state, now) = shared.lock();
-            state.freshness.poll(me, ticket, *since.get_or_insert(now), now)
+            let need = state.freshness.poll(me, ticket, *since.get_or_insert(now), now);
+            (need, state.freshness.held_until(now))
         };
         match need {
             Need::Nothing => return Ok(()),
+            Need::RollCall if held_until.is_some() => {}
             Need::RollCall => shared.roll_call_wanted.notify_one(),
             Need::RosterRead => break,
         }

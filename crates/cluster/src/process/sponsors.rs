@@ -1,5 +1,6 @@
 //! Sends and answers the calls between nodes and their sponsors. [`crate::freshness`] decides them all.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,22 +32,27 @@ pub(super) fn start_calling(shared: &Arc<Shared>) -> Task<()> {
 
 async fn keep_calling(shared: Arc<Shared>) {
     let sent = metrics::counter!("freshet_sponsor_calls_total");
-    let (mut calls, mut tick) = (FuturesUnordered::new(), std::pin::pin!(Fuse::terminated()));
+    let (mut calls, mut tick) = (FuturesUnordered::new(), pin!(Fuse::terminated()));
+    let mut hold = pin!(Fuse::terminated());
     loop {
-        let is_calling = {
+        let (is_calling, held_until) = {
             let (mut state, now) = shared.lock();
             while let Some(call) = state.freshness.next_call(now) {
                 sent.increment(1);
                 calls.push(send(&shared, call));
             }
-            state.freshness.is_calling(now)
+            (state.freshness.is_calling(now), state.freshness.held_until(now))
         };
+        if let Some(end) = held_until.filter(|_| hold.is_terminated()) {
+            hold.set(shared.host.sleep_until(end).fuse());
+        }
         if is_calling && tick.is_terminated() {
             tick.set(shared.host.sleep(TICK).fuse());
         }
         tokio::select! {
             biased;
             () = &mut tick, if !tick.is_terminated() => shared.roll_called.notify_waiters(),
+            () = &mut hold, if !hold.is_terminated() => {}
             Some(()) = calls.next() => {}
             () = shared.roll_call_wanted.notified() => {}
         }
