@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_task::Task;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use freshet_cluster::{Callee, LastPause, Secret, Service};
@@ -19,7 +20,7 @@ use tokio::io::AsyncRead;
 
 use super::frame::{CallId, Inbox, Kind, Message, Outbox, microseconds};
 use super::handshake;
-use crate::net::threads::{Priority, Task};
+use crate::net::threads::Priority;
 use crate::net::{Binding, Io, NetworkThreads};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,7 +65,7 @@ struct Link {
     called: Called,
     outbox: Outbox,
     /// Dropping one cancels it.
-    running: Mutex<HashMap<CallId, Task>>,
+    running: Mutex<HashMap<CallId, Task<()>>>,
     heard: AtomicBool,
     /// Calls about membership have a link to themselves, so the first of them shows which that is.
     is_membership: AtomicBool,

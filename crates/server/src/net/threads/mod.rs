@@ -13,7 +13,6 @@ mod agenda;
 mod pool;
 mod ready;
 mod socket;
-mod stealing;
 #[cfg(test)]
 mod tests;
 mod time_slice;
@@ -25,6 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_task::Task;
 use freshet_host::{Host, Instant, Lane, Machine};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -32,34 +32,27 @@ use futures::future::BoxFuture;
 use self::pool::Pool;
 pub(super) use self::ready::Priority;
 pub(super) use self::socket::Lookout;
-pub(super) use self::stealing::Task;
 use super::Io;
 
 /// The threads that serve connections. Cheap to clone.
 #[derive(Clone)]
-pub struct NetworkThreads(Arc<Pool>, Option<tokio::runtime::Handle>);
+pub struct NetworkThreads(Arc<Pool>);
 
 impl NetworkThreads {
     /// Starts `count` threads, which last as long as the current Tokio runtime. There are never fewer
     /// than two, so that a leader which stalls can be replaced.
     pub fn start(count: usize) -> io::Result<Self> {
-        Ok(Self(Pool::start(count.max(2))?, stealing::start(count)?))
+        Pool::start(count.max(2)).map(Self)
     }
 
     /// A host like `host`, except that its [brief searches](Lane::Brief) run on these threads.
     pub fn searching_for(&self, host: &Host) -> Host {
-        if self.1.is_some() {
-            return host.clone();
-        }
         Host::new(Arc::new(Searching { machine: host.machine(), pool: self.0.clone() }))
     }
 
     #[cfg(test)]
-    pub(super) fn spawn(
-        &self,
-        task: impl Future<Output = ()> + Send + 'static,
-    ) -> async_task::Task<()> {
-        self.0.spawn(|_| Priority::Begun, task)
+    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        self.spawn_with(|| Priority::Begun, task)
     }
 
     /// Starts a task, whose `priority` may change. Dropping its handle cancels it.
@@ -67,37 +60,22 @@ impl NetworkThreads {
         &self,
         priority: impl Fn() -> Priority + Send + Sync + 'static,
         task: impl Future<Output = ()> + Send + 'static,
-    ) -> Task {
-        self.spawn_anywhere(move |_| priority(), task)
-    }
-
-    fn spawn_anywhere(
-        &self,
-        priority: impl Fn(bool) -> Priority + Send + Sync + 'static,
-        task: impl Future<Output = ()> + Send + 'static,
-    ) -> Task {
-        match &self.1 {
-            Some(runtime) => Task::Stolen(stealing::AbortOnDrop(Some(runtime.spawn(task)))),
-            None => Task::Own(self.0.spawn(priority, task)),
-        }
+    ) -> Task<()> {
+        self.0.spawn(move |_| priority(), task)
     }
 
     /// The same, for a client's connection.
-    pub(super) fn spawn_client(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+    pub(super) fn spawn_client(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
         let is_new = AtomicBool::new(true);
         let priority = move |is_from_socket| match is_new.swap(false, Relaxed) || is_from_socket {
             true => Priority::Arrival,
             false => Priority::Begun,
         };
-        self.spawn_anywhere(priority, task)
+        self.0.spawn(priority, task)
     }
 
     /// Makes a connection usable by these threads' tasks.
     pub(super) fn adopt(&self, stream: TcpStream) -> io::Result<(Box<dyn Io>, Lookout)> {
-        if let Some(runtime) = &self.1 {
-            let (socket, lookout) = stealing::adopt(runtime, stream)?;
-            return Ok((Box::new(socket), lookout));
-        }
         let socket = self.0.sockets.adopt(stream)?;
         let lookout = socket.lookout();
         Ok((Box::new(socket), lookout))

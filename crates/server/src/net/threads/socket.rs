@@ -61,10 +61,6 @@ pub(in crate::net) struct Lookout {
 }
 
 impl Lookout {
-    pub(super) fn unwatched(stream: &Arc<TcpStream>) -> Self {
-        Self { readiness: Arc::default(), stream: Arc::downgrade(stream) }
-    }
-
     /// Makes the next read ask the kernel, although no event has come since the socket was found empty.
     pub fn recheck(&self) {
         self.readiness.read_events.fetch_add(1, SeqCst);
