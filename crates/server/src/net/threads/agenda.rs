@@ -17,10 +17,9 @@ use super::ready::{Priority, Ready};
 
 /// A brief search takes about as long as this many tasks.
 const TASKS_IN_A_SEARCH: usize = 4;
-/// More waiting work than this, in tasks, is worth waking another thread for.
+/// More waiting work than this, in tasks, is worth waking another thread for. A query waits
+/// in this line about ten times.
 const MAX_WORK_WITHOUT_HELP: usize = 6;
-/// The same while the leader is busy, and work comes in batches. A query waits in this line about ten times.
-const MAX_BUSY_WORK_WITHOUT_HELP: usize = 12;
 /// The leader is busy above this many tasks between two of the watchdog's looks: some 2,000 queries a second.
 const BUSY_TASK_RATE: f32 = 20.0;
 /// Threads that never run out of work look at the sockets after this much of it.
@@ -194,7 +193,7 @@ impl<T, S> Agenda<T, S> {
             && !self.is_leader_listening
             && !self.parked.is_empty()
             && self.tasks.count(Priority::Membership) == 0
-            && self.tasks.len() <= MAX_BUSY_WORK_WITHOUT_HELP
+            && self.tasks.len() <= MAX_WORK_WITHOUT_HELP
     }
 
     fn rest(&mut self, thread: usize) -> Step<T, S> {
@@ -217,10 +216,9 @@ impl<T, S> Agenda<T, S> {
     }
 
     fn needs_helper(&self) -> bool {
-        let most = if self.is_busy() { MAX_BUSY_WORK_WITHOUT_HELP } else { MAX_WORK_WITHOUT_HELP };
         // The times of searches have a long tail, so none waits for another to end.
         let has_spare_searches = !self.searches.is_empty();
-        self.work() > most || self.is_delegating() && has_spare_searches
+        self.work() > MAX_WORK_WITHOUT_HELP || self.is_delegating() && has_spare_searches
     }
 
     fn wake_helper(&mut self) -> Option<Wake> {

@@ -136,7 +136,7 @@ fn a_busy_leader_keeps_the_tasks_and_needs_no_waking_until_the_load_has_gone() {
 #[test]
 fn tasks_are_not_left_to_a_busy_leader_that_falls_behind_or_stalls() {
     let agenda = &mut busy_with_tasks();
-    (0..13).for_each(|_| agenda.add_task("task", Priority::Begun));
+    (0..7).for_each(|_| agenda.add_task("task", Priority::Begun));
     assert_eq!([step(agenda, 2).0, step(agenda, 2).0], [Step::Task("task"), Step::Park]);
     agenda.add_task("ping", Priority::Membership);
     assert_eq!([agenda.watch(), agenda.watch()], [None, Some(Wake::Parked(2))]);
