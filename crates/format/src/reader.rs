@@ -136,6 +136,12 @@ impl Reader {
         Self { window_divisor, ..self }
     }
 
+    /// Makes readers of the same source, with nothing pinned.
+    pub fn for_other_threads(&self) -> impl Fn() -> Self + Sync + use<> {
+        let (source, divisor) = (self.source.clone(), self.window_divisor);
+        move || Self::new(source.clone()).with_windows_divided_by(divisor)
+    }
+
     /// What one round may [cost](Self::missing_cost), for work that takes `usual_bytes` where memory is ample.
     pub fn window(&self, usual_bytes: u64) -> u64 {
         usual_bytes / u64::from(self.window_divisor)

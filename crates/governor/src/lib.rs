@@ -9,12 +9,14 @@
 //! So **code that counts must leave nothing shared half-changed**, and needs no other way to fail.
 //! Under no terms, as in most tests, counting does nothing.
 
+mod crew;
 mod headroom;
 mod memory;
 mod meter;
 #[cfg(test)]
 mod tests;
 
+pub use crew::{Crew, Helpers, with_crew};
 pub use headroom::{Gauge, Lack, Step, StepCost};
 pub use memory::{Governor, Load, Pool, Refusal, Reservation, Tenant, UNCHARGED_REQUEST_BYTES};
 pub use meter::{Scratch, catch_panic, hold, release, spend, supervise, supervise_steps, within};

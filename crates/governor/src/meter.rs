@@ -158,18 +158,18 @@ struct Interruption;
 
 /// Catches the interruptions that it causes, and lets all else pass.
 #[derive(Default)]
-struct Interrupter {
+pub(crate) struct Interrupter {
     has_interrupted: Cell<bool>,
 }
 
 impl Interrupter {
-    fn interrupt(&self) -> ! {
+    pub fn interrupt(&self) -> ! {
         self.has_interrupted.set(true);
         // Unlike a panic, this calls no hook and so logs nothing.
         resume_unwind(Box::new(Interruption))
     }
 
-    fn catch<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+    pub fn catch<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
         match catch_unwind(AssertUnwindSafe(work)) {
             Ok(output) => Some(output),
             Err(payload) if self.has_interrupted.get() && payload.is::<Interruption>() => None,

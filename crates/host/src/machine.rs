@@ -29,6 +29,10 @@ pub trait Machine: Send + Sync + 'static {
     fn compute_at_once(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
         self.compute(lane, work);
     }
+    /// Whether computations may start threads of their own. On a simulated machine that could not be replayed.
+    fn has_real_threads(&self) -> bool {
+        false
+    }
     /// How long searches have lately waited for a thread, if the machine keeps track.
     fn search_delay(&self) -> Duration {
         Duration::ZERO

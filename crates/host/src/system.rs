@@ -68,6 +68,10 @@ impl Machine for System {
         self.bounded.run(lane, work);
     }
 
+    fn has_real_threads(&self) -> bool {
+        true
+    }
+
     fn compute_at_once(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
         self.unbounded.run(lane, work);
     }

@@ -75,6 +75,17 @@ impl Window {
         self.kept_bytes = 0;
     }
 
+    /// A window like it for another thread, which has kept nothing yet.
+    pub fn fork(&self) -> Self {
+        Self { share_bytes: self.share_bytes, ..Self::UNBOUNDED }
+    }
+
+    /// Takes over what a fork has kept.
+    pub fn absorb(&mut self, fork: Self) {
+        release(fork.charged_bytes());
+        self.keep(fork.kept_bytes);
+    }
+
     fn charged_bytes(&self) -> u64 {
         self.kept_bytes.saturating_sub(UNCHARGED_BYTES)
     }

@@ -63,6 +63,29 @@ impl Nearest {
         self
     }
 
+    /// A search for the same query that takes over some of its segments, before either has begun.
+    ///
+    /// Together they find just what this would have alone, however their work is interleaved, provided
+    /// that each has a [large](Self::is_large) segment. A search of only small ones makes more effort.
+    #[must_use]
+    pub fn fork(&mut self) -> Self {
+        let stage = Stage::Exact(ExactScan::default());
+        Self { best: self.best.fork(), exact: self.exact, is_approximate: false, stage }
+    }
+
+    /// Whether a segment with these `candidates` may be all that a [fork](Self::fork) searches.
+    pub fn is_large(index: &Index, candidates: &dyn Candidates) -> bool {
+        index.directory.rows() > probe::SMALL_SEGMENT_ROWS
+            && !index.directory.is_better_scanned()
+            && candidates.estimate() > 0
+    }
+
+    /// Takes in what a `fork` has found, once both are [through their segments](Self::search_segments).
+    pub fn absorb(&mut self, fork: Self) {
+        self.is_approximate |= fork.is_approximate;
+        self.best.absorb(fork.best);
+    }
+
     /// Whether it may have missed a row, once it has run.
     pub fn is_approximate(&self) -> bool {
         self.is_approximate

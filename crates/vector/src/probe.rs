@@ -30,7 +30,7 @@ const SIFTED_ROWS_PER_EARLY_ROW: usize = 500;
 /// A search of up to this many candidates, in segments of up to this many rows, is exact: it can
 /// afford to measure every row whose estimate is within so many deviations of the answer's.
 const FEW_CANDIDATES: usize = 1024;
-const SMALL_SEGMENT_ROWS: u32 = 4096;
+pub const SMALL_SEGMENT_ROWS: u32 = 4096;
 const EXACT_DEVIATIONS: f32 = 6.0;
 
 /// A window has about so many blocks of codes, which is 48 MiB. Those that are in memory count too, since

@@ -4,6 +4,8 @@
 //! same distance in the tail as in any segment, and indexing never reorders an answer.
 
 use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_format::Damaged;
 use freshet_governor::{hold, release};
@@ -40,6 +42,14 @@ pub struct TopK {
     nearest: f64,
     found: Vec<Found>,
     charged_bytes: u64,
+    shared: Option<Arc<SharedBounds>>,
+}
+
+/// The least limit and the least `nearest` that any fork of one search has reached, as bits. Each holds
+/// for the whole answer, and only spares a fork the rows that would have lost anyway.
+struct SharedBounds {
+    limit: AtomicU64,
+    nearest: AtomicU64,
 }
 
 /// A row, at the standing that its usual floor gives it.
@@ -68,6 +78,7 @@ impl TopK {
             nearest: f64::INFINITY,
             found,
             charged_bytes,
+            shared: None,
         }
     }
 
@@ -101,10 +112,7 @@ impl TopK {
         let floor_beside_first = self.distance_at(floors.beside_first);
         if is_counted {
             self.nearest = self.nearest.min(least_standing.max(floor_beside_first));
-            self.standings.push(standing.to_bits());
-            if self.standings.len() > self.count {
-                self.standings.pop();
-            }
+            self.count_in(standing.to_bits());
         }
         if self.found.len() == self.found.capacity() {
             self.prune();
@@ -119,6 +127,39 @@ impl TopK {
         let neighbor = Neighbor { part, row, distance, standing };
         self.found.push(Found { neighbor, floor_beside_first, least_standing });
         Ok(())
+    }
+
+    fn count_in(&mut self, standing: u64) {
+        self.standings.push(standing);
+        if self.standings.len() > self.count {
+            self.standings.pop();
+        }
+        if let Some(shared) = &self.shared {
+            shared.limit.fetch_min(self.limit().to_bits(), Relaxed);
+            shared.nearest.fetch_min(self.nearest.to_bits(), Relaxed);
+        }
+    }
+
+    /// An empty one for the same query, which shares its bounds with this.
+    pub fn fork(&mut self) -> Self {
+        let unbounded = || AtomicU64::new(f64::INFINITY.to_bits());
+        let new = || Arc::new(SharedBounds { limit: unbounded(), nearest: unbounded() });
+        let shared = Some(self.shared.get_or_insert_with(new).clone());
+        Self { start: self.start, shared, ..Self::new(self.metric, self.query.clone(), self.count) }
+    }
+
+    /// Takes in a fork's rows, as if they had been offered here.
+    pub fn absorb(&mut self, mut fork: Self) {
+        fork.prune();
+        self.nearest = self.nearest.min(fork.nearest);
+        fork.standings.drain().for_each(|standing| self.count_in(standing));
+        self.found.append(&mut fork.found);
+        self.charged_bytes += fork.charged_bytes;
+    }
+
+    /// The lesser of its `own` bound and the shared one.
+    fn tightened(&self, own: f64, bound: fn(&SharedBounds) -> &AtomicU64) -> f64 {
+        self.shared.as_ref().map_or(own, |it| own.min(f64::from_bits(bound(it).load(Relaxed))))
     }
 
     /// Rounded to `f32` where it fits, so that rows that a reply shows as equal count as ties.
@@ -145,10 +186,11 @@ impl TopK {
 
     /// No row further than this can be in the answer.
     fn limit(&self) -> f64 {
-        match self.standings.peek() {
+        let own = match self.standings.peek() {
             Some(&bits) if self.standings.len() == self.count => f64::from_bits(bits),
             _ => f64::INFINITY,
-        }
+        };
+        self.tightened(own, |shared| &shared.limit)
     }
 
     /// No row whose point is further than this from the query's can be in the answer.
@@ -158,7 +200,7 @@ impl TopK {
 
     /// As [`Self::radius`], for an answer of one row.
     pub fn nearest_radius(&self) -> f32 {
-        self.radius_of(self.nearest)
+        self.radius_of(self.tightened(self.nearest, |shared| &shared.nearest))
     }
 
     /// No row whose point is nearer than this to the query's can be in the answer.

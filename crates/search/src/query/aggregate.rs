@@ -1,8 +1,10 @@
 //! Aggregates over all the matching rows, each of one field at most. A field is read as a stream.
 
 use freshet_format::{Damaged, ReadError, Reader};
+use freshet_governor::Helpers;
 use freshet_model::{Aggregate, Answer};
 
+use super::parallel;
 use super::scope::{Scope, SegmentScope};
 use super::total::Total;
 use super::totals::Totals;
@@ -42,6 +44,22 @@ impl Aggregates {
 
     pub fn iter(&self) -> impl Iterator<Item = &Aggregate> {
         self.0.iter().map(|accumulator| &accumulator.aggregate)
+    }
+
+    /// Takes every segment as far as the blocks in memory allow.
+    pub fn advance_with(
+        &mut self,
+        helpers: Helpers,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let mut by_segment = Vec::from_iter(scope.selections.iter().map(|_| Vec::new()));
+        for Accumulator { segments, .. } in &mut self.0 {
+            by_segment.iter_mut().zip(segments).for_each(|(all, progress)| all.push(progress));
+        }
+        parallel::advance(helpers, scope, reader, by_segment.into_iter(), |all, scope| {
+            all.into_iter().try_for_each(|progress| progress.advance(scope))
+        })
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Answer, ReadError> {

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
-use freshet_governor::{hold, spend};
+use freshet_governor::{Helpers, hold, spend};
 use freshet_model::{Aggregate, Answer, Field, Grouping, Schema, Term};
 
 use super::cells::{Need, RowValues, SegmentCells};
+use super::parallel;
 use super::scope::{Scope, type_of_field};
 use super::total::Total;
 use super::totals::{Totals, answer_of};
@@ -35,20 +36,40 @@ impl Groups {
         Self { segments: segments.collect(), grouping }
     }
 
+    /// Takes every segment as far as the blocks in memory allow.
+    pub fn advance_with(
+        &mut self,
+        helpers: Helpers,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        parallel::advance(helpers, scope, reader, self.segments.iter_mut(), |it, scope| {
+            it.read(scope)
+        })
+    }
+
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Answer, ReadError> {
-        self.run_then(scope, reader, |table| table.finish())
+        self.run_then(scope, reader, |table, others| {
+            let (Grouping { keys, aggregates, .. }, schema) = (table.grouping, table.schema);
+            if others.is_empty() {
+                table.finish()
+            } else {
+                table.merged_with(others).finish(keys, aggregates, schema)
+            }
+        })
     }
 
     /// The same, in the form that can be merged.
     pub fn totals(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Totals, ReadError> {
-        self.run_then(scope, reader, |table| Ok(table.into_totals()))
+        self.run_then(scope, reader, |table, others| Ok(table.merged_with(others)))
     }
 
+    /// `finish` is given this thread's table, and the totals of any segments that were grouped apart.
     fn run_then<T>(
         &mut self,
         scope: &mut Scope,
         reader: &Reader,
-        finish: fn(Table<'_>) -> Result<T, Damaged>,
+        finish: fn(Table<'_>, Vec<Totals>) -> Result<T, Damaged>,
     ) -> Result<T, ReadError> {
         let mut round = Round::default();
         for (index, cells) in self.segments.iter_mut().enumerate() {
@@ -58,10 +79,23 @@ impl Groups {
 
         let tail = scope.snapshot.tail();
         let in_tail = tail.select(scope.filter.as_ref())?;
-        let mut table = Table::new(&self.grouping, scope.snapshot.schema());
-        self.segments.iter().flat_map(SegmentCells::rows).try_for_each(|row| table.add(&row))?;
+        let (grouping, schema) = (&self.grouping, scope.snapshot.schema());
+        let table_of = |segments| Table::of_segments(grouping, schema, segments);
+        let selected = scope.selections.iter().zip(scope.snapshot.live_segments());
+        let nanos = || {
+            selected.flat_map(|(it, live)| it.estimate(live)).map(u64::from).sum::<u64>()
+                * GROUP_NANOS
+        };
+        let (mut table, others) = match Helpers::ask(self.segments.len(), nanos) {
+            Some(helpers) => {
+                let each =
+                    helpers.map(self.segments.chunks(1), |it| table_of(it).map(Table::into_totals));
+                (Table::new(grouping, schema), each.into_iter().collect::<Result<_, _>>()?)
+            }
+            None => (table_of(&self.segments)?, Vec::new()),
+        };
         in_tail.documents(tail).try_for_each(|document| table.add(&document))?;
-        let answer = finish(table)?;
+        let answer = finish(table, others)?;
         self.segments.drain(..).for_each(SegmentCells::discard);
         Ok(answer)
     }
@@ -118,6 +152,16 @@ impl<'a> Table<'a> {
             table.join_groups();
         }
         table
+    }
+
+    fn of_segments(
+        grouping: &'a Grouping,
+        schema: &'a Schema,
+        segments: &'a [SegmentCells],
+    ) -> Result<Self, ReadError> {
+        let mut table = Self::new(grouping, schema);
+        segments.iter().flat_map(SegmentCells::rows).try_for_each(|row| table.add(&row))?;
+        Ok(table)
     }
 
     /// Every expression is worked out first, so that whether one fails does not depend on which
@@ -185,6 +229,13 @@ impl<'a> Table<'a> {
     fn finish(self) -> Result<Answer, Damaged> {
         let groups = self.groups.iter().map(|(key, totals)| (key.iter().copied(), totals));
         answer_of(&self.grouping.keys, &self.grouping.aggregates, self.schema, groups, self.more)
+    }
+
+    fn merged_with(self, others: Vec<Totals>) -> Totals {
+        let (Grouping { aggregates, limit, .. }, schema) = (self.grouping, self.schema);
+        let mut totals = self.into_totals();
+        others.into_iter().for_each(|other| totals.merge(other, aggregates, *limit, schema));
+        totals
     }
 
     fn into_totals(self) -> Totals {

@@ -7,12 +7,14 @@ mod aggregate;
 mod cells;
 mod computed;
 mod cursor;
+mod forks;
 mod groups;
 mod highlight;
 mod histogram;
 mod lookup;
 mod nearest;
 mod ordered;
+mod parallel;
 pub(crate) mod partial;
 mod rows;
 mod scope;
@@ -65,6 +67,7 @@ pub struct Search {
     scope: Scope,
     work: Work,
     is_approximate: bool,
+    has_begun: bool,
 }
 
 enum Work {
@@ -153,7 +156,7 @@ impl Search {
                 }
             }
         };
-        Self { scope: Scope::new(snapshot, filter), work, is_approximate: false }
+        Self { scope: Scope::new(snapshot, filter), work, is_approximate: false, has_begun: false }
     }
 
     /// Reads the `rows` of the page that `reading` has read, this time with `projection`.
@@ -170,7 +173,7 @@ impl Search {
             let search = Self::rereading(snapshot.clone(), reading, rows, projection);
             Work::Computing(Box::new((computing, search, None)))
         };
-        Self { scope: Scope::new(snapshot, None), work, is_approximate: false }
+        Self { scope: Scope::new(snapshot, None), work, is_approximate: false, has_begun: false }
     }
 
     fn stage(snapshot: &Snapshot, staged: Staged) -> Work {
@@ -191,6 +194,12 @@ impl Search {
 
     /// A rough forecast of the CPU time that it takes when warm, to choose a thread by.
     pub fn cost(&self) -> Duration {
+        let (filtering, rest) = self.costs();
+        Duration::from_nanos(filtering + rest)
+    }
+
+    /// That of its filter, and that of all else, in nanoseconds.
+    fn costs(&self) -> (u64, u64) {
         let Scope { snapshot, filter, .. } = &self.scope;
         let segments = snapshot.live_segments().iter().map(|live| &live.segment);
         let segment_rows: u64 = segments.clone().map(|segment| u64::from(segment.rows())).sum();
@@ -243,11 +252,12 @@ impl Search {
             Work::Groups(_) | Work::Staged(_) | Work::Computing(_) => UNFORESEEN_NANOS,
             Work::Resuming(..) | Work::Reading(_) | Work::Nothing => 0,
         };
-        Duration::from_nanos(filter.as_ref().map_or(0, filtering) + work)
+        (filter.as_ref().map_or(0, filtering), work)
     }
 
     /// Goes on as far as the blocks in memory allow. Call it again after [`ReadError::Missing`].
     pub fn run(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
+        self.begin(reader)?;
         let answer = self.advance(reader).inspect_err(|_| self.scope.window.slide(reader))?;
         self.scope.window.release_kept();
         Ok(answer)
@@ -273,6 +283,37 @@ impl Search {
         finished
             .map(|((search, reader), started)| started.and_then(|()| search.run(reader)))
             .collect()
+    }
+
+    /// Before the first round, has any idle cores do the work that each segment needs by itself.
+    fn begin(&mut self, reader: &Reader) -> Result<(), ReadError> {
+        if std::mem::replace(&mut self.has_begun, true) {
+            return Ok(());
+        }
+        let Some(helpers) =
+            parallel::helpers(&self.scope.snapshot, reader, || self.separate_nanos())
+        else {
+            return Ok(());
+        };
+        let scope = &mut self.scope;
+        match &mut self.work {
+            Work::Aggregates(aggregates) => aggregates.advance_with(helpers, scope, reader),
+            Work::Groups(groups) => groups.advance_with(helpers, scope, reader),
+            Work::Ordered(search, _) => search.advance_with(helpers, scope, reader),
+            _ => parallel::advance(helpers, scope, reader, std::iter::repeat(()), |(), scope| {
+                scope.matches().map(drop)
+            }),
+        }
+    }
+
+    /// Roughly what that work takes.
+    fn separate_nanos(&self) -> u64 {
+        let (filtering, rest) = self.costs();
+        match &self.work {
+            Work::Aggregates(_) | Work::Ordered(..) => filtering + rest,
+            Work::Groups(_) => filtering + self.scope.snapshot.size().rows * WALKED_ROW_NANOS,
+            _ => filtering,
+        }
     }
 
     fn advance(&mut self, reader: &Reader) -> Result<Answer, ReadError> {

@@ -10,6 +10,8 @@ use freshet_format::{Damaged, ReadError, Reader, Tier};
 use freshet_model::{Measure, Projection, Schema, Vector, VectorId};
 use smallvec::SmallVec;
 
+use super::forks::Forks;
+use super::parallel;
 use super::rows::{Place, Ranked, rank};
 use super::scope::Scope;
 use crate::filter::{Matches, SegmentFilter};
@@ -20,6 +22,10 @@ use freshet_vector::{Candidates, Index, Nearest, Neighbor, Part, Parts, TailVect
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
+
+/// Roughly what an approximate search takes for each row of a large segment, or for each match if those are few.
+const SIFTED_ROW_NANOS: u64 = 2;
+const LISTED_ROW_NANOS: u64 = 20;
 
 /// Something for each segment. Few namespaces have more than this many.
 type BySegment<T> = SmallVec<[T; 8]>;
@@ -34,6 +40,8 @@ pub(super) struct ByDistance {
     waited_for_filter: bool,
     has_counted_matches: bool,
     tail: Option<TailMatches>,
+    /// Set while the search is divided.
+    forks: Option<Box<Forks>>,
 }
 
 impl ByDistance {
@@ -57,6 +65,7 @@ impl ByDistance {
             waited_for_filter: false,
             has_counted_matches: false,
             tail: None,
+            forks: None,
         })
     }
 
@@ -140,8 +149,23 @@ impl ByDistance {
         let matches: BySegment<Matches<'_>> = matches.collect::<Result<_, _>>()?;
         if !std::mem::replace(&mut self.has_counted_matches, true) {
             self.skip_codes(snapshot, &matches, reader);
+            if let Some(helpers) =
+                parallel::helpers(snapshot, reader, || self.nanos(live, &matches))
+            {
+                let segments = with_indexes(snapshot, self.attribute, &matches)?;
+                self.forks =
+                    Forks::start(helpers, &mut self.nearest, &segments, reader)?.map(Box::new);
+            }
         }
-        let segments = with_indexes(snapshot, self.attribute, &matches)?;
+        if let Some(forks) = &mut self.forks {
+            forks.finish(
+                &mut self.nearest,
+                &with_indexes(snapshot, self.attribute, &matches)?,
+                reader,
+            )?;
+            self.forks = None;
+        }
+        let segments = with_indexes(snapshot, self.attribute, of_any_kind(&matches))?;
         let tail = match &mut self.tail {
             Some(tail) => tail,
             unset => unset.insert(snapshot.tail().select(filter.as_ref())?),
@@ -149,6 +173,18 @@ impl ByDistance {
         let masks = masks(tail, self.attribute, snapshot);
         let parts = Parts { segments: &segments, tail: &as_candidates(&masks) };
         step(&mut self.nearest, &parts, reader)
+    }
+
+    /// A closer forecast than [`Self::cost`], for the segments, once their `matches` are known.
+    fn nanos(&self, live: &[LiveSegment], matches: &[Matches<'_>]) -> u64 {
+        let nanos = |(live, matches): (&LiveSegment, &Matches<'_>)| {
+            let (rows, matches) = (u64::from(live.segment.rows()), u64::from(matches.estimate()));
+            if self.exact {
+                return self.cost(matches, 0).as_nanos() as u64;
+            }
+            (rows * SIFTED_ROW_NANOS).min(matches * LISTED_ROW_NANOS)
+        };
+        live.iter().zip(matches).map(nanos).sum()
     }
 
     /// While filter data is missing, lets a throwaway search over made-up candidates note the
@@ -163,7 +199,7 @@ impl ByDistance {
         let guess =
             |(live, estimate): (&LiveSegment, u32)| Guess::new(live.segment.rows(), estimate);
         let guesses: Vec<_> = live.iter().zip(estimates).map(guess).collect();
-        let segments = with_indexes(&scope.snapshot, self.attribute, &guesses).ok()?;
+        let segments = with_indexes(&scope.snapshot, self.attribute, of_any_kind(&guesses)).ok()?;
         self.nearest.want_codes(&Parts { segments: &segments, tail: &[] }, reader);
         Some(())
     }
@@ -199,17 +235,21 @@ fn has_codes_in_bucket(snapshot: &Snapshot, attribute: VectorId, reader: &Reader
 }
 
 /// The segments that have the vector. All do, unless it is nullable.
-fn with_indexes<'a>(
-    snapshot: &'a Snapshot,
+fn with_indexes<C>(
+    snapshot: &Snapshot,
     attribute: VectorId,
-    candidates: &'a [impl Candidates],
-) -> Result<Vec<(&'a Index, &'a dyn Candidates)>, Damaged> {
+    candidates: impl IntoIterator<Item = C>,
+) -> Result<Vec<(&Index, C)>, Damaged> {
     let mut indexed = Vec::new();
     for (live, rows) in snapshot.live_segments().iter().zip(candidates) {
         let index = live.segment.vector_index(snapshot.schema(), attribute)?;
-        indexed.extend(index.map(|index| (index, rows as &dyn Candidates)));
+        indexed.extend(index.map(|index| (index, rows)));
     }
     Ok(indexed)
+}
+
+fn of_any_kind(candidates: &[impl Candidates]) -> impl Iterator<Item = &dyn Candidates> {
+    candidates.iter().map(|rows| rows as &dyn Candidates)
 }
 
 /// How many chunks come before the first that has a row. A search skips them, since those from before

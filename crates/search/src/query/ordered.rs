@@ -8,10 +8,11 @@ use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 
 use freshet_format::{ReadError, Reader};
-use freshet_governor::{Scratch, hold, release};
+use freshet_governor::{Helpers, Scratch, hold, release};
 use freshet_model::request::limits::MAX_QUERY_ROWS;
 use freshet_model::{Field, Id};
 
+use super::parallel;
 use super::rows::{Place, Ranked, rank};
 use super::scope::{Scope, SegmentScope, key_in_row};
 use crate::dictionary::Finder;
@@ -109,6 +110,17 @@ impl ByField {
 
     pub fn field(&self) -> Field {
         self.order.field
+    }
+
+    /// Takes every segment as far as the blocks in memory allow.
+    pub fn advance_with(
+        &mut self,
+        helpers: Helpers,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let (order, states) = (self.order, self.segments.iter_mut());
+        parallel::advance(helpers, scope, reader, states, |first, scope| first.run(order, scope))
     }
 
     /// The first rows, and any that tie with the last.

@@ -20,6 +20,7 @@ mod splitting;
 mod stored_format;
 mod table;
 mod text;
+mod threads;
 mod together;
 mod traps;
 mod walking;

@@ -12,6 +12,7 @@
 mod delay;
 mod door;
 mod fifo;
+mod idle_cores;
 mod queue;
 mod refusals;
 #[cfg(test)]
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_governor::{Refusal, Tenant, supervise_steps};
+use freshet_governor::{Refusal, Tenant, supervise_steps, with_crew};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::Error;
 use futures::future::BoxFuture;
@@ -31,12 +32,15 @@ use parking_lot::Mutex;
 use delay::SearchDelay;
 pub(crate) use door::Door;
 use fifo::{Fifo, LONGEST_BURST, Outlook};
+use idle_cores::{IdleCores, Team};
 use queue::{Places, Queue, Round};
 pub(crate) use refusals::Refusals;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A search may use this much of a network thread's time, which is twice what is forecast at most.
 const MAX_BRIEF_SEARCH: Duration = Duration::from_millis(4);
+/// While searches wait longer than this for a thread, none gets helpers.
+const CALM_DELAY: Duration = Duration::from_millis(1);
 
 type Work = Box<dyn FnOnce() + Send>;
 type Lines<T> = Round<Tenant, Round<u64, Fifo<T>>>;
@@ -76,6 +80,8 @@ struct FairLane {
     queued: AtomicUsize,
     /// `None` for the write lane.
     searching: Option<Arc<Searching>>,
+    /// For the query lane of a real machine.
+    idle_cores: Option<IdleCores>,
 }
 
 /// How busy the node is with searches.
@@ -83,6 +89,13 @@ struct Searching {
     delay: SearchDelay,
     busy_microseconds: AtomicU64,
     busy: metrics::Counter,
+}
+
+impl Searching {
+    fn add(&self, time: Duration) {
+        self.busy_microseconds.fetch_add(time.as_micros() as u64, Relaxed);
+        self.busy.increment(time.as_micros() as u64);
+    }
 }
 
 impl Admission {
@@ -104,6 +117,8 @@ impl Admission {
                 lines: Mutex::default(),
                 queued: AtomicUsize::new(0),
                 searching: (lane != Lane::Write).then(|| searching.clone()),
+                idle_cores: (lane == Lane::Query && host.machine().has_real_threads())
+                    .then(|| IdleCores::new(cores)),
             })
         };
         Arc::new(Self {
@@ -206,18 +221,40 @@ impl FairLane {
         if let Some(searching) = &self.searching {
             searching.delay.note(began - since, began);
         }
+        let core = self.idle_cores.as_ref().map(IdleCores::occupy);
         match query {
-            Some(query) => self.run_for(&query, work).unwrap_or_else(|stop| query.stop(stop)),
+            Some(query) => {
+                self.run_with_helpers(&query, work, began).unwrap_or_else(|stop| query.stop(stop))
+            }
             None => work(),
         }
+        drop(core);
         let ended = self.host.now();
         let cost = ended - began;
         if let Some(searching) = &self.searching {
-            searching.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
-            searching.busy.increment(cost.as_micros() as u64);
+            searching.add(cost);
         }
         self.lines.lock().charge(path, cost, ended);
         ended
+    }
+
+    /// As [`Self::run_for`], and lends it any idle cores if the node is calm.
+    fn run_with_helpers(&self, query: &Account, work: Work, now: Instant) -> Result<(), Stop> {
+        let (Some(cores), Some(searching)) = (&self.idle_cores, &self.searching) else {
+            return self.run_for(query, work);
+        };
+        let is_idle = self.queued.load(Relaxed) == 0;
+        if query.is_long || searching.delay.get(is_idle, now) > CALM_DELAY {
+            return self.run_for(query, work);
+        }
+        let team = Team::new(cores, &self.host, &query.memory);
+        let ended = with_crew(&team, || self.run_for(query, work));
+        let Some(helped) = team.helped() else { return ended.unwrap_or(Err(Stop::TooLong)) };
+        metrics::counter!("freshet_helped_searches_total").increment(1);
+        searching.add(helped);
+        // Several threads hold more memory than one. A query that is run again gets no helpers, so
+        // whether it fits does not depend on them.
+        ended.and_then(Result::ok).ok_or(Stop::TooLong)
     }
 
     /// Runs a part of `query`, within the memory of its key and the time that suits this lane.

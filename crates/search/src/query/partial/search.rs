@@ -79,6 +79,7 @@ impl PartSearch {
 
     /// As [`Search::run`]. The shortlist stays with the part.
     pub fn run(&mut self, reader: &Reader) -> Result<(Partial, Shortlist), ReadError> {
+        self.search.begin(reader)?;
         let Search { scope, work, .. } = &mut self.search;
         let totals = match work {
             Work::Aggregates(aggregates) => aggregates.totals(scope, reader),

@@ -5,6 +5,8 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_governor::Scratch;
 use freshet_model::Worth;
@@ -32,6 +34,8 @@ pub(super) struct Best {
     /// Those that scored as the last of the best `count`, when the rows were last thinned out.
     tied: Option<Tied>,
     tied_memory: Scratch,
+    /// The bits of the highest threshold that any thread has reached, if several search at once.
+    shared: Option<Arc<AtomicU64>>,
 }
 
 /// Rows that have one score.
@@ -58,6 +62,30 @@ impl Best {
             rows: Vec::new(),
             tied: None,
             tied_memory: Scratch::default(),
+            shared: None,
+        }
+    }
+
+    /// Makes it one of several for the same answer, which all raise the `shared` threshold and obey it.
+    pub fn sharing(mut self, shared: Arc<AtomicU64>) -> Self {
+        self.shared = Some(shared);
+        self.raise_threshold(0);
+        self
+    }
+
+    fn raise_threshold(&mut self, bits: u64) {
+        let own = bits.max(self.threshold.to_bits());
+        let shared = self.shared.as_ref().map_or(0, |it| it.fetch_max(own, Relaxed));
+        self.threshold = f64::from_bits(own.max(shared));
+        self.hopeless = below(self.threshold);
+    }
+
+    /// Takes in the [result](Self::finish) of another.
+    pub fn absorb(&mut self, (rows, tied): (Vec<(Worth, Place)>, Option<Tied>)) {
+        rows.into_iter().for_each(|(worth, place)| self.offer(worth, place));
+        let Some(Tied { score, rows }) = tied else { return };
+        for (part, rows) in rows {
+            rows.into_iter().for_each(|row| self.offer(score, Place { part, row }));
         }
     }
 
@@ -89,11 +117,8 @@ impl Best {
         if self.scores.len() > self.count {
             self.scores.pop();
         }
-        if let Some(Reverse(last)) = self.scores.peek().filter(|_| self.scores.len() == self.count)
-        {
-            self.threshold = f64::from_bits(*last);
-            self.hopeless = below(self.threshold);
-        }
+        let last = self.scores.peek().filter(|_| self.scores.len() == self.count);
+        self.raise_threshold(last.map_or(0, |Reverse(bits)| *bits));
     }
 
     /// Leaves only the rows that are better than the last of the best `count`, and moves its equals to `tied`.

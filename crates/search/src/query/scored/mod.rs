@@ -13,7 +13,12 @@ mod text_cost;
 mod ties;
 mod worths;
 
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
 use freshet_format::{ReadError, Reader, Round};
+use freshet_governor::Helpers;
 use freshet_model::Score;
 use freshet_vector::Part;
 
@@ -145,31 +150,50 @@ impl ByScore {
             worths.extend(snapshot.searched_chunks().map(of_chunk));
         }
 
-        let segments = (0..snapshot.live_segments().len() as u32).map(Part::Segment);
-        let chunks = (0..snapshot.tail().chunks().len() as u32).map(Part::Chunk);
+        let (formula, worths) = (&self.formula, &self.worths);
+        let segments = snapshot.live_segments().len();
+        // Segments are numbered first, and then chunks.
+        let search = |parts: Range<usize>, best: &mut Best| {
+            let (mut scratch, mut leaves) = (Scratch::new(), Vec::new());
+            for index in parts {
+                let chunk = index.checked_sub(segments);
+                let part = chunk.map_or(Part::Segment(index as u32), |it| Part::Chunk(it as u32));
+                leaves.clear();
+                for (scorers, parts) in &terms {
+                    let lengths = &parts[index].lengths;
+                    let lists = parts[index].lists.iter().zip(scorers);
+                    leaves.extend(lists.map(|(list, scorer)| Leaf::Term(list, lengths, *scorer)));
+                }
+                let filters = boosted.iter().zip(filter_weights);
+                leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set.of(index), *weight)));
+                let worths = functions.iter().zip(worths);
+                leaves.extend(worths.map(|(function, it)| Leaf::Function(function, &it[index])));
+                // Most chunks of the tail are too small to have a chance.
+                if !formula.is_bounded
+                    || best.could_take(leaves.iter().map(Leaf::rough_bound).sum())
+                {
+                    MaxScore::new(formula, part, &leaves).run(
+                        allowed.of(index),
+                        &mut scratch,
+                        best,
+                    )?;
+                }
+            }
+            Ok::<_, ReadError>(())
+        };
         // A document that scores 0 is left out, unless the score reads an attribute.
-        let mut best = Best::new(self.count, !functions.is_empty());
-        let mut scratch = Scratch::new();
-        let mut leaves = Vec::new();
-        for (index, part) in segments.chain(chunks).enumerate() {
-            leaves.clear();
-            for (scorers, parts) in &terms {
-                let lengths = &parts[index].lengths;
-                let lists = parts[index].lists.iter().zip(scorers);
-                leaves.extend(lists.map(|(list, scorer)| Leaf::Term(list, lengths, *scorer)));
-            }
-            let filters = boosted.iter().zip(filter_weights);
-            leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set.of(index), *weight)));
-            let worths = functions.iter().zip(&self.worths);
-            leaves.extend(worths.map(|(function, it)| Leaf::Function(function, &it[index])));
-            // Most chunks of the tail are too small to have a chance.
-            if !self.formula.is_bounded
-                || best.could_take(leaves.iter().map(Leaf::rough_bound).sum())
-            {
-                let mut search = MaxScore::new(&self.formula, part, &leaves);
-                search.run(allowed.of(index), &mut scratch, &mut best)?;
-            }
+        let (count, takes_zeros) = (self.count, !functions.is_empty());
+        let (mut best, mut first) = (Best::new(count, takes_zeros), 0);
+        if let Some(helpers) = Helpers::ask(segments, || self.cost_nanos(snapshot)) {
+            let threshold = Arc::<AtomicU64>::default();
+            let found = helpers.map(0..segments, |index| {
+                let mut own = Best::new(count, takes_zeros).sharing(threshold.clone());
+                search(index..index + 1, &mut own).map(|()| own.finish())
+            });
+            found.into_iter().try_for_each(|found| found.map(|found| best.absorb(found)))?;
+            first = segments;
         }
+        search(first..segments + snapshot.tail().chunks().len(), &mut best)?;
         Ok(best)
     }
 }

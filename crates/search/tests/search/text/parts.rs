@@ -30,3 +30,18 @@ fn merged_scores_are_those_of_one_table_to_the_last_bit() {
     }
     assert!(returned > 10_000);
 }
+
+#[test]
+fn several_threads_find_the_same_scores_and_the_same_ties() {
+    for (seed, ids) in (0..6).zip([150, 3000].into_iter().cycle()) {
+        let mut world = World::indexed(seed, ids);
+        for _ in 0..4 {
+            world.table.fold_all();
+            world.write(ids as usize / 3);
+        }
+        for _ in 0..60 {
+            let (query, ..) = world.query();
+            assert!(crate::threads::check(&world.table, &query) >= 6);
+        }
+    }
+}

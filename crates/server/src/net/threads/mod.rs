@@ -99,6 +99,10 @@ impl Machine for Searching {
         self.machine.compute_at_once(lane, work);
     }
 
+    fn has_real_threads(&self) -> bool {
+        self.machine.has_real_threads()
+    }
+
     fn unread_requests(&self) -> usize {
         self.pool.arrivals.load(Relaxed)
     }
