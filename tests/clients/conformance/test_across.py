@@ -192,6 +192,15 @@ def test_schemas_that_clash_are_a_400_only_if_the_query_relies_on_the_difference
     assert len(across(parts, top_k=9, include_attributes=["text"]).ok()["rows"]) == 2
 
 
+def test_a_dropped_vector_clashes_with_nothing():
+    _, (changed, kept) = named(2)
+    changed.write(upsert_rows=[{"id": 1, "vector": [1, 2]}], **EUCLIDEAN)
+    kept.write(upsert_rows=[{"id": 2, "vector": [1, 2, 3]}], **EUCLIDEAN)
+    changed.write(schema={"vector": {"drop": True}})
+    assert [row["id"] for row in across([changed, kept], rank_by=KNN, top_k=9).ok()["rows"]] == [2]
+    assert [row.get("vector") for row in across([changed, kept], top_k=9, **ALL).ok()["rows"]] == [None, [1, 2, 3]]
+
+
 def test_ids_of_different_types_clash():
     _, parts = named(2)
     parts[0].write(upsert_rows=[{"id": 1}])

@@ -50,10 +50,8 @@ impl JointSchema {
                 refuse!("the schemas clash: `id` is {ours} in '{first}', but {theirs} in '{name}'");
             }
             other.live_attributes().for_each(|(_, it)| joint.add_attribute(name, it));
-            other
-                .vectors
-                .iter()
-                .for_each(|it| joint.add_vector(name, it, other.metric().is_some()));
+            let has_metric = other.metric().is_some();
+            other.live_vectors().for_each(|(_, it)| joint.add_vector(name, it, has_metric));
             if joint.schema.attributes.len() > MAX_ATTRIBUTES_EVER
                 || joint.schema.vectors.len() > MAX_JOINT_VECTORS
             {
@@ -156,7 +154,7 @@ impl Clash {
     /// Takes out of `schema` what not all of the namespaces have.
     fn withdraw(&self, schema: &mut Schema) {
         if let Some((id, _)) = schema.vector_named(&self.attribute) {
-            schema.vectors.remove(usize::from(id.0));
+            schema.drop_vector(id);
         }
         let Some((id, _)) = schema.attribute(&self.attribute) else { return };
         let attribute = &mut schema.attributes[usize::from(id.0)];
@@ -192,7 +190,7 @@ impl Schema {
         let mut extended = self.clone();
         let attributes = joint.live_attributes().map(|(_, it)| it);
         extended.attributes.extend(attributes.filter(|it| lacks(&it.name)).cloned());
-        let vectors = joint.vectors.iter().filter(|it| lacks(&it.name));
+        let vectors = joint.live_vectors().map(|(_, it)| it).filter(|it| lacks(&it.name));
         vectors.for_each(|vector| extended.add_nullable_vector(vector.clone()));
         extended
     }
