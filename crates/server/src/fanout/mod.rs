@@ -120,17 +120,17 @@ async fn select(router: &Router, grant: &Grant, selection: &Selection) -> Result
         Selection::Names(_) => return Err(Reply::forbidden()),
         Selection::Prefix(prefix) => prefix.clone(),
     };
-    let request = ListRequest { prefix, after: None, limit: MAX_QUERIED_NAMESPACES };
+    let request = ListRequest { prefix, after: None, limit: MAX_QUERIED_NAMESPACES + 1 };
     let page = listing::list(&router.owner.namespaces, grant, &request).await?;
-    if page.more && page.names.len() < MAX_QUERIED_NAMESPACES {
-        let reason = "listing the namespaces took too long: give a longer `prefix`, or their names";
-        return Err(Error::Unavailable(reason.into()).into());
-    }
-    if page.more {
+    if page.names.len() > MAX_QUERIED_NAMESPACES {
         return Err(Reply::from(Error::Invalid(format!(
             "more than {MAX_QUERIED_NAMESPACES} namespaces start with '{}': give a longer `prefix`",
             excerpt(&request.prefix)
         ))));
+    }
+    if page.more {
+        let reason = "listing the namespaces took too long: give a longer `prefix`, or their names";
+        return Err(Error::Unavailable(reason.into()).into());
     }
     Ok(page.names)
 }
