@@ -89,6 +89,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 ## Serving requests
 - [What a query costs apart from its search](request-overhead.md)
 - [Which thread runs a query](network-threads.md)
+- [A long search uses idle cores](idle-cores.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
 - [One layer for peers](peer-layer.md)

@@ -37,6 +37,30 @@ Three things that look right are wrong:
 
 These were decided by reading. Only the chosen designs were built.
 
+## Figures
+
+These are the queries of `benchmarks/across.py --dimensions 128`: top 10 with a text, under a filter that half the rows pass. Four nodes had four threads each, and the bucket took 100-200 ms.
+The machine's 32 cores were shared with several builds. The namespaces were copies of one, with 128 dimensions and not 768, for lack of memory.
+
+| Warm; p50 in ms | Vector | Keywords | Hybrid | Count by groups |
+|---|--:|--:|--:|--:|
+| 50 of 130,000 rows | 7.7 | 12 | 14 | 27 |
+| The same: CPU of all nodes | 28 | 51 | 64 | 281 |
+| 1,000 of 100 rows | 42 | 63 | 66 | 45 |
+
+| Released, with empty caches; two queries each, in ms | Vector | Keywords |
+|---|--:|--:|
+| One of 130,000 rows | 530 | 540 |
+| 50 of 100 rows | 410 | 410 |
+| 50 of 130,000 rows | **2,900** | **3,000** |
+
+The steps add no round trip: the owner's dry run fetches for all of them while the namespace opens. But 50 large cold ones miss the target of four round trips, through bytes.
+Opening reads a namespace of up to 64 MiB whole, which is best for one. These had 62 MB each, so the query moved 3.1 GB. To read less deeply while many are opening is the thing to try: see `ranges_to_open`.
+
+By `prefix`, the same warm queries took 3.5 s. Nearly all of that is the listing, each request of which takes the emulator ten times as long as any other.
+
+Under a load average of 100, and with no priority over it, the warm vector query took 25-50 ms. All 16 threads took part, so we had wrongly suspected the dispatch.
+
 ## How a spread namespace should use this
 
 - A part is a `Snapshot`, so a holder's part is one with only its segments, and the owner's has the tail. `Seat::number` may be anything, since ids are unique, and `follows_cursor` is false.
