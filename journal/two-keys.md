@@ -68,3 +68,14 @@ The first draft of the follower's rule let a probe stop *at* a recorded end. Wit
 | Four lost seals | 7.0 million |
 
 All 18 planted mistakes are found. Five of them show only with a wrong fence, or are hunted there, since the roll call covers for them.
+
+## Seeds
+
+The simulation loses, damages and delays single keys, loses both seals, and in one seed of eight turns the feature on under load. Only staged stories lose both keys of an entry, since that must give errors.
+Each of its nine new planted bugs is caught, the rarest at seed 419. One old one, `probe-head-against-last-slot`, seemed hidden by the check of recorded ends, which it now switches off too.
+
+| Seeds | Build | Failed |
+|---|---|---|
+| 0-999 | the first | none |
+| 43,000,000-43,000,999 | the same | 43,000,349, by [a floor beyond the recorded end](bugs/floor_beyond_recorded_end.md). One more was said to hang on a starved machine, and then passed. |
+| 43,010,000-43,011,999 | with the floor read beside the claim, before that fix | none |
