@@ -85,8 +85,13 @@ fn the_sets_of_rows_that_the_filters_of_a_score_keep_are_charged() {
 fn scans_that_wait_for_rows_keep_no_list_of_them() {
     let boosts = vec![json!(["text", "Glob", "*z"]); 32];
     let query = bind(json!({"rank_by": ["Sum", boosts], "top_k": 1}));
+    // The same texts with no column, which would answer the globs in place of the rows.
+    let texts = vec![attribute(ScalarType::String, false, false)];
+    let mut table = Table::new(Schema::new(ScalarType::Uint, vec![], texts));
+    table.write((0..ROWS).map(|id| document(id, [text(&format!("w{id}"))])).collect(), vec![]);
+    table.fold_all();
     let (mut search, reader) =
-        (Search::new(TABLE.0.snapshot.clone(), query), Reader::new(TABLE.0.fronts()));
+        (Search::new(table.snapshot.clone(), query), Reader::new(table.fronts()));
     let taken = allocation_counter::measure(|| assert!(search.run(&reader).is_err()));
     assert!(taken.bytes_max < 32 * ROWS, "it took {} bytes", taken.bytes_max);
 }
