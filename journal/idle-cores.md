@@ -21,6 +21,20 @@ The forks' rows are put into one list before the last choice is made, so the ans
 **It takes no core from other queries.** A search gets one helper for each millisecond of forecast work, only while the query lane leaves cores unused and searches hardly wait. About every 200 µs a helper looks whether the lane has come to need its core, and if so it sleeps.
 The search's own core passes to a sleeping helper once it has nothing else to do, so the search always ends. If a search with helpers runs out of memory, it is run again alone.
 
+## Figures
+
+These are the queries of `benchmarks/across.py` on one namespace of 64 dimensions, one run each. Builds kept the machine's load above 100, so no core was truly idle. **They need repeating on a quiet machine.**
+
+| p50 in ms (CPU in ms) | `--threads` | Vector | Keywords | Hybrid | Count by groups |
+|---|--:|--:|--:|--:|--:|
+| 3 million rows in 9 segments | 1 | 16 (20) | 4.5 (4.7) | 26 (19) | 205 (201) |
+| | 8 | 9.6 (22) | 8.1 (6.1) | 15 (24) | 72 (208) |
+| 790,000 rows in 19 segments | 1 | 5.2 (8.5) | 3.7 (3.9) | 14 (10) | 59 (55) |
+| | 8 | 5.4 (9.1) | 3.6 (3.6) | 11 (9.8) | 46 (56) |
+
+The large keyword query got slower. The likely cause is that a node counts only its own use of the cores: where other processes have them, a brief search waits for a helper that the kernel has put off.
+If that shows on a quiet machine too, raise `WORK_PER_HELPER`.
+
 ## Options that lost
 
 These were decided by reading.
