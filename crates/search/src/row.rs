@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::key::Key;
 use crate::validate;
 
+const USUAL_ITEM_BYTES: usize = 24;
+
 /// A [`Scalar`] that borrows its bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Element<'a> {
@@ -89,6 +91,11 @@ impl<'a> Cell<'a> {
         Items::new(self.elements)
     }
 
+    /// Starts to load its first element.
+    pub fn prefetch(self) {
+        self.elements().prefetch();
+    }
+
     /// Its elements, provided that they are strings.
     pub fn texts(self) -> Result<Vec<&'a str>, Damaged> {
         let text = |element| match element? {
@@ -126,6 +133,11 @@ pub(crate) struct Items<'a, T> {
 impl<'a, T> Items<'a, T> {
     fn new(rest: &'a [u8]) -> Self {
         Self { rest, item: std::marker::PhantomData }
+    }
+
+    /// Starts to load the next item.
+    pub fn prefetch(&self) {
+        freshet_vector::prefetch(&self.rest[..self.rest.len().min(USUAL_ITEM_BYTES)]);
     }
 }
 

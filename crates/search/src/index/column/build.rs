@@ -9,6 +9,9 @@ use crate::index::kind::{Benefit, Builder, NewRows, Prefetch, cover};
 use crate::postings::Postings;
 use crate::row::{Cell, Items};
 
+/// A merge takes rows in order of id, from all over its inputs. So each is loaded this far ahead.
+const ROWS_AHEAD: usize = 16;
+
 pub(crate) struct ColumnsBuilder<'a>(pub NewRows<'a>);
 
 impl Builder for ColumnsBuilder<'_> {
@@ -53,11 +56,12 @@ fn take_cells<'a>(
     row_numbers: &[u32],
 ) -> Result<Vec<(Cell<'a>, u32)>, Damaged> {
     let mut cells = Vec::new();
-    for (unread, row) in unread.iter_mut().zip(row_numbers) {
-        let mut rest = unread.clone();
+    for (place, row) in (0..unread.len()).zip(row_numbers) {
+        unread.get(place + ROWS_AHEAD).inspect(|later| later.prefetch());
+        let mut rest = unread[place].clone();
         if let Some(cell) = rest.next().transpose()?.filter(|cell| cell.attribute == attribute) {
             cells.push((cell, *row));
-            *unread = rest;
+            unread[place] = rest;
         }
     }
     Ok(cells)
@@ -72,7 +76,8 @@ fn write_column(
 ) -> Result<Option<Column>, Damaged> {
     let (mut pairs, mut arrays) = (Vec::with_capacity(cells.len()), Vec::new());
     let mut keys = Vec::new();
-    for (cell, row) in cells {
+    for (place, &(cell, row)) in cells.iter().enumerate() {
+        cells.get(place + ROWS_AHEAD).inspect(|(later, _)| later.prefetch());
         if declared.array {
             arrays.push(row);
             // A merge is forecast by each row's distinct values, so repeats must not pile up.
@@ -87,6 +92,7 @@ fn write_column(
             pairs.push((cell.scalar()?.key(declared.element)?, row));
         }
     }
+    drop(cells);
     pairs.sort_by_key(|(key, _)| *key);
     if !has_short_fences(pairs.chunk_by(|left, right| left.0 == right.0).map(|it| it[0].0)) {
         return Ok(None);
