@@ -13,6 +13,7 @@
 //! Only the last two have a `Freshness` to give, so only they ever answer.
 
 mod audit;
+mod freeing;
 mod overlap;
 mod query;
 mod recall;
@@ -202,6 +203,7 @@ impl Replica {
         let after = context.persist(|| update.documents_after(context, name, &before)).await?;
         if !matches!(update, Update::Append { .. }) {
             warming::adopt(&self.cache, name, &after.segments());
+            freeing::retire(context, &before);
         }
         head.inspect(|head| self.measurements.follow(head.generation));
         let entries = self.change(|state| {
@@ -228,7 +230,8 @@ impl Replica {
     pub(crate) fn reload(&self, state: State) {
         warming::adopt(&self.cache, &self.name, &state.documents.segments());
         self.measurements.follow(state.generation);
-        let _old = self.state.write().replace(state);
+        let old = self.state.write().replace(state);
+        old.iter().for_each(|old| freeing::retire(&self.context, &old.documents));
         self.updated.send_replace(());
     }
 
