@@ -474,7 +474,10 @@ mod tests {
             schedule.fold_late_after(late_after.map(at));
             let purging =
                 &Purging { within: within.map(Duration::from_secs), ..Purging::default() };
-            schedule.plan(&Facts { purging, ..facts(100, &tail) }).alarm.unwrap()
+            let folds = |second: &u64| {
+                !schedule.plan(&Facts { purging, ..facts(*second, &tail) }).jobs.is_empty()
+            };
+            at((100..1000).find(folds).unwrap())
         };
         let mut small = tail(&[0; 63]);
         assert_eq!(due(&small, Some(99), None), at(220));
