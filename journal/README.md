@@ -37,6 +37,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 ## Segments and their life
 - [Formats that can change](formats.md)
 - [Folding, merging and publishing](publishing.md)
+- [What ingestion costs, and folding small tails late](late-folds.md)
 - [Hiding overwritten and deleted rows](hiding-rows.md)
 - [Collection](collection.md)
 - [Purging](purging.md)
@@ -66,6 +67,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 
 ## Filters, text and the API
 - [The API: parsing, binding, and what the contract leaves open](api.md)
+- [Between the parsed query and the rows](filters-and-rows.md)
 - [The rest of the query language](query-language.md)
 - [Percentiles and distinct values](percentiles.md)
 - [Partial answers, and one query over many namespaces](partial-answers.md)
@@ -88,6 +90,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 
 ## Serving requests
 - [What a query costs apart from its search](request-overhead.md)
+- [The allocator](allocator.md)
 - [Which thread runs a query](network-threads.md)
 - [A long search uses idle cores](idle-cores.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
