@@ -50,7 +50,7 @@ add up to 384 MiB, and a quarter of the cache was set aside for buffers. The pea
 | `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0` | 493 | 390-450 | 2.20 | 11 |
 | **The same two options, set once the process runs** | 490 | 370-425 | 1.89 | 15 |
 
-Thrift costs a tenth to a third more CPU here, so only a node whose cache is under 2 GiB has it (`crates/freshet/src/allocator.rs`), and any
+Thrift costs a tenth to a third more CPU here, so only a node whose cache is under 2 GiB has it (`crates/freshet/src/allocator/mod.rs`), and any
 `MIMALLOC_` variable turns that choice off. The process keeps a few huge pages when the options are set late; it made no difference to the peak.
 A small cache's buffers have floors that exceeded the quarter set aside, so three eighths are now.
 Setting aside half did not lower the peak (495 MiB, in a run that also refused 0.5% of its queries), and was dropped.

@@ -2,13 +2,17 @@
 //!
 //! A search jumps about in gigabytes, so huge pages save a node a tenth of its processor time. The
 //! allocator asks for them by itself. It returns freed memory after some seconds, and only in whole
-//! huge pages, which holds on to a few hundred megabytes. A small node needs those back, so it does
-//! without both.
+//! huge pages, which holds on to a few hundred megabytes. Each thread also has a
+//! [cache](thread_cache). A small node needs that memory back, so it does without all three.
 
-use mimalloc::{MiMalloc, option_set, sys};
+mod thread_cache;
+
+use mimalloc::{option_set, sys};
+
+use self::thread_cache::ThreadCached;
 
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: ThreadCached = ThreadCached;
 
 /// From this size up, what the allocator keeps is a small part of a node's memory.
 const ROOMY_CACHE_BYTES: u64 = 2 << 30;
@@ -18,9 +22,11 @@ const ROOMY_PURGE_DELAY_MS: std::ffi::c_long = 20_000;
 
 /// Suits the allocator to a node with this cache, or an indexer with this memory. Whatever the operator has set stays as it is.
 pub fn suit(cache_memory_bytes: u64) {
-    let is_roomy = cache_memory_bytes >= ROOMY_CACHE_BYTES;
     let is_set = |name| std::env::var_os(name).is_some();
-    if !is_roomy && !is_set("MIMALLOC_ALLOW_THP") {
+    let is_roomy = cache_memory_bytes >= ROOMY_CACHE_BYTES;
+    if is_roomy {
+        thread_cache::turn_on();
+    } else if !is_set("MIMALLOC_ALLOW_THP") {
         option_set(sys::mi_option_allow_thp, 0);
         // The option does not reach the memory that the allocator has mapped already.
         #[cfg(target_os = "linux")]
