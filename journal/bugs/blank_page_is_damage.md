@@ -33,4 +33,4 @@ On S3 and Google, one listing for each read of an empty object. A sound cluster 
 
 ## Attempts to break it
 
-An independent tester put empty pages before real processes, which recovered in 6 of 6 runs. [A page with a body](page_with_a_body_is_damage.md) still passes for damage. Azure was not tried.
+An independent tester put empty pages before real processes, which recovered in 6 of 6 runs. [A page with a body](page_with_a_body_is_damage.md) still passed for damage. Azure was not tried.

@@ -1,9 +1,8 @@
-# A proxy's page that has the form of an object makes a sound namespace answer 500 for a while
+# A proxy's page that has the form of an object made a sound namespace answer 500 for a while
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
 - **Test:** `nor_are_they_in_place_of_a_head` in `crates/freshet/tests/cluster/gateway.rs`
-- **Left:** If a proxy answers reads of a head, or of a log without [mirrors](../two-keys.md), with a page of its own that has status 200, a strong tag, a body, and the type `application/octet-stream`, a node that opens the namespace takes it for damaged. It answers 500 and raises the alert, and for a log still did 10 s after the proxy was mended. No data is lost. `nor_are_they_in_place_of_a_head` is expected to fail.
 
 ## How it showed
 
@@ -12,8 +11,14 @@ In four of four runs all three namespaces answered 500. With an empty body, or t
 
 ## Cause
 
-Such a page differs in nothing from the store's reply for an object that was overwritten. Only a reply with no bytes is compared with a listing.
+Such a page differs in nothing from the store's reply for an object that was overwritten. Only a reply with no bytes was compared with a listing.
 
 ## Fix
 
-None has been built. Before an object is called damaged, a listing could confirm its size. That must be done by each reader that decodes one, since the bucket's client cannot tell which bytes are sound.
+We had thought that each reader must check, since the bucket's client cannot tell which bytes are sound. But it need only tell which bytes could be a page. All that is stored whole starts with four capitals and a small version, whose zero byte no page has.
+So the rule for [blank pages](blank_page_is_damage.md) now covers every whole object that starts otherwise: a listing must show that key with that size, or on Azure the reply must have `x-ms-blob-type`.
+If not, the read fails and is retried. That covers heads, floors, receipts, checkpoints and the roster too. A page never passed for a range, since it names none.
+
+## Cost
+
+One listing for each read of an object that is damaged at its start, or is a stranger's. A page that has just the size of the object that was asked for still passes for damage to it.

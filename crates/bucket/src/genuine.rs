@@ -7,7 +7,7 @@
 //! failed request, whose outcome is unknown and which is retried.
 //!
 //! A saved PUT needs [more](crate::digest) than its form, since that is so little. So does an
-//! empty object, which must also be listed as one, or have a header that only the store sends.
+//! object that does not start like one of ours. It must also be listed with that size, or have a header that only the store sends.
 //!
 //! This guards against accidents. A proxy that imitates the store on purpose cannot be detected.
 
@@ -46,7 +46,7 @@ pub(crate) struct Dialect {
     pub saved: u16,
     /// Whether its listings must be asked to show [unfinished uploads](uncommitted).
     pub has_uncommitted_blobs: bool,
-    /// The header that tells an empty object from a blank page, where no listing is asked to.
+    /// The header that tells an object from a page, where no listing is asked to.
     pub object_header: Option<&'static str>,
 }
 
@@ -142,8 +142,8 @@ impl HttpService for CheckedClient {
         expected.inspect(|expected| expected.note(response.headers()));
         let Some(call) = call else { return Ok(response) };
         let status = response.status();
-        if call == Call::Get && self.dialect.is_blank_page(&response) {
-            return Err(failure("not the store's answer about this key: a blank page"));
+        if call == Call::Get && self.dialect.lacks_object_header(&response) {
+            return Err(failure("not the store's answer about this key: a page"));
         }
         if call == Call::Get && is_object(&response) {
             return Ok(response); // Its body may be large, and has checksums of its own.
@@ -206,9 +206,8 @@ struct Copied {
 }
 
 impl Dialect {
-    fn is_blank_page(&self, response: &HttpResponse) -> bool {
+    fn lacks_object_header(&self, response: &HttpResponse) -> bool {
         response.status() == 200
-            && header(response, "content-length") == Some("0")
             && self.object_header.is_some_and(|name| header(response, name).is_none())
     }
 
@@ -243,10 +242,10 @@ fn is_object(response: &HttpResponse) -> bool {
     matches!(response.status().as_u16(), 200 | 206) && has_strong_tag(response) && !is_page
 }
 
-/// Whether it starts as all that we store whole does: with `FR`, two more letters, and a small
+/// Whether it starts as all that we store whole does: with `F`, three more letters, and a small
 /// version in two bytes. No page has that zero byte. The envelope's checksum decides the rest.
-fn is_envelope(body: &[u8]) -> bool {
-    matches!(body, [b'F', b'R', _, _, _, 0, ..])
+pub(crate) fn is_envelope(body: &[u8]) -> bool {
+    matches!(body, [b'F', b'A'..=b'Z', _, _, _, 0, ..])
 }
 
 /// Whether a restore could guess a type from the key. It cannot from a slot of the log, where a blank page

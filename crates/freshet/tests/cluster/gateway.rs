@@ -243,7 +243,6 @@ async fn pages_with_a_body_in_place_of_a_log_are_not_damage() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug page_with_a_body_is_damage")]
 async fn nor_are_they_in_place_of_a_head() {
     answer_with_pages("GET /freshet/live/heads/orders").await;
 }
@@ -263,7 +262,7 @@ async fn answer_with_pages(requests: &'static str) {
     let is_served = async || {
         let reply = client.send("POST", "/v2/namespaces/orders/query", query.to_string()).await;
         let status = reply.map(|reply| reply.status).ok();
-        assert_ne!(status, Some(500), "known bug page_with_a_body_is_damage");
+        assert_ne!(status, Some(500), "the namespace was taken for damaged");
         status == Some(200)
     };
     until_true("a page is taken in", async || !is_served().await && proxy.forged() > 0).await;
