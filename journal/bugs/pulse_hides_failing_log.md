@@ -1,9 +1,8 @@
-# A node whose small requests to the bucket succeed never gives way, though its log cannot be written
+# A node whose small requests to the bucket succeeded never gave way, though its log could not be written
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_node_that_alone_cannot_write_its_log_gives_way` in `testing/simulation/tests/scenarios/health.rs`
-- **Left:** If only some of one process's requests to the bucket fail, such as its large ones behind a wrong MTU, it stays ready and keeps its work. Writes to its namespaces get a 503 or a 429 until the fault ends or it is stopped. Nothing is lost. `a_node_that_alone_cannot_write_its_log_gives_way` is expected to fail.
+- **Test:** `a_node_that_alone_cannot_write_its_log_gives_way` and `a_node_that_alone_cannot_read_segments_gives_way_and_returns_once_it_can` in `testing/simulation/tests/scenarios/health.rs`
 
 ## How it showed
 
@@ -19,7 +18,7 @@ An independent tester of the cluster's core sent ten writes of 100 KB a second t
 
 ## Cause
 
-A process counts as failing only if all its reads, or all its writes, have failed for 3 s. Any answer ends that spell, and its pulse and its own check of the path are small writes that still succeed.
+A process counted as failing only if all its reads, or all its writes, had failed for 3 s. Any answer ends that spell, and its pulse and its own check of the path are small writes that still succeed.
 
 ## What failed
 
@@ -28,4 +27,14 @@ But a process resigns if it is failing and a peer is not, and a peer with nothin
 Within a minute the roster had changed 19 times, and two of the three were unready. A fault of one namespace's log looks the same to the nodes, and would so disturb every other tenant.
 That is worse than the bug, and breaks the other half of L12. `nobody_gives_way_when_the_bucket_refuses_every_nodes_log_entries` now guards against it.
 
-A sound fix needs evidence that a peer can make the very request that fails here, such as a trial of the same size under the same prefix. That is a new message between peers, and was not built.
+## Fix
+
+When a read or a PUT of a namespace's data has failed for good, the process makes a harmless [trial](../../crates/bucket/src/trial.rs) like it. That reads the same object, or stores as many zeros in the same folder of a namespace that cannot exist.
+If that fails too, it asks a peer of its own role to make the same trial, and then makes it again. Only if it fails twice here, and passes there in between, does the process count as failing. It does until it passes that trial itself.
+
+So a fault that all share moves nothing, and neither does one of a single namespace's log. A PUT whose condition can never hold would have left nothing to delete, but a store may refuse it before it reads the body, and a lasting 409 would look the same.
+
+## Cost
+
+Each failure takes the 5 s or more for which a call is retried, so a process gives way after about 20 s, and later for large objects. Trials are of 2 MiB at most, so a fault of only larger requests is not found.
+The faults in the table were not repeated on real processes.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_host::{Host, Lane};
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -20,7 +20,7 @@ use crate::link::{Link, read_cost};
 use crate::queue::{Cost, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
 use crate::store::KEYS_PER_REQUEST;
-use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag};
+use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
 pub const PART_BYTES: u64 = 2 << 20;
@@ -309,15 +309,15 @@ impl Bucket {
     /// Stores an object under a fresh name; a large one in parallel parts.
     pub async fn put(&self, key: &str, body: Bytes) -> Result<(), Unreachable> {
         let size = Progress::of_size(body.len() as u64);
-        if body.len() >= LARGE_PUT_BYTES {
-            return self
-                .call(&self.kinds.large_put, &size, || {
-                    self.doubt.watch(self.store.put_large(key, body.clone(), &size))
-                })
-                .await;
-        }
-        let attempt = || self.doubt.watch(self.store.put(key, body.clone(), Precondition::None));
-        self.call(&self.kinds.put, &size, attempt).await.map(drop)
+        let stored = if body.len() >= LARGE_PUT_BYTES {
+            let attempt = || self.doubt.watch(self.store.put_large(key, body.clone(), &size));
+            self.call(&self.kinds.large_put, &size, attempt).await
+        } else {
+            let attempt =
+                || self.doubt.watch(self.store.put(key, body.clone(), Precondition::None));
+            self.call(&self.kinds.put, &size, attempt).await.map(drop)
+        };
+        self.note_outcome(stored, || Trial::of_write(key, body.len()))
     }
 
     /// Has the store copy an immutable object of `bytes` to a fresh name. False if it is absent.
@@ -402,6 +402,7 @@ impl Bucket {
         progress: &'a Progress,
     ) -> BoxFuture<'a, Result<Option<Object>, Unreachable>> {
         let attempt = move || self.store.get_watched(key, range.clone(), progress);
-        Box::pin(attempts::transfer(&self.host, &self.link, kind, progress, attempt))
+        let transfer = attempts::transfer(&self.host, &self.link, kind, progress, attempt);
+        transfer.map(|read| self.note_outcome(read, || Trial::of_read(key))).boxed()
     }
 }

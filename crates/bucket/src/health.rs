@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
+use crate::Trial;
+
 /// The roster's reads alone supply this many in three seconds.
 const RECENT_CALLS: usize = 16;
 /// Longer than a few unlucky attempts in a row take.
@@ -36,6 +38,8 @@ pub(crate) struct Monitor {
     /// For each access, the first and the last attempt that failed or hung since one was answered.
     trouble: [Option<(Instant, Instant)>; 2],
     pub is_checking: bool,
+    /// For the last call that failed.
+    pub trial: Option<Trial>,
 }
 
 impl Monitor {

@@ -80,6 +80,8 @@ impl Verdict {
 #[derive(Default)]
 pub(crate) struct SelfCheck {
     pub(crate) lacks_cpu: bool,
+    /// Some kind of request to the bucket fails here, and has passed on a peer.
+    pub(crate) fails_a_trial: bool,
     ailing_since: Option<Instant>,
     /// While it is withdrawn, when it may return.
     returns_at: Option<Instant>,
@@ -147,7 +149,7 @@ impl SelfCheck {
     pub(crate) fn signs(&self, bucket: freshet_bucket::Health, peers: &Peers) -> Signs {
         Signs {
             bucket_delay: bucket.delay,
-            is_bucket_failing: bucket.is_failing,
+            is_bucket_failing: bucket.is_failing || self.fails_a_trial,
             round_trip: peers.iter().map(|(_, peer)| peer.round_trip).min().unwrap_or_default(),
             lacks_cpu: self.lacks_cpu,
             is_withdrawn: self.is_withdrawn(),

@@ -219,11 +219,28 @@ fn owner_gives_way<Guard>(fault: impl FnOnce(&Client, usize) -> Guard) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug pulse_hides_failing_log")]
 fn a_node_that_alone_cannot_write_its_log_gives_way() {
     assert!(owner_gives_way(|client, owner| client.fleet.world.refuse_all_but_the_roster(owner)));
     let gives_way = owner_gives_way(|client, owner| client.fleet.world.refuse_appends(owner));
-    assert!(gives_way, "known bug pulse_hides_failing_log");
+    assert!(gives_way);
+}
+
+#[test]
+fn a_node_that_alone_cannot_read_segments_gives_way_and_returns_once_it_can() {
+    tell(
+        |_| {},
+        async |client| {
+            let (world, (owner, other)) = (&client.fleet.world, create(client).await);
+            let stall = world.hold_downloads(owner);
+            assert!(takes_a_large_write(client, other).await);
+            world.wait_for(ms(60_000), || !is_ready(client, owner)).await.unwrap();
+            client.await_index(NAME).await;
+            sleep(ms(60_000)).await;
+            assert!((0..3).all(|node| is_ready(client, node) == (node != owner)));
+            drop(stall);
+            world.wait_for(ms(60_000), || is_ready(client, owner)).await.unwrap();
+        },
+    );
 }
 
 /// The nodes that have nothing to write cannot know that they share the trouble.
