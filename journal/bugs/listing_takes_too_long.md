@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_time`, `a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read`, `all_of_a_keys_prefixes_share_one_time_limit`, `a_count_is_never_cut_short`, `a_listing_passes_fewer_names_if_an_earlier_build_deleted_them` in `crates/storage/src/list.rs`
-- **Left:** The list call must pass over every deleted name. Until it has found one live name it is held for up to 45 s, where reads were promised 10 s. If the bucket takes 1.5 s to list a page, 30,000 deleted names in a row make every try fail with a 503. If an earlier build deleted them and a read takes 150 ms, 17,000 do. A longer `prefix` still works. A key with `max_namespaces` and that many deleted names in all can create no namespace. Nothing is lost. `a_namespace_is_listed_behind_any_number_of_deleted_ones` and `a_listing_is_held_no_longer_than_any_other_read` are expected to fail.
+- **Test:** `a_namespace_is_listed_behind_any_number_of_deleted_ones`, `a_listing_is_held_no_longer_than_any_other_read`, `spans_that_are_listed_side_by_side_miss_no_name_and_repeat_none_whatever_its_shape`, `names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_time`, `a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read`, `all_of_a_keys_prefixes_share_one_time_limit`, `a_count_is_never_cut_short`, `a_listing_passes_fewer_names_if_an_earlier_build_deleted_them` in `crates/storage/src/list/tests.rs`
+- **Left:** The list call must pass over every deleted name, up to 64,000 in each round of listings. Until it has found one live name it is held for up to 45 s, where reads were promised 10 s. If the bucket takes 1.5 s to list a page, about a million deleted names in a row make every try fail with a 503, by arithmetic. If an earlier build deleted them and a read takes 150 ms, 17,000 do. A longer `prefix` still works. A key with `max_namespaces` and that many deleted names in all can create no namespace. Nothing is lost. `a_namespace_is_listed_behind_any_number_that_an_earlier_build_deleted` is expected to fail.
 
 ## How it showed
 
@@ -33,18 +33,29 @@ After 9 s, a listing that has found any name answers with those that it has. The
 A page of keys that the bucket has not given within 9 s is a 503, which ends the 20 s of the first case. All of a key's prefixes share one time limit.
 The count for `max_namespaces` takes no short page, since it would let the key pass its limit.
 
-The table's cases have no live name among the deleted ones, so they are as they were.
+A bucket lists one page after another, but can start anywhere. So when a page yields too few names, the rest is [cut into spans](../../crates/storage/src/list/scan.rs) by the letters that the page used, and up to 64 are listed side by side.
+On a simulated clock, with 1.5 s for a page, and 159 live names among 60,000 in all:
+
+| Names like | One call, where a page at a time would take 90 s in all |
+|---|---|
+| `12345` | all in 6 s |
+| `matter-00012345`, or 16 random digits | all in 7.5 s |
+| `run-1701523990-chunks`, ever sparser | 134 in 9 s |
+| `firm-9e3779b97f4a7c15.case_333`, for 37 firms | 119 in 9 s. It was 39 while cuts went by one page alone, which saw only one firm |
+
+A call that has filled its page from one round of listings no longer makes a second to learn whether more follow, which halves the time for pages of 1,000.
 
 ## Cost
 
-A page can be short, and the last page empty. The next page passes again over the deleted names that follow the cursor.
+A poor cut wastes three listings, and each page that is listed allows eight more. A page can be short, and the last page empty. The next page passes again over the deleted names that follow the cursor.
 A bucket that takes over 9 s for one page of keys fails every listing. So does a key whose prefixes take over 45 s together before the first name.
 
 ## What failed
 
 A page with no names and a cursor would end any run of deleted names, but the official SDKs stop there. `has_next_page` in Python's 1.21.0 and `hasNextPage` in TypeScript's 2.8.0 are false for an empty page, whatever its cursor.
 A slow listing would have become a wrong one, so it was not built. Nor can a resend go on where the last try stopped, since it must show what was created in between.
-What is left needs a separate record of the live names, which is a new stored format.
+What is left needs a separate record of the live names, such as a key for each. That is a new stored format, with a PUT before each creation, a pass over every older namespace, and one more object whose loss hides a namespace.
+Spans need none of that, and came first. Neither gives 2,000 names a second from a bucket that takes over half a second to list, since a call gives at most 1,000.
 
 ## Attempts to break it
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `names_that_an_earlier_build_deleted_are_passed_over_without_a_write` in `crates/storage/src/list.rs`
+- **Test:** `names_that_an_earlier_build_deleted_are_passed_over_without_a_write` in `crates/storage/src/list/tests.rs`
 
 ## How it showed
 

@@ -23,4 +23,4 @@ Any object under `heads/` still keeps a new cluster from being created there, wh
 ## Attempts to break it
 
 An independent tester put folder markers, `.DS_Store`, keys with two slashes and keys with odd letters in every folder, and copies named `.bak` and ` (1)` beside every object. Each time a node started, wrote and finished its purge.
-A stray under `heads/` whose name is valid, such as `.DS_Store`, is listed as a namespace, and `freshet verify` calls it damaged. It cannot be told from a damaged head, and harms no other namespace.
+A stray under `heads/` whose name is valid, such as `.DS_Store`, was still [taken for a damaged namespace](stray_head.md).

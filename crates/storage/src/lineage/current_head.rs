@@ -16,6 +16,9 @@ use crate::head::{Aspect, Head, SavedHead};
 use crate::lineage::floor::Floor;
 use crate::paths::{self, Part};
 
+/// Heads, floors and the notes of names all begin with this.
+const MAGIC_START: &[u8] = b"FR";
+
 /// Only its existence counts. But its key ends in a user's name, from which a restore may guess the type
 /// of a web page, and only an envelope is then taken for an object.
 #[derive(Serialize, Deserialize)]
@@ -84,7 +87,24 @@ pub async fn note_used(bucket: &Bucket, name: &Name) -> Result<(), Error> {
     bucket.put(&paths::used_name(name), envelope::encode(&UsedName {})).await.map_err(unreachable)
 }
 
-/// Whether that was done, and so whether a missing head is suspect.
+/// The size of every such note.
+pub(crate) fn name_note_bytes() -> u64 {
+    envelope::encode(&UsedName {}).len() as u64
+}
+
+/// Whether all that has this name is a stranger's, such as a `.DS_Store` among the heads. If it were a
+/// namespace, with every such object damaged beyond recognition, it would have no rows either.
+pub async fn is_foreign(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+    for key in [paths::head(name), paths::floor(name), paths::used_name(name)] {
+        let start = bucket.get_range(&key, 0..MAGIC_START.len() as u64).await;
+        if start.map_err(unreachable)?.is_some_and(|start| start == MAGIC_START) {
+            return Ok(false);
+        }
+    }
+    Ok(!has_any_part(bucket, name).await?)
+}
+
+/// Whether the name was noted, and so whether a missing head is suspect.
 pub async fn read_name_note(bucket: &Bucket, name: &Name) -> Result<NameNote, Error> {
     Ok(match bucket.get(&paths::used_name(name)).await.map_err(unreachable)? {
         None => NameNote::Absent,

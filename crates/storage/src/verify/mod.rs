@@ -15,14 +15,15 @@ use freshet_bucket::{Bucket, Listed, parse_upload_note};
 use freshet_cluster::Incarnation;
 use freshet_host::Host;
 use freshet_model::{Error, Name};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::errors::{missing, not_found, read_twice_if_damaged, unavailable, unreachable};
 use crate::head::checkpoint::read_checkpoint;
 use crate::head::{Head, ReceiptsInfo};
-use crate::lineage::current_head::{check_used, look_for_head, read_current_head};
+use crate::lineage::current_head::{check_used, is_foreign, look_for_head, read_current_head};
 use crate::lineage::floor::Floor;
 use crate::lineage::newer_objects::{find_newer, parse_listing, rules_out};
-use crate::list::list_all;
+use crate::list::{CONCURRENT_READS, list_all};
 use crate::log::{Room, SEAL_BYTES, Slots};
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
 use crate::position::Position;
@@ -92,14 +93,21 @@ impl Verifier<'_> {
     /// Every name that has any object of ours, those of deleted namespaces included. Its head may be the
     /// very thing that is lost.
     pub async fn names(&self) -> Result<Vec<Name>, Error> {
-        let mut names = BTreeSet::new();
-        for folder in [HEADS, FLOORS, NAMESPACES] {
-            let name = |key: &str| match paths::namespace_of(key) {
-                Some(name) => Part::parse_with_uploads(&name, key).and(Some(name)),
-                None => Name::new(key.strip_prefix(folder)?).ok().filter(|_| folder != NAMESPACES),
-            };
+        let objects = list_all(self.bucket, NAMESPACES).await?;
+        let owner_of = |Listed { key, .. }: &Listed| {
+            paths::namespace_of(key).filter(|name| Part::parse_with_uploads(name, key).is_some())
+        };
+        let mut names = BTreeSet::from_iter(objects.iter().filter_map(owner_of));
+        let mut without_parts = BTreeSet::new();
+        for folder in [HEADS, FLOORS] {
+            let name = |object: &Listed| Name::new(object.key.strip_prefix(folder)?).ok();
             let listed = list_all(self.bucket, folder).await?;
-            names.extend(listed.iter().filter_map(|object| name(&object.key)));
+            without_parts.extend(listed.iter().filter_map(name).filter(|it| !names.contains(it)));
+        }
+        let judge = |name| async { Ok::<_, Error>((is_foreign(self.bucket, &name).await?, name)) };
+        let mut judged = stream::iter(without_parts).map(judge).buffered(CONCURRENT_READS);
+        while let Some((is_foreign, name)) = judged.try_next().await? {
+            names.extend((!is_foreign).then_some(name));
         }
         Ok(Vec::from_iter(names))
     }
