@@ -1,21 +1,52 @@
+//! Listings of a scripted store, on a simulated clock.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use freshet_scripted::{Fate, Scripted, ms, take};
 
 use super::*;
+use crate::lineage::current_head::name_note_bytes;
+use crate::paths;
 
 const DELETED: Floor = Floor { exists: false, ..Floor::LOWEST };
 
+async fn plant_live(store: &Scripted, name: &str) {
+    let name = Name::new(name).unwrap();
+    store.plant(&paths::head(&name), "even").await;
+    store.plant(&paths::used_name(&name), vec![0; name_note_bytes() as usize]).await;
+}
+
 /// A store that is as slow to list as the reference bucket.
 async fn with_deleted_names(count: usize) -> (Arc<Scripted>, Bucket) {
+    with_deleted((0..count).map(|number| format!("gone-{number}"))).await
+}
+
+async fn with_deleted(names: impl Iterator<Item = String>) -> (Arc<Scripted>, Bucket) {
     let (store, bucket) = Scripted::new();
-    for number in 0..count {
-        let name = Name::new(&format!("gone-{number}")).unwrap();
+    for name in names.map(|name| Name::new(&name).unwrap()) {
         store.plant(&paths::head(&name), "odd").await;
         store.plant(&paths::floor(&name), DELETED.encode(&name)).await;
     }
     store.weather(|_| Fate::Takes(ms(1500)));
+    (store, bucket)
+}
+
+/// The same with a live name behind them. Each of their floors must be read, which here takes 150 ms.
+async fn with_names_that_an_earlier_build_deleted(count: usize) -> (Arc<Scripted>, Bucket) {
+    let (store, bucket) = Scripted::new();
+    for number in 0..count {
+        let name = Name::new(&format!("gone-{number}")).unwrap();
+        store.plant(&paths::head(&name), "odd").await;
+        store.plant(&paths::floor(&name), DELETED.encode_by_parity(&name)).await;
+    }
+    plant_live(&store, "live").await;
+    // A read is counted just before its fate is decided, which tells it from a listing.
+    let counter = Arc::downgrade(&store);
+    store.weather(move |_| {
+        let is_read = take(&counter.upgrade().unwrap().gets) > 0;
+        Fate::Takes(ms(if is_read { 150 } else { 1500 }))
+    });
     (store, bucket)
 }
 
@@ -30,23 +61,10 @@ async fn names_that_an_earlier_build_deleted_are_passed_over_without_a_write() {
     assert_eq!(store.puts.load(Ordering::SeqCst), 0);
 }
 
-/// Each of their floors must be read, which here takes 150 ms.
 #[tokio::test(start_paused = true)]
 async fn a_listing_passes_fewer_names_if_an_earlier_build_deleted_them() {
     for (deleted, found) in [(15_000, Ok(1)), (17_000, Err(too_slow()))] {
-        let (store, bucket) = Scripted::new();
-        for number in 0..deleted {
-            let name = Name::new(&format!("gone-{number}")).unwrap();
-            store.plant(&paths::head(&name), "odd").await;
-            store.plant(&paths::floor(&name), DELETED.encode_by_parity(&name)).await;
-        }
-        store.plant(&format!("{}live", paths::HEADS), "even").await;
-        // A read is counted just before its fate is decided, which tells it from a listing.
-        let counter = Arc::downgrade(&store);
-        store.weather(move |_| {
-            let is_read = take(&counter.upgrade().unwrap().gets) > 0;
-            Fate::Takes(ms(if is_read { 150 } else { 1500 }))
-        });
+        let (store, bucket) = with_names_that_an_earlier_build_deleted(deleted).await;
         let (listed, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
         assert_eq!(listed.map(|page| page.names.len()), found, "{deleted} in {took:?}");
         assert!(took <= ms(46_000));
@@ -56,7 +74,7 @@ async fn a_listing_passes_fewer_names_if_an_earlier_build_deleted_them() {
 
 #[tokio::test(start_paused = true)]
 async fn a_listing_of_very_many_deleted_namespaces_ends_with_an_error() {
-    let (store, bucket) = with_deleted_names(40_000).await;
+    let (store, bucket) = with_names_that_an_earlier_build_deleted(40_000).await;
     let listed = list(&store.host, &bucket, &[""], None, 10).await;
     assert!(matches!(listed, Err(Error::Unavailable(_))));
     assert!(list(&store.host, &bucket, &["gone-1"], None, 10).await.is_ok());
@@ -68,7 +86,7 @@ async fn names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_tim
     let mut live = Vec::from_iter((0..40).map(|number| format!("gone-{number}000-not")));
     live.sort();
     for name in &live {
-        store.plant(&format!("{}{name}", paths::HEADS), "even").await;
+        plant_live(&store, name).await;
     }
     let (mut listed, mut more) = (Vec::<String>::new(), true);
     while more {
@@ -84,10 +102,15 @@ async fn names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_tim
 
 #[tokio::test(start_paused = true)]
 async fn a_count_is_never_cut_short() {
-    for (deleted, counted) in [(10_000, Ok(2)), (40_000, Err(too_slow()))] {
-        let (store, bucket) = with_deleted_names(deleted).await;
-        for name in ["early", "late"] {
-            store.plant(&format!("{}{name}", paths::HEADS), "even").await;
+    let stores = [
+        (with_deleted_names(10_000).await, Ok(2)),
+        (with_deleted_names(40_000).await, Ok(2)),
+        (with_names_that_an_earlier_build_deleted(10_000).await, Ok(2)),
+        (with_names_that_an_earlier_build_deleted(40_000).await, Err(too_slow())),
+    ];
+    for ((store, bucket), counted) in stores {
+        for name in ["early", "live"] {
+            plant_live(&store, name).await;
         }
         assert_eq!(count(&store.host, &bucket, &[""], 10).await, counted);
     }
@@ -95,8 +118,8 @@ async fn a_count_is_never_cut_short() {
 
 #[tokio::test(start_paused = true)]
 async fn all_of_a_keys_prefixes_share_one_time_limit() {
-    let (store, bucket) = with_deleted_names(10_000).await;
-    store.plant(&format!("{}early", paths::HEADS), "even").await;
+    let (store, bucket) = with_names_that_an_earlier_build_deleted(10_000).await;
+    plant_live(&store, "early").await;
     let (page, took) = store.timed(list(&store.host, &bucket, &["e", "g"], None, 10)).await;
     assert_eq!(page, Ok(NamePage { names: vec![Name::new("early").unwrap()], more: true }));
     assert!(took <= ms(10_000));
@@ -111,19 +134,87 @@ async fn a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug listing_takes_too_long")]
 async fn a_namespace_is_listed_behind_any_number_of_deleted_ones() {
     let (store, bucket) = with_deleted_names(40_000).await;
-    store.plant(&format!("{}live", paths::HEADS), "even").await;
+    plant_live(&store, "live").await;
     assert_eq!(list(&store.host, &bucket, &["l"], None, 10).await.unwrap().names.len(), 1);
     let listed = list(&store.host, &bucket, &[""], None, 10).await;
-    assert!(listed.is_ok_and(|it| it.names.len() == 1), "known bug listing_takes_too_long");
+    assert!(listed.is_ok_and(|it| it.names.len() == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_is_held_no_longer_than_any_other_read() {
+    let (store, bucket) = with_deleted_names(10_000).await;
+    let (_, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
+    assert!(took <= ms(12_000));
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known bug listing_takes_too_long")]
-async fn a_listing_is_held_no_longer_than_any_other_read() {
-    let (store, bucket) = with_deleted_names(10_000).await;
-    let (_, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
-    assert!(took <= ms(12_000), "known bug listing_takes_too_long");
+async fn a_namespace_is_listed_behind_any_number_that_an_earlier_build_deleted() {
+    let (store, bucket) = with_names_that_an_earlier_build_deleted(17_000).await;
+    let listed = list(&store.host, &bucket, &[""], None, 10).await;
+    assert!(listed.is_ok(), "known bug listing_takes_too_long");
+}
+
+#[tokio::test(start_paused = true)]
+async fn spans_that_are_listed_side_by_side_miss_no_name_and_repeat_none_whatever_its_shape() {
+    fn scrambled(number: u64) -> u64 {
+        number.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+    let shapes: [fn(u64) -> String; 5] = [
+        |number| number.to_string(),
+        |number| format!("matter-{number:08}"),
+        |number| format!("{:016x}", scrambled(number)),
+        |number| format!("firm-{:x}.case_{}", scrambled(number % 37), number / 37),
+        |number| format!("run-{}-chunks", 1_700_000_000 + number * number / 100),
+    ];
+    for shape in shapes {
+        // Those of the first shape lie on the very cuts.
+        let is_live = |number: &u64| number.is_multiple_of(1000) || *number < 100;
+        let names = |live| (0..60_000).filter(move |it| is_live(it) == live).map(shape);
+        let (store, bucket) = with_deleted(names(false)).await;
+        let live = std::collections::BTreeSet::from_iter(names(true));
+        for name in &live {
+            plant_live(&store, name).await;
+        }
+        let mut page = list(&store.host, &bucket, &[""], None, 1000).await.unwrap();
+        let mut listed = Vec::new();
+        listed.extend(page.names.iter().map(Name::to_string));
+        // One page after another, these names would take ten such calls.
+        if page.more {
+            let after = listed.last().map(String::as_str);
+            page = list(&store.host, &bucket, &[""], after, 1000).await.unwrap();
+            listed.extend(page.names.iter().map(Name::to_string));
+        }
+        assert!(listed == Vec::from_iter(live), "{} names like {}", listed.len(), shape(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_page_of_names_takes_one_round_of_listings() {
+    let (store, bucket) = with_deleted_names(0).await;
+    for number in 0..2 * PAGE_KEYS {
+        plant_live(&store, &format!("live-{number}")).await;
+    }
+    let (page, took) = store.timed(list(&store.host, &bucket, &[""], None, PAGE_KEYS)).await;
+    assert!(page.is_ok_and(|page| page.more && page.names.len() == PAGE_KEYS));
+    assert!(took < ms(2000), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strangers_objects_are_no_namespace_but_a_ruined_head_with_a_log_is_one() {
+    let (store, bucket) = Scripted::new();
+    let strays = ["heads/.DS_Store", "floors/.DS_Store", "names/.DS_Store", "floors/Thumbs.db"];
+    for key in strays.into_iter().chain(["heads/ruined"]) {
+        store.plant(key, "\0\0\0\x01Bud1").await;
+    }
+    store.plant("heads/.keep", "").await;
+    store.plant("heads/README", "odd").await;
+    store.plant("namespaces/ruined/log/0000000001/000000000000", "entry").await;
+    let ruined = [Name::new("ruined").unwrap()];
+    assert_eq!(list(&store.host, &bucket, &[""], None, 10).await.unwrap().names, ruined);
+    let verifier =
+        crate::verify::Verifier { host: &store.host, bucket: &bucket, progress: &|_, _| () };
+    assert_eq!(verifier.names().await.unwrap(), ruined);
 }
