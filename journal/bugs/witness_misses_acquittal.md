@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** A witness can keep the note of a resend that was served: if the router dies or cannot reach it for a minute, or if the witness is out of the roster then. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted` and `so_is_a_witness_that_the_router_cannot_reach_for_over_a_minute` are expected to fail.
+- **Test:** `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted`, `so_is_a_witness_that_the_router_cannot_reach_for_over_a_minute`, `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** A witness keeps the note of a resend that was served if it misses the news, and the node that served it is no witness itself or dies before the two can speak. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `nor_is_it_if_the_node_that_served_it_has_died_too_before_the_witness_returns` is expected to fail.
 
 ## How it showed
 
@@ -26,12 +26,14 @@ That was not enough once all who knew better had ended. A witness can miss the n
 - The message fails. So the router repeats it for a minute, with its age, by which it leaves newer notes alone.
 - Nodes that joined have displaced it as a witness. So the eight best-ranked nodes are told, and not four. The last four only drop their notes.
 
+Those all depend on the router. So a witness also asks, once a second, about each note that is older than that. If the noted node knows that it has served the request, the witness drops that note and the older ones.
+This needs no new message, and covers a witness that was out of the roster, and a router that dies.
+
 Each test fails without the fix and passes with it. The run that first showed the bug cannot be replayed.
 
 ## Cost
 
 A witness keeps up to 10,000 such memories, and forgets some at random beyond that.
-A witness that stays a member keeps its note if the router cannot reach it for that minute, or dies first. If the other witnesses then all end, one death counts that should not, as in [innocent_resend_refused](innocent_resend_refused.md).
 If a node has served some bytes, the same bytes kill it within five minutes, and a witness misses the note of that attempt, then that death does not count.
 
 ## What failed

@@ -11,14 +11,15 @@
 //! costs nothing here unless it is hedged.
 //!
 //! A death does not count if there is evidence against it: the request has been served, or the process
-//! [outlived](super::survivors) the incarnation that had it.
+//! [outlived](super::survivors) the incarnation that had it. A witness may miss the news that a request
+//! was served, so it keeps asking the node that it has noted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Ack, Cluster, Incarnation, Role};
-use freshet_host::Host;
+use freshet_host::{Host, Instant, Task};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -36,6 +37,9 @@ const ACQUITTAL_HEARERS: usize = 2 * WITNESSES;
 /// The pauses before a member that did not answer is told again that a note is void, and for how many notes at once.
 const REPEAT_PAUSES_SECONDS: [u64; 6] = [1, 2, 4, 8, 16, 32];
 const MAX_REPEATING: usize = 1_000;
+/// A witness asks this often about notes that are at least as old, and about so many at most.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REVIEWED: usize = 256;
 /// After its first refusal, so many more resends of a request are refused, in case replies were lost.
 /// That is all that an SDK sends. A client that still insists is held until the notes expire.
 const REFUSED_RESENDS: u8 = 4;
@@ -47,6 +51,7 @@ const SAMPLE_BYTES: usize = 4 << 10;
 /// A node's part in this, as a router and as a witness.
 pub(crate) struct Suspects {
     shared: Arc<Shared>,
+    _reviewing: Task<()>,
 }
 
 struct Shared {
@@ -78,7 +83,8 @@ impl Suspects {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
         let survivors = Survivors::new(host.clone(), cluster.clone());
         let (witness, repeating) = (Mutex::default(), Semaphore::new(MAX_REPEATING));
-        Self { shared: Arc::new(Shared { host, cluster, witness, survivors, repeating }) }
+        let shared = Arc::new(Shared { host, cluster, witness, survivors, repeating });
+        Self { _reviewing: shared.host.spawn(shared.clone().review_notes()), shared }
     }
 
     pub(crate) fn survivors(&self) -> &Survivors {
@@ -267,6 +273,32 @@ impl Shared {
             self.add_losses(&mut recalled);
         }
         recalled
+    }
+
+    async fn review_notes(self: Arc<Self>) {
+        loop {
+            let last_round = self.host.now();
+            self.host.sleep(REVIEW_INTERVAL).await;
+            let old = {
+                let (mut witness, view) = (self.witness.lock(), self.cluster.view());
+                witness.prune(self.host.now());
+                let old = witness.held_since(last_round);
+                Vec::from_iter(
+                    old.filter(|((_, node), _)| view.member(*node).is_some()).take(MAX_REVIEWED),
+                )
+            };
+            join_all(old.into_iter().map(|(key, sent)| self.review(key, sent))).await;
+        }
+    }
+
+    /// If `node` knows that it has served the request, forgets the note from when that was `sent`, and older ones.
+    async fn review(&self, (fingerprint, node): (u64, Incarnation), sent: Instant) {
+        let (stage, age) = (Stage::NotSent, Duration::ZERO);
+        let question =
+            Note { fingerprint, node, stage, retry_count: 0, age, is_for_bystander: true };
+        if self.tell_one(node, question).await.is_some_and(|it| it.acquitted.contains(&node)) {
+            self.witness(Note { stage: Stage::Served, age: self.host.now() - sent, ..question });
+        }
     }
 
     /// Adds what this node knows of those that have left the roster.

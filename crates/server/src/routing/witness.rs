@@ -85,6 +85,14 @@ impl Witness {
         }
     }
 
+    /// The notes that it has held since `time` or before, and since when.
+    pub(super) fn held_since(&self, time: Instant) -> impl Iterator<Item = (Key, Instant)> {
+        self.notes
+            .iter()
+            .map(|(key, kept)| (*key, kept.sent))
+            .filter(move |(_, sent)| *sent <= time)
+    }
+
     /// Takes a note back on news of this `age`.
     fn close(&mut self, key: Key, age: Duration, now: Instant) {
         if self.notes.get(&key).is_some_and(|kept| now - kept.sent < age) {
@@ -98,7 +106,7 @@ impl Witness {
         self.past.entry(key).or_insert(Past { expires: now + REMEMBERED_FOR, is_served: false });
     }
 
-    fn prune(&mut self, now: Instant) {
+    pub(super) fn prune(&mut self, now: Instant) {
         if now >= self.next_pruning {
             self.notes.retain(|_, kept| kept.expires > now);
             self.past.retain(|_, past| past.expires > now);
