@@ -435,8 +435,15 @@ fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied()
     );
 }
 
+/// When a witness that was cut off comes back, relative to the death of the node that it has noted.
+#[derive(Clone, Copy, PartialEq)]
+enum Return {
+    BeforeTheDeath,
+    AfterTheDeath,
+}
+
 /// One witness misses the news that a resend was served. The `restarted` ones, by rank, then forget it.
-fn check_a_resend_after_a_missed_acquittal(restarted: &[usize], complaint: &str) {
+fn check_a_resend_after_a_missed_acquittal(restarted: &[usize], back: Return, complaint: &str) {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
@@ -456,14 +463,20 @@ fn check_a_resend_after_a_missed_acquittal(restarted: &[usize], complaint: &str)
             let (_, cut) = tokio::join!(resend, deafen);
             assert_resend_is_answered(client, &write, 2).await;
             sleep(ms(20_000)).await;
-            drop(cut);
+            let cut = (back == Return::AfterTheDeath).then_some(cut);
             sleep(ms(60_000)).await;
             for &rank in restarted {
                 fleet.stop(nodes[rank]).await;
                 fleet.start(nodes[rank]);
-                fleet.settle().await;
+                if cut.is_some() {
+                    // A cluster that lacks a node never counts as settled.
+                    sleep(ms(10_000)).await;
+                } else {
+                    fleet.settle().await;
+                }
             }
             fleet.kill(owner);
+            drop(cut);
             fleet.settle().await;
             sleep(ms(40_000)).await;
             // One node has died since with the request, and that is too few to give it up.
@@ -485,13 +498,27 @@ fn check_a_resend_after_a_missed_acquittal(restarted: &[usize], complaint: &str)
 
 #[test]
 fn the_death_of_a_node_that_had_answered_is_not_held_against_a_request() {
-    check_a_resend_after_a_missed_acquittal(&[], "the other witnesses know better");
+    check_a_resend_after_a_missed_acquittal(
+        &[],
+        Return::BeforeTheDeath,
+        "the other witnesses know better",
+    );
+}
+
+#[test]
+fn an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted() {
+    check_a_resend_after_a_missed_acquittal(
+        &[1, 2],
+        Return::BeforeTheDeath,
+        "it has asked the owner",
+    );
 }
 
 #[test]
 #[should_panic(expected = "known bug witness_misses_acquittal")]
-fn an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted() {
-    check_a_resend_after_a_missed_acquittal(&[1, 2], "known bug witness_misses_acquittal");
+fn nor_is_it_if_the_node_that_served_it_has_died_too_before_the_witness_returns() {
+    let complaint = "known bug witness_misses_acquittal";
+    check_a_resend_after_a_missed_acquittal(&[1, 2], Return::AfterTheDeath, complaint);
 }
 
 /// Sends one attempt at a query, and says whether an SDK would send another.
@@ -616,10 +643,8 @@ fn a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again() {
 }
 
 #[test]
-#[should_panic(expected = "known bug witness_misses_acquittal")]
 fn so_is_a_witness_that_the_router_cannot_reach_for_over_a_minute() {
-    let complaint = "known bug witness_misses_acquittal";
-    check_a_resend_after_witnesses_were_out_of_reach(ms(70_000), complaint);
+    check_a_resend_after_witnesses_were_out_of_reach(ms(70_000), "an old note was counted");
 }
 
 #[test]
