@@ -110,6 +110,10 @@ pub struct LoadArguments {
     /// For `overload`: the queries a second that the cluster can serve [default: found by a sweep].
     #[arg(long)]
     pub capacity: Option<f64>,
+    /// How often a refused request is sent again, as the SDKs do four times [default: 4 for
+    /// `overload`, otherwise 0].
+    #[arg(long)]
+    pub resends: Option<u8>,
     /// For `recall`: leave out the cold queries, which take most of its time.
     #[arg(long)]
     pub warm_only: bool,
@@ -143,6 +147,9 @@ pub struct ClusterArguments {
     pub nodes: Option<usize>,
     #[arg(long, conflicts_with = "urls")]
     pub indexers: Option<usize>,
+    /// Pins each node to so many cores of its own, and all else to the rest. 0 pins nothing.
+    #[arg(long, conflicts_with = "urls")]
+    pub node_cores: Option<usize>,
     /// Of each bucket request, as MIN-MAX in milliseconds.
     #[arg(long, default_value_t = Latency::REFERENCE)]
     pub latency: Latency,

@@ -9,12 +9,15 @@ use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::clock::{self, Micros};
+use crate::cores;
 use crate::drive::DeviceReads;
 use crate::report::Run;
 use crate::target::Target;
 
 const MEBIBYTE: f64 = (1 << 20) as f64;
 const AUDIT_METRIC: &str = "freshet_recall_audit_microseconds_total";
+const EVICTIONS_METRIC: &str = "freshet_evictions_total";
+const HEALTH_METRIC: &str = "freshet_health_changes_total";
 const SCRAPE_LIMIT: Duration = Duration::from_millis(250);
 
 /// Names of the figures that scenarios read back from a run. Freshness probes count as queries, and
@@ -41,12 +44,14 @@ struct ClusterReading {
     nodes: Group,
     indexers: Group,
     emulator: Group,
+    emulator_seconds_waited: Option<f64>,
     bucket: Stats,
     hot_log_puts: u64,
     /// The nodes' requests for segments, which leaves out the indexers'.
     segments: Counts,
     device: Option<DeviceReads>,
-    audit_seconds: Option<f64>,
+    /// Microseconds of audits, evictions and withdrawals.
+    counters: Option<[f64; 3]>,
 }
 
 /// What the nodes have asked of segments in the bucket. Only the GETs are filled in.
@@ -59,16 +64,19 @@ pub fn segment_reads(cluster: &LocalCluster, stats: &Stats) -> Counts {
     sum
 }
 
-/// The time that the nodes have spent auditing recall. `None` if one is down or paused.
-async fn audit_seconds(cluster: &LocalCluster) -> Option<f64> {
+/// The sums of the nodes' `counters`. `None` if a node is down or paused.
+async fn sum_counters<const N: usize>(
+    cluster: &LocalCluster,
+    counters: [&str; N],
+) -> Option<[f64; N]> {
     let scrape = async |node| {
         let reply = cluster.client(node).with_timeout(SCRAPE_LIMIT).get("/metrics").await.ok()?;
-        let mut lines = std::str::from_utf8(&reply.body).ok()?.lines();
-        let total = lines.find_map(|line| line.strip_prefix(AUDIT_METRIC));
-        total.map_or(Some(0.0), |micros| micros.trim().parse::<f64>().ok())
+        String::from_utf8(reply.body.to_vec()).ok()
     };
-    let micros = join_all((0..cluster.nodes().len()).map(scrape)).await;
-    Some(micros.into_iter().sum::<Option<f64>>()? / 1e6)
+    let texts = join_all((0..cluster.nodes().len()).map(scrape)).await;
+    let text = texts.into_iter().collect::<Option<String>>()?;
+    let value = |line: &str, name| line.strip_prefix(name)?.rsplit(' ').next()?.parse::<f64>().ok();
+    Some(counters.map(|name| text.lines().filter_map(|line| value(line, name)).sum()))
 }
 
 /// Each live process's id and usage.
@@ -108,9 +116,11 @@ impl Reading {
                 nodes: Group::read(&cluster.nodes()),
                 indexers: Group::read(&cluster.indexers()),
                 emulator: Group::read(&[cluster.bucket()]),
+                emulator_seconds_waited: cluster.bucket().pid().and_then(cores::seconds_waited),
                 bucket,
                 hot_log_puts: cluster.traffic(&target.wire.name(0)).await?.of(KeyKind::Log).put,
-                audit_seconds: audit_seconds(cluster).await,
+                counters: sum_counters(cluster, [AUDIT_METRIC, EVICTIONS_METRIC, HEALTH_METRIC])
+                    .await,
             });
         }
         Ok(reading)
@@ -136,11 +146,16 @@ impl Reading {
         let (Some(now), Some(then)) = (&self.cluster, &earlier.cluster) else { return };
         let cores = |now: &Group, then| Some(now.cpu_seconds_since(then)? / seconds);
         run.note("emulator cores", cores(&now.emulator, &then.emulator));
+        let waited = now.emulator_seconds_waited.zip(then.emulator_seconds_waited);
+        let waiting = waited.map(|(now, then)| (now - then).max(0.0) / seconds);
+        run.note("emulator threads waiting for a core", waiting);
         let (nodes, indexers) =
             (cores(&now.nodes, &then.nodes), cores(&now.indexers, &then.indexers));
         run.note(NODE_CORES, nodes);
-        let audits = now.audit_seconds.zip(then.audit_seconds).filter(|_| nodes.is_some());
-        run.note("of those, auditing recall", audits.map(|(now, then)| (now - then) / seconds));
+        let counters = now.counters.zip(then.counters).filter(|_| nodes.is_some());
+        let [audit_micros, evictions, withdrawals] =
+            [0, 1, 2].map(|index| counters.map(|(now, then)| now[index] - then[index]));
+        run.note("of those, auditing recall", audit_micros.map(|micros| micros / 1e6 / seconds));
         run.note(INDEXER_CORES, indexers);
         let answered = run.per_second(run.queries_in_time);
         run.note("queries/s per core", nodes.zip(indexers).map(|(a, b)| answered / (a + b)));
@@ -154,6 +169,7 @@ impl Reading {
             "roster PUTs",
             (all.of(KeyKind::Roster).put - before.of(KeyKind::Roster).put) as f64,
         );
+        run.note("evictions and withdrawals", evictions.zip(withdrawals).map(|(a, b)| a + b));
         run.note("hot log PUT/s", (now.hot_log_puts - then.hot_log_puts) as f64 / seconds);
         let rows = run.series.iter().map(|series| series.total.rows_accepted).sum();
         run.note("write amplification", self.write_amplification(earlier, rows, target));

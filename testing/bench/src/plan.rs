@@ -19,6 +19,10 @@ pub struct Plan {
     pub indexers: usize,
     /// Flags that the scenario needs on every node.
     pub node_flags: &'static str,
+    /// Each local node has this many cores to itself. With 0, all processes share all cores.
+    pub node_cores: usize,
+    /// How often a request is sent again after a refusal, at most.
+    pub resends: u8,
     pub namespaces: usize,
     /// `--scale` leaves at least this many namespaces.
     pub min_namespaces: usize,
@@ -51,6 +55,8 @@ impl Plan {
         nodes: 4,
         indexers: 2,
         node_flags: "",
+        node_cores: 0,
+        resends: 0,
         namespaces: 1_000,
         min_namespaces: 1,
         rows: 5_000_000,
@@ -97,6 +103,8 @@ impl Plan {
         Self {
             nodes: cluster.nodes.unwrap_or(plan.nodes),
             indexers: cluster.indexers.unwrap_or(plan.indexers),
+            node_cores: cluster.node_cores.unwrap_or(plan.node_cores),
+            resends: load.resends.unwrap_or(plan.resends),
             namespaces,
             rows,
             largest: data.largest.unwrap_or((rows as f64 * largest_share).round() as u64),

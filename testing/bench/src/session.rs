@@ -27,7 +27,7 @@ use crate::plan::Plan;
 use crate::report::{Report, Run};
 use crate::saved::{Corpus, Saved};
 use crate::target::Target;
-use crate::{clock, progress};
+use crate::{clock, cores, progress};
 
 /// The disk cache that a local cluster's nodes divide among them. It is fixed, so that figures
 /// depend neither on the free space nor on the defaults of the program measured. A quarter of it
@@ -109,9 +109,11 @@ impl Session {
             std::fs::create_dir_all(parent)?;
             self.caches = Some(TempDir::with_prefix_in("freshet-caches-", parent)?);
         }
+        let node_cores = Some(self.plan.node_cores).filter(|cores| *cores > 0);
+        let threads = node_cores.map(|cores| ("FRESHET_THREADS".to_owned(), cores.to_string()));
         let options = Options {
             caches: self.caches.as_ref().map(|folder| folder.path().to_owned()),
-            environment: caches.map(share).into(),
+            environment: caches.map(share).into_iter().chain(threads).collect(),
             nodes: self.plan.nodes,
             indexers: self.plan.indexers,
             latency: wanted.latency,
@@ -124,7 +126,9 @@ impl Session {
         let started = clock::now();
         self.cluster = Some(Arc::new(LocalCluster::start(options).await?));
         self.report.note("seconds to start the cluster", clock::seconds(clock::now() - started));
-        Ok(())
+        let cluster = self.cluster()?;
+        cluster.bucket().pid().into_iter().for_each(cores::raise_priority_of);
+        node_cores.map_or(Ok(()), |each| cores::keep_nodes_apart(&cluster, each))
     }
 
     /// For scenarios that do things to processes.
@@ -257,14 +261,8 @@ impl Session {
         streams: Vec<Stream>,
         event: impl Future<Output = Result<T>>,
     ) -> Result<Measured<'_, T>> {
-        let warm_up = clock::micros(self.plan.warm_up_seconds);
-        let running = Running::start(
-            target.clone(),
-            streams,
-            self.plan.probe_rate,
-            self.arguments.load.threads,
-            warm_up,
-        )?;
+        let running =
+            Running::start(target.clone(), streams, &self.plan, self.arguments.load.threads)?;
         let measure = async {
             tokio::time::sleep_until(clock::instant(running.measured_from())).await;
             let before = self.read_meters(target).await?;
@@ -280,6 +278,10 @@ impl Session {
         };
         let seen = block_in_place(|| running.finish())?;
         let mut run = block_in_place(|| Run::new(name, &seen, target, self.plan.recall_samples));
+        if self.plan.resends > 0 {
+            let measured = seen.refusals.iter().filter(|it| seen.span.contains(&it.due));
+            run.note("429s, with those that were resent", measured.count() as f64);
+        }
         after.account(&before, &mut run, target);
         Ok(Measured { run: self.report.runs.push_mut(run), seen, event })
     }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,6 +15,8 @@ const READ_BYTES: usize = 2_048;
 pub struct Reply {
     pub status: u16,
     pub body: Vec<u8>,
+    /// When an SDK would send the request again, if the reply asks for that.
+    pub retry_after: Option<Duration>,
 }
 
 /// Why there is no reply.
@@ -100,7 +103,11 @@ fn parse_reply(bytes: &[u8]) -> io::Result<Option<(Reply, bool)>> {
         None => Some(Vec::new()),
     };
     let reusable = !header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close"));
-    Ok(body.map(|body| (Reply { status: head.code.unwrap_or_default(), body }, reusable)))
+    let retry_after =
+        header("retry-after-ms").filter(|_| header("x-should-retry") != Some("false"));
+    let retry_after = retry_after.and_then(|ms| ms.parse().ok()).map(Duration::from_millis);
+    let status = head.code.unwrap_or_default();
+    Ok(body.map(|body| (Reply { status, body, retry_after }, reusable)))
 }
 
 fn join_chunks(mut rest: &[u8]) -> io::Result<Option<Vec<u8>>> {

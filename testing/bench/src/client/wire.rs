@@ -170,6 +170,13 @@ impl Wire {
     }
 }
 
+/// `request` with the header by which the SDKs number their attempts.
+pub fn with_retry_count(request: &[u8], count: u8) -> Vec<u8> {
+    let first_line = request.iter().position(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+    let header = format!("X-Stainless-Retry-Count: {count}\r\n");
+    [&request[..first_line], header.as_bytes(), &request[first_line..]].concat()
+}
+
 fn put(body: &mut Vec<u8>, text: Arguments) {
     body.write_fmt(text).expect("a Vec takes any bytes");
 }

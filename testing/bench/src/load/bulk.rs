@@ -176,8 +176,8 @@ impl Bulk {
         loop {
             let send = self.pool.send(self.target.nodes.choose(None, &mut rng), request);
             let (trouble, is_passing) = match tokio::time::timeout(ATTEMPT_TIMEOUT, send).await {
-                Ok(Ok(Reply { status: 200, body })) => return Ok(body),
-                Ok(Ok(Reply { status, body })) => {
+                Ok(Ok(Reply { status: 200, body, .. })) => return Ok(body),
+                Ok(Ok(Reply { status, body, .. })) => {
                     let text = String::from_utf8_lossy(&body);
                     (format!("{status} {text}"), status == 429 || status >= 500)
                 }

@@ -5,6 +5,7 @@ mod alarm;
 pub mod bulk;
 pub mod observations;
 mod popularity;
+mod sender;
 mod worker;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::sync::Semaphore;
 use crate::check::ledger::Mix;
 use crate::clock::{self, Micros};
 use crate::data::filter::Filters;
+use crate::plan::Plan;
 use crate::target::Target;
 use observations::Observations;
 pub use popularity::Popularity;
@@ -65,6 +67,7 @@ struct Shared {
     threads: usize,
     /// Each stream of writes is followed by at most this many probes a second.
     probe_rate: f64,
+    resends: u8,
     /// Requests due before this are the warm-up.
     measured_from: Micros,
     ends_at: AtomicU64,
@@ -84,11 +87,11 @@ impl Running {
     pub fn start(
         target: Arc<Target>,
         streams: Vec<Stream>,
-        probe_rate: f64,
+        plan: &Plan,
         threads: Option<usize>,
-        warm_up: Micros,
     ) -> Result<Self> {
-        let threads = threads.unwrap_or_else(|| default_threads(&streams, &target)).max(1);
+        let threads =
+            threads.unwrap_or_else(|| default_threads(&streams, &target, plan.resends)).max(1);
         let threads = if streams.iter().any(|stream| stream.rate > 0.0) { threads } else { 0 };
         let limits = [MAX_QUERIES_PER_NAMESPACE, MAX_WRITES_PER_NAMESPACE];
         let shared = Arc::new(Shared {
@@ -96,8 +99,9 @@ impl Running {
             target,
             streams,
             threads,
-            probe_rate,
-            measured_from: clock::now() + warm_up,
+            probe_rate: plan.probe_rate,
+            resends: plan.resends,
+            measured_from: clock::now() + clock::micros(plan.warm_up_seconds),
             ends_at: AtomicU64::new(Micros::MAX),
             connections: Semaphore::new(MAX_IN_FLIGHT),
             progress: Default::default(),
@@ -145,7 +149,7 @@ impl Drop for Running {
     }
 }
 
-fn default_threads(streams: &[Stream], target: &Target) -> usize {
+fn default_threads(streams: &[Stream], target: &Target, resends: u8) -> usize {
     let cost = |stream: &Stream| match stream.work {
         Work::Queries { top_k, .. } => stream.rate * (top_k as f64 / 20.0).max(1.0),
         Work::Keywords { top_k, .. } => stream.rate * top_k as f64,
@@ -153,6 +157,7 @@ fn default_threads(streams: &[Stream], target: &Target) -> usize {
     };
     let width = (target.data.dimensions() as f64 / 256.0).max(1.0);
     let total = streams.iter().map(cost).sum::<f64>() * width / target.shard.count as f64;
+    let total = total * f64::from(resends.saturating_add(1));
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     ((total / ROWS_AND_QUERIES_PER_THREAD).ceil() as usize).min(cores)
 }

@@ -132,6 +132,8 @@ pub struct Observations {
     pub records: Vec<Record>,
     /// The requests that were due before the span.
     pub warm_up: Vec<Record>,
+    /// Each attempt that got a 429, whether or not it was then sent again. A resend is due when its wait ends.
+    pub refusals: Vec<Record>,
     pub samples: BTreeMap<Stratum, Sample>,
     /// Of all keyword queries together.
     pub ranked: Sample<Ranked>,
@@ -144,6 +146,7 @@ impl Observations {
     pub(super) fn absorb(&mut self, other: Self) {
         self.records.extend(other.records.iter().filter(|record| self.span.contains(&record.due)));
         self.warm_up.extend(other.records.iter().filter(|record| record.due < self.span.start));
+        self.refusals.extend(other.refusals);
         for (stratum, sample) in other.samples {
             self.samples.entry(stratum).or_default().answers.extend(sample.answers);
         }

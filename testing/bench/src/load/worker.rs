@@ -10,30 +10,24 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
-use tokio::time::timeout_at;
+use tokio::time::sleep_until;
 
 use super::alarm::Alarm;
 use super::observations::{Observations, Outcome, Purpose, Record, Stratum};
-use super::{MAX_IN_FLIGHT, Popularity, Shared, Work};
+use super::sender::{Miss, Sender};
+use super::{Popularity, Shared, Work};
 use crate::check::keywords::{Ranked, restore_distances, unfuse};
 use crate::check::ledger::{Batch, Change, Fate, Mix, Window};
 use crate::check::statistics::{Passage, Scorer};
 use crate::check::{Answered, Query, Wrong};
-use crate::client::http::{Failure, Pool};
-use crate::client::wire::{parse_fused_hits, parse_hits};
+use crate::client::wire::{parse_fused_hits, parse_hits, with_retry_count};
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
+use crate::cores;
 use crate::data::RowKey;
 use crate::data::filter::{CLASSES, Filter, Filters};
 use crate::target::Target;
 
-/// A request not answered this long after it was sent is abandoned. Were it counted from the time it
-/// was due, a queue in the generator would send only requests about to expire, and never clear.
-/// It is longer than a node's own deadlines, so that a refusal is seen as one.
-const TIMEOUT: Micros = 30 * SECOND;
-/// A request that finds too many in flight for this long is not sent.
-const LONGEST_WAIT_TO_SEND: Micros = 5 * SECOND;
 /// Requests due within this of each other share a wake-up.
 const SHORTEST_SLEEP: Micros = 100;
 /// The schedule is looked at this often at least, to notice its end.
@@ -49,12 +43,10 @@ const MAX_SAMPLES_TIMES_ROWS: usize = 2_000_000_000;
 const MIN_SAMPLE_SIZE: usize = 40;
 /// Answers to keyword queries kept, to check that they lack no row.
 const RANKED_SAMPLE_SIZE: usize = 2_000;
-/// A description of a miss quotes this much of the reply.
-const QUOTED_BYTES: usize = 160;
 
 pub(super) struct Worker {
     shared: Arc<Shared>,
-    pool: Pool,
+    sender: Sender,
     observations: Mutex<Observations>,
 }
 
@@ -67,17 +59,11 @@ struct Arrival {
     rng: SmallRng,
 }
 
-/// Why a request was not answered.
-struct Miss {
-    outcome: Outcome,
-    description: String,
-    had_no_effect: bool,
-}
-
 impl Worker {
     pub fn run(shared: Arc<Shared>) -> Result<Observations> {
-        let pool = Pool::new(MAX_IN_FLIGHT / 2 / shared.threads / shared.target.nodes.count());
-        let worker = Arc::new(Self { shared, pool, observations: Mutex::default() });
+        cores::raise_priority(None);
+        let sender = Sender::new(shared.clone());
+        let worker = Arc::new(Self { shared, sender, observations: Mutex::default() });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(worker.follow_schedule())?;
         Ok(std::mem::take(&mut worker.observations.lock()))
@@ -309,53 +295,47 @@ impl Worker {
         }
     }
 
-    /// Sends a request and waits for the body of a 200.
+    /// Sends a request, and again as an SDK would, and waits for the body of a 200.
     async fn exchange(
         &self,
         arrival: &Arrival,
         purpose: Purpose,
         request: &[u8],
     ) -> (Record, Window, Result<Vec<u8>, Miss>) {
-        let ready = clock::now();
-        let mut sent = ready;
-        let body = self.send(arrival, purpose, request, &mut sent).await;
-        let window = Window { sent, answered: clock::now() };
-        let record = Record {
+        let Shared { target, resends, .. } = &*self.shared;
+        let mut record = Record {
             due: arrival.due,
-            latency: (window.answered - arrival.due) as u32,
-            lateness: (ready - arrival.due) as u32,
+            latency: 0,
+            lateness: (clock::now() - arrival.due) as u32,
             namespace: arrival.namespace as u32,
             port: arrival.node.port(),
             stream: arrival.stream as u8,
             purpose,
             outcome: Outcome::Answered,
         };
-        (record, window, body)
-    }
-
-    async fn send(
-        &self,
-        arrival: &Arrival,
-        purpose: Purpose,
-        request: &[u8],
-        sent: &mut Micros,
-    ) -> Result<Vec<u8>, Miss> {
-        let Shared { in_flight, connections, .. } = &*self.shared;
-        let turns =
-            &in_flight[arrival.namespace][usize::from(matches!(purpose, Purpose::Write { .. }))];
-        let _room = wait_for_room(turns, connections, arrival.due + LONGEST_WAIT_TO_SEND).await?;
-        *sent = clock::now();
-        match timeout_at(clock::instant(*sent + TIMEOUT), self.pool.send(arrival.node, request))
-            .await
-        {
-            Ok(Ok(reply)) if reply.status == 200 => Ok(reply.body),
-            Ok(Ok(reply)) if reply.status == 404 => {
-                Err(self.note_wrong(arrival, &Wrong::NamespaceMissing))
+        let (mut due, mut node, mut retry_count) = (arrival.due, arrival.node, 0);
+        loop {
+            let numbered = (*resends > 0).then(|| with_retry_count(request, retry_count));
+            let (attempt, request) =
+                (Record { due, ..record }, numbered.as_deref().unwrap_or(request));
+            let (window, mut reply) = self.sender.send(&attempt, node, request).await;
+            record.latency = (window.answered - record.due) as u32;
+            let Err(miss) = &mut reply else { return (record, window, reply) };
+            if miss.outcome == Outcome::Refused {
+                let (latency, outcome) = ((window.answered - due) as u32, miss.outcome);
+                self.observations.lock().refusals.push(Record { latency, outcome, ..attempt });
             }
-            Ok(Ok(reply)) => Err(Miss::of_status(reply.status, &reply.body)),
-            Ok(Err(Failure::NotSent(error))) => Err(Miss::without_effect(Outcome::Failed, error)),
-            Ok(Err(Failure::Lost(error))) => Err(Miss::new(Outcome::Failed, error)),
-            Err(_) => Err(Miss::new(Outcome::TimedOut, "timed out")),
+            if miss.is_not_found {
+                *miss = self.note_wrong(arrival, &Wrong::NamespaceMissing);
+            }
+            // The ledger could not tell which of two attempts at a write took effect.
+            let may_resend = retry_count < *resends && (miss.had_no_effect || !record.is_write());
+            let Some(wait) = miss.retry_after.filter(|_| may_resend) else {
+                return (record, window, reply);
+            };
+            (due, retry_count) = (window.answered + wait.as_micros() as Micros, retry_count + 1);
+            sleep_until(clock::instant(due)).await;
+            node = target.nodes.choose(None, &mut SmallRng::seed_from_u64(due));
         }
     }
 
@@ -374,55 +354,5 @@ impl Worker {
             observations.misses.add(miss.description, 1);
         }
         observations.records.push(record);
-    }
-}
-
-/// Takes one of a namespace's turns and one of the connections, unless the deadline comes first.
-async fn wait_for_room<'a>(
-    turns: &'a Semaphore,
-    connections: &'a Semaphore,
-    deadline: Micros,
-) -> Result<[Option<SemaphorePermit<'a>>; 2], Miss> {
-    let room = async { [turns.acquire().await.ok(), connections.acquire().await.ok()] };
-    timeout_at(clock::instant(deadline), room)
-        .await
-        .map_err(|_| Miss::without_effect(Outcome::NotSent, "not sent: too many in flight"))
-}
-
-impl Miss {
-    fn new(outcome: Outcome, description: impl ToString) -> Self {
-        Self { outcome, description: description.to_string(), had_no_effect: false }
-    }
-
-    fn without_effect(outcome: Outcome, description: impl ToString) -> Self {
-        Self { had_no_effect: true, ..Self::new(outcome, description) }
-    }
-
-    fn of_status(status: u16, body: &[u8]) -> Self {
-        let outcome = match status {
-            429 => Outcome::Refused,
-            503 => Outcome::Unavailable,
-            _ => Outcome::Failed,
-        };
-        // Without its numbers, one cause has one description.
-        let mut quoted =
-            String::from_utf8_lossy(&body[..body.len().min(QUOTED_BYTES)]).into_owned();
-        quoted.retain(|character| !character.is_ascii_digit());
-        let had_no_effect = (400..500).contains(&status);
-        Self { outcome, description: format!("{status} {quoted}"), had_no_effect }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_request_that_finds_no_room_is_not_sent_rather_than_timed_out() {
-        let (free, full) = (Semaphore::new(1), Semaphore::new(0));
-        for (turns, connections) in [(&free, &full), (&full, &free)] {
-            let miss = wait_for_room(turns, connections, clock::now()).await.unwrap_err();
-            assert_eq!((miss.outcome, miss.had_no_effect), (Outcome::NotSent, true));
-        }
     }
 }

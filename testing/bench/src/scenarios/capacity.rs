@@ -1,49 +1,22 @@
-//! How many queries the cluster can take, and what it does with more.
+//! How many queries the cluster can take.
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use crate::plan::Plan;
 use crate::session::Session;
 use crate::target::Target;
 
-const P99_LIMIT_MS: f64 = 150.0;
+pub const P99_LIMIT_MS: f64 = 150.0;
 /// A sweep multiplies the rate by this until the limit is passed, then narrows the gap.
 const GROWTH: f64 = 1.5;
 const CLOSE_ENOUGH: f64 = 1.07;
 const MAX_STEPS: usize = 14;
-/// Beside a greedy tenant, all the others together ask for this share of capacity.
-const POLITE_SHARE: f64 = 0.4;
 
 pub async fn sweep(session: &mut Session) -> Result<()> {
     let target = session.populate().await?;
     find_headline_capacity(session, &target).await.map(drop)
-}
-
-pub async fn overload(session: &mut Session) -> Result<()> {
-    let (target, plan) = (session.populate().await?, session.plan);
-    let capacity = match session.arguments.load.capacity {
-        Some(capacity) => capacity,
-        None => find_headline_capacity(session, &target)
-            .await?
-            .context("no rate met the latency limit")?,
-    };
-    let polite = POLITE_SHARE * capacity;
-    for (name, streams) in [
-        ("twice capacity", Plan { query_rate: 2.0 * capacity, ..plan }.traffic()),
-        ("greedy tenant", plan.traffic_with(2.0 * capacity - polite, polite)),
-    ] {
-        if session.wants(name) {
-            let run = session.measure(name, &target, streams).await?;
-            let queries = run.queries();
-            run.note("share of capacity kept", run.per_second(run.queries_in_time) / capacity);
-            run.note("p99 ms of answers", queries.latencies.quantile_ms(0.99));
-            run.note("p99 ms of 429s", queries.refusal_latencies.quantile_ms(0.99));
-            run.note("misses other than 429", (queries.missed() - queries.refused) as f64);
-        }
-    }
-    Ok(())
 }
 
 async fn find_headline_capacity(

@@ -60,7 +60,13 @@ pub fn many_nodes_plan() -> Plan {
 }
 
 pub async fn failover(session: &mut Session) -> Result<()> {
-    let (cluster, target) = (session.cluster()?, session.populate().await?);
+    let target = session.populate().await?;
+    fail_hot_owner_in_turn(session, &target).await
+}
+
+/// A run for each way in which the hot namespace's owner can fail, under the plan's traffic.
+pub async fn fail_hot_owner_in_turn(session: &mut Session, target: &Arc<Target>) -> Result<()> {
+    let (cluster, target) = (session.cluster()?, target.clone());
     let faults = [("kill", Fault::Kill), ("pause", Fault::Pause), ("cut", Fault::CutOffFromBucket)];
     for (name, fault) in faults {
         if !session.wants(name) {

@@ -11,6 +11,7 @@ mod keywords;
 mod large;
 mod limits;
 mod links;
+mod overload;
 mod recall;
 mod replicas;
 pub mod scorecard;
@@ -61,7 +62,7 @@ pub enum Scenario {
     Surge,
     /// The highest rate of headline queries whose p99 stays under 150 ms.
     Sweep,
-    /// Queries at twice that rate: spread as usual, then mostly from one tenant.
+    /// Four nodes of one core get 1.3, 2 and 5 times the queries that they can serve, from clients that resend.
     Overload,
     /// The first query to released namespaces of up to 10,000 rows.
     ColdSmall,
@@ -114,7 +115,8 @@ impl Scenario {
             Self::FirstQuery => caches::first_query::PLAN,
             Self::Space => limits::space_plan(),
             Self::Surge | Self::Handover => Plan { seconds: 30.0, ..headline },
-            Self::Sweep | Self::Overload => Plan { seconds: 10.0, ..headline },
+            Self::Sweep => Plan { seconds: 10.0, ..headline },
+            Self::Overload => overload::PLAN,
             Self::ColdSmall => cold::released_plan(200, 10_000, 800_000, 20.0),
             Self::ColdLarge => cold::released_plan(4, 1_000_000, 4_000_000, 1.0),
             Self::ColdKeywords => {
@@ -151,7 +153,7 @@ impl Scenario {
             Self::Space => limits::space(session).await,
             Self::Surge => ingestion::surge(session).await,
             Self::Sweep => capacity::sweep(session).await,
-            Self::Overload => capacity::overload(session).await,
+            Self::Overload => overload::play(session).await,
             Self::ColdSmall => cold::released(session, 1).await,
             Self::ColdLarge | Self::ColdKeywords => {
                 cold::released(session, cold::LARGE_ROUNDS).await
