@@ -98,6 +98,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [One layer for peers](peer-layer.md)
 - [Late owners: joint questions and a budget of probes](late-owners.md)
 - [Overload: who waits on the network threads](overload.md)
+- [Retry storms, connection storms and a full machine](retry-storms.md)
 - [Refusing queries under overload](admission.md)
 - [Keeping one tenant from harming the others](tenants.md)
 - [One controller, and a handover in which no query waits](placement.md)

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 342: 13 open, 22 partly fixed, 306 fixed, 1 refuted.
+There are 343: 11 open, 22 partly fixed, 309 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -27,8 +27,6 @@ There are 342: 13 open, 22 partly fixed, 306 fixed, 1 refuted.
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
-| [page_with_a_body_is_damage](page_with_a_body_is_damage.md) | open | lost service | A proxy's page that has the form of an object makes a sound namespace answer 500 for a while |
-| [pulse_hides_failing_log](pulse_hides_failing_log.md) | open | lost service | A node whose small requests to the bucket succeed never gives way, though its log cannot be written |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
@@ -266,11 +264,13 @@ There are 342: 13 open, 22 partly fixed, 306 fixed, 1 refuted.
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
 | [overtime_misjudged](overtime_misjudged.md) | fixed | lost service | A long query was cut off if it went through a third node, and one that stood still got its 503 late |
 | [padded_requests_uncharged](padded_requests_uncharged.md) | fixed | lost service | A long request other than a query or a write was charged for its length alone |
+| [page_with_a_body_is_damage](page_with_a_body_is_damage.md) | fixed | lost service | A proxy's page that has the form of an object made a sound namespace answer 500 for a while |
 | [partial_write_too_large](partial_write_too_large.md) | fixed | lost service | A partial delete by filter got a 413 however often it was sent |
 | [phrase_of_stop_words](phrase_of_stop_words.md) | fixed | lost service | A legal phrase of stop words whose letters could be one name made the query panic |
 | [pings_hide_black_hole](pings_hide_black_hole.md) | fixed | lost service | A node that can exchange only small packets with its peers keeps its namespaces |
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
 | [probe_ignores_memory](probe_ignores_memory.md) | fixed | lost service | A follower's probe downloaded large entries without asking for memory |
+| [pulse_hides_failing_log](pulse_hides_failing_log.md) | fixed | lost service | A node whose small requests to the bucket succeeded never gave way, though its log could not be written |
 | [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |
 | [readings_uncharged](readings_uncharged.md) | fixed | lost service | The other readings of a legal query took memory that nothing counted |
 | [receipts_fill_memory](receipts_fill_memory.md) | fixed | lost service | One key's receipts filled a node's memory for five minutes |
@@ -294,6 +294,7 @@ There are 342: 13 open, 22 partly fixed, 306 fixed, 1 refuted.
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [sponsors_across_a_split](sponsors_across_a_split.md) | fixed | lost service | The two nodes that won a split kept taking sponsors that they could not reach |
 | [store_error_not_logged](store_error_not_logged.md) | fixed | lost service | A job that the store made fail logged nothing of the store's error |
+| [stray_head](stray_head.md) | fixed | lost service | A stranger's object among the heads was listed as a damaged namespace |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |

@@ -4,7 +4,7 @@
 //! refusals back takes all of a node's time, so the excess gathers among the unread requests instead, and
 //! writes wait there too. A refusal at the door costs a fraction of that.
 //!
-//! As in a [lane](super::fifo), only a line that *stays* long is an overload, and it is then kept short.
+//! As in a [lane](super::fifo), only a line that *stays* long or [grows steeply](super::growth) is an overload, and it is then kept short.
 //! Keys that send much less than the others are let in all the same.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,6 +16,7 @@ use freshet_host::Instant;
 use parking_lot::Mutex;
 
 use super::fifo::{LONG_QUEUE, OVERLOADED_AFTER};
+use super::growth::Growth;
 
 /// A burst, such as what has gathered during a stall, is read within this time.
 const LONGEST_BURST: Duration = Duration::from_millis(250);
@@ -34,6 +35,7 @@ pub(crate) struct Door {
 #[derive(Default)]
 struct Crowd {
     long_since: Instant,
+    growth: Growth,
     overloaded_until: Instant,
     /// The recent queries that found more than a short line.
     queries: HashMap<Tenant, usize>,
@@ -55,8 +57,10 @@ impl Door {
             crowd.long_since = now;
         }
         let is_heavy = crowd.count(tenant);
-        let is_overloaded =
-            now < crowd.overloaded_until || is_long && now - crowd.long_since >= LONGEST_BURST;
+        crowd.growth.note_served();
+        let is_overloaded = crowd.growth.is_steep(unread, now)
+            || now < crowd.overloaded_until
+            || is_long && now - crowd.long_since >= LONGEST_BURST;
         if is_overloaded {
             crowd.overloaded_until = now + OVERLOADED_AFTER;
         }
@@ -95,6 +99,15 @@ mod tests {
         assert!(!refuses(1_000, 4_000) && refuses(1_000, 4_300));
         assert!(refuses(100, 4_400) && !refuses(10, 4_500) && refuses(100, 4_600));
         assert!(!refuses(100, 6_000));
+    }
+
+    #[test]
+    fn a_line_that_grows_steeply_is_an_overload_before_it_has_stayed_long() {
+        let door = Door::default();
+        let refuses = |millisecond: &u64| {
+            door.refuses(Tenant(1), 2 * *millisecond as usize, at(1_000 + millisecond))
+        };
+        assert_eq!((0..1_000).find(refuses), Some(333));
     }
 
     #[test]

@@ -20,6 +20,10 @@ pub(super) const LONG_QUEUE: usize = 512;
 pub(super) const OVERLOADED_AFTER: Duration = Duration::from_secs(1);
 /// An overloaded queue takes only what it can serve in this time.
 pub(super) const OVERLOADED_WAIT: Duration = Duration::from_millis(20);
+/// Beside one that is overloaded, a queue is too as soon as it holds more than it can serve in this time.
+const HURRIED_WAIT: Duration = Duration::from_millis(60);
+/// For each item served, a queue's pace falls by one part in this many at most.
+const PACE_FADES_IN: u32 = 8;
 
 /// Longer than the time between two proofs, so that a thread which has room catches up within it.
 pub(super) const LONGEST_BURST: Duration = Duration::from_millis(200);
@@ -35,7 +39,8 @@ pub(super) struct Outlook {
 
 pub(super) struct Fifo<T> {
     waiting: VecDeque<Waiting<T>>,
-    /// How long the last item served had waited, for each place in front of it and its own.
+    /// How long the last item served had waited, for each place in front of it and its own. It falls only
+    /// gradually, since one lucky turn would otherwise let in a crowd that is then shed.
     pace: Duration,
     /// When it last held no more than an overloaded queue may.
     last_short: Instant,
@@ -67,7 +72,7 @@ impl<T> Fifo<T> {
 
     pub(super) fn serve(&mut self, now: Instant) -> Option<T> {
         let Waiting { item, since, place } = self.waiting.pop_front()?;
-        self.pace = (now - since) / place;
+        self.pace = ((now - since) / place).max(self.pace - self.pace / PACE_FADES_IN);
         if !self.is_long(now) {
             self.long_since = None;
         }
@@ -102,10 +107,11 @@ impl<T> Fifo<T> {
     pub(super) fn is_full(&mut self, outlook: Outlook, now: Instant) -> bool {
         let holds_too_much = if self.is_overloaded(now) {
             !self.is_short(now)
+        } else if outlook.is_hurried {
+            // A queue that has served nothing yet has no pace to go by.
+            !self.is_served_within(HURRIED_WAIT, now) || self.has_waited(HURRIED_WAIT, now)
         } else {
-            self.is_long(now)
-                && (outlook.is_hurried
-                    || now - *self.long_since.get_or_insert(now) >= OVERLOADED_AFTER)
+            self.is_long(now) && now - *self.long_since.get_or_insert(now) >= OVERLOADED_AFTER
         };
         let is_full = holds_too_much && now - self.last_short >= outlook.longest_burst;
         if is_full {
@@ -124,11 +130,18 @@ impl<T> Fifo<T> {
     }
 
     fn is_short(&self, now: Instant) -> bool {
-        !self.is_long(now) && self.pace * self.waiting.len() as u32 <= OVERLOADED_WAIT
+        self.is_served_within(OVERLOADED_WAIT, now)
+    }
+
+    fn is_served_within(&self, time: Duration, now: Instant) -> bool {
+        !self.is_long(now) && self.pace * self.waiting.len() as u32 <= time
     }
 
     fn is_long(&self, now: Instant) -> bool {
-        self.waiting.len() > LONG_QUEUE
-            || self.waiting.front().is_some_and(|first| now - first.since > LONG_WAIT)
+        self.waiting.len() > LONG_QUEUE || self.has_waited(LONG_WAIT, now)
+    }
+
+    fn has_waited(&self, time: Duration, now: Instant) -> bool {
+        self.waiting.front().is_some_and(|first| now - first.since > time)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! All that a namespace computes waits here, in a fair `queue` for its lane, so admission sees
 //! only work that wants a thread. A query that waits for the bucket or for a takeover is in no queue: it
-//! delays nobody and causes no refusal. Queries are refused on arrival, or from a queue that turns out to be overloaded.
+//! delays nobody and causes no refusal. Queries are refused at the router's [`Gate`], on arrival, or from a queue that turns out to be overloaded.
 //!
 //! Nobody waits for the end of another's long work. In the query and write lanes a key keeps at most
 //! as many threads busy as there are cores, and a namespace that has none gets one more at once. The
@@ -12,6 +12,8 @@
 mod delay;
 mod door;
 mod fifo;
+mod gate;
+mod growth;
 mod idle_cores;
 mod queue;
 mod refusals;
@@ -30,11 +32,11 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use delay::SearchDelay;
-pub(crate) use door::Door;
-use fifo::{Fifo, LONGEST_BURST, Outlook};
+use fifo::{Fifo, LONG_WAIT, LONGEST_BURST, Outlook};
+pub(crate) use gate::Gate;
+use growth::Growth;
 use idle_cores::{IdleCores, Team};
 use queue::{Places, Queue, Round};
-pub(crate) use refusals::Refusals;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A search may use this much of a network thread's time, which is twice what is forecast at most.
@@ -76,12 +78,18 @@ struct FairLane {
     lane: Lane,
     places: [Places; 2],
     outlook: Outlook,
-    lines: Mutex<Lines<Queued>>,
+    waiting: Mutex<Waiting>,
     queued: AtomicUsize,
     /// `None` for the write lane.
     searching: Option<Arc<Searching>>,
     /// For the query lane of a real machine.
     idle_cores: Option<IdleCores>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    lines: Lines<Queued>,
+    growth: Growth,
 }
 
 /// How busy the node is with searches.
@@ -114,7 +122,7 @@ impl Admission {
                 lane,
                 places,
                 outlook: Outlook { is_hurried: false, longest_burst },
-                lines: Mutex::default(),
+                waiting: Mutex::default(),
                 queued: AtomicUsize::new(0),
                 searching: (lane != Lane::Write).then(|| searching.clone()),
                 idle_cores: (lane == Lane::Query && host.machine().has_real_threads())
@@ -134,6 +142,13 @@ impl Admission {
     pub(crate) fn admit(&self, share: Share, now: Instant) -> Result<(), Error> {
         self.brief.admit(share, now)?;
         self.query.admit(share, now)
+    }
+
+    /// Notes that a query's router has held it for this long. After a takeover many such come together.
+    pub(crate) fn note_held(&self, time: Duration) {
+        if time > LONG_WAIT {
+            [&self.brief, &self.query].iter().for_each(|it| it.waiting.lock().growth.note_burst());
+        }
     }
 
     /// The searches that are waiting for a thread.
@@ -156,12 +171,14 @@ impl FairLane {
         if self.queued.load(Relaxed) == 0 {
             return Ok(());
         }
-        let mut lines = self.lines.lock();
-        if !lines.refuses(&path(share), &self.places, self.outlook, now) {
+        let mut waiting = self.waiting.lock();
+        let is_hurried = waiting.growth.is_steep(self.queued.load(Relaxed), now);
+        let outlook = Outlook { is_hurried, ..self.outlook };
+        if !waiting.lines.refuses(&path(share), &self.places, outlook, now) {
             return Ok(());
         }
-        let shed = lines.shed(&path(share), now);
-        drop(lines);
+        let shed = waiting.lines.shed(&path(share), now);
+        drop(waiting);
         // What is no query's search cannot be refused, so it goes to the back instead.
         for queued in shed {
             self.queued.fetch_sub(1, Relaxed);
@@ -175,11 +192,11 @@ impl FairLane {
 
     fn push(&self, share: Share, queued: Queued, now: Instant) {
         self.queued.fetch_add(1, Relaxed);
-        self.lines.lock().push(&path(share), queued, now);
+        self.waiting.lock().lines.push(&path(share), queued, now);
     }
 
     fn pop(&self, now: Instant) -> Option<(Path, Queued)> {
-        self.lines.lock().pop(&self.places, now)
+        self.waiting.lock().lines.pop(&self.places, now)
     }
 
     /// The network threads decide when to search, and then take whichever search is first.
@@ -234,7 +251,9 @@ impl FairLane {
         if let Some(searching) = &self.searching {
             searching.add(cost);
         }
-        self.lines.lock().charge(path, cost, ended);
+        let mut waiting = self.waiting.lock();
+        waiting.lines.charge(path, cost, ended);
+        waiting.growth.note_served();
         ended
     }
 

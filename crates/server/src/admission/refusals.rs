@@ -3,6 +3,8 @@
 //! A refusal that crosses to the owner and back costs the two nodes a good part of what an answer
 //! would have. So each one lowers the share of that key's queries to that namespace that the router
 //! passes on, and each answer raises it, until the owner refuses about one in six.
+//!
+//! Resends give way to first attempts. Each is late already, and costs more, since [witnesses](crate::routing) must note it.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -17,6 +19,8 @@ use crate::keys::Tenant;
 const AFTER_REFUSAL: f32 = 0.95;
 const AFTER_ANSWER: f32 = 1.01;
 const MIN_PASSED: f32 = 0.05;
+/// The share of resends that pass is that of first attempts to this power: nearly all, or nearly none.
+const RESEND_EXPONENT: i32 = 8;
 /// Forgetting a throttle early costs only trips to the owner.
 const MAX_THROTTLES: usize = 4096;
 
@@ -62,9 +66,16 @@ impl Refusals {
         });
     }
 
-    pub(crate) fn refuses(&self, tenant: Tenant, name: &Name, now: Instant) -> bool {
+    pub(crate) fn refuses(
+        &self,
+        tenant: Tenant,
+        name: &Name,
+        is_resend: bool,
+        now: Instant,
+    ) -> bool {
         let refuses = self.with_throttle(tenant, name, now, |throttle| {
-            let credit = throttle.credit + throttle.passed;
+            let exponent = if is_resend { RESEND_EXPONENT } else { 1 };
+            let credit = throttle.credit + throttle.passed.powi(exponent);
             throttle.credit = credit.fract();
             credit < 1.0
         });
@@ -101,8 +112,8 @@ mod tests {
         // The owner can answer a quarter of them, and queue a few.
         for _ in 0..10_000 {
             (room, now) = ((room + 0.25).min(10.0), now + Duration::from_millis(1));
-            if refusals.refuses(tenant, &name, now) {
-                assert!(!refusals.refuses(Tenant(2), &name, now));
+            if refusals.refuses(tenant, &name, false, now) {
+                assert!(!refusals.refuses(Tenant(2), &name, false, now));
             } else if room >= 1.0 {
                 (room, answered) = (room - 1.0, answered + 1);
                 refusals.note_answer(tenant, &name, now);
@@ -112,6 +123,17 @@ mod tests {
             }
         }
         assert!(answered > 2_450 && bounced < 600, "{answered} {bounced}");
-        assert!(!refusals.refuses(tenant, &name, now + RETRY_AFTER));
+        assert!(!refusals.refuses(tenant, &name, false, now + RETRY_AFTER));
+    }
+
+    #[test]
+    fn resends_give_way_to_first_attempts_in_an_overload_but_not_after_a_lone_refusal() {
+        let (tenant, name, now) = (Tenant(1), Name::new("a").unwrap(), Instant::default());
+        let passed = |owners_refusals, is_resend| {
+            let refusals = Refusals::default();
+            (0..owners_refusals).for_each(|_| refusals.note_refusal(tenant, &name, now));
+            (0..100).filter(|_| !refusals.refuses(tenant, &name, is_resend, now)).count()
+        };
+        assert_eq!([passed(1, true), passed(14, false), passed(14, true)], [66, 48, 0]);
     }
 }

@@ -22,7 +22,6 @@ use freshet_model::{Error, Name};
 use http::StatusCode;
 
 use self::run::{Plan, Run, Setback};
-use crate::admission::too_many_queries;
 use crate::forward::Request;
 use crate::handler::compress;
 use crate::keys::Grant;
@@ -47,8 +46,8 @@ pub(crate) async fn query(
     request: Request,
     arrival: Arrival,
 ) -> Reply {
-    if router.refuses_at_once(&request, arrival.received) {
-        return too_many_queries().into();
+    if let Some(refusal) = router.refusal_at_once(&request, arrival.received) {
+        return refusal;
     }
     let share = Share::new(request.tenant, request.name.as_str());
     let (Ok(reply) | Err(reply)) =

@@ -173,6 +173,7 @@ impl Owner {
     }
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        self.admission.note_held(work.attempt.waited);
         self.admission.admit(work.share, work.began)?;
         let ((query, options), parsed) = self.parse(work.request, api::parse_query).await?;
         let mut renewed: Option<Box<Call>> = None;

@@ -37,7 +37,7 @@ pub(crate) use self::progress::Arrival;
 use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::routes::{Route, Routes};
 use self::suspects::{Suspects, Verdict};
-use crate::admission::{Door, Refusals, too_many_queries};
+use crate::admission::Gate;
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::Owner;
@@ -62,8 +62,7 @@ pub(crate) struct Router {
     started: Instant,
     routes: Routes,
     peers: Mutex<Peers>,
-    door: Door,
-    refusals: Refusals,
+    gate: Gate,
 }
 
 /// Where to send an attempt.
@@ -80,12 +79,11 @@ impl Router {
         Self {
             suspects: Suspects::new(owner.host.clone(), owner.cluster.clone()),
             started: owner.host.now(),
+            gate: Gate::new(owner.namespaces.context().settings.search_threads),
             owner,
             is_stopping: AtomicBool::new(false),
             routes: Routes::default(),
             peers: Mutex::default(),
-            door: Door::default(),
-            refusals: Refusals::default(),
         }
     }
 
@@ -93,8 +91,8 @@ impl Router {
     pub(crate) async fn route(&self, request: &Request, arrival: Arrival) -> Reply {
         let Owner { host, cluster, .. } = &self.owner;
         let is_query = request.operation == Operation::Query;
-        if is_query && self.refuses_at_once(request, arrival.received) {
-            return too_many_queries().into();
+        if is_query && let Some(refusal) = self.refusal_at_once(request, arrival.received) {
+            return refusal;
         }
         let mut progress = Progress::new(request, arrival);
         let mut may_spread = is_query;
@@ -141,12 +139,7 @@ impl Router {
             }
             metrics::counter!("freshet_router_retries_total").increment(1);
         };
-        if is_query {
-            let note =
-                if reply.status == 429 { Refusals::note_refusal } else { Refusals::note_answer };
-            note(&self.refusals, request.tenant, &request.name, host.now());
-        }
-        reply
+        if is_query { self.gate.pass_back(request, reply, host.now()) } else { reply }
     }
 
     /// Makes one attempt at a request that only `node` can answer.
@@ -161,14 +154,9 @@ impl Router {
             .await
     }
 
-    /// Whether a query is one too many, for this node or for those that it would go to.
-    pub(crate) fn refuses_at_once(
-        &self,
-        Request { tenant, name, .. }: &Request,
-        now: Instant,
-    ) -> bool {
-        self.door.refuses(*tenant, self.owner.admission.unread_requests(), now)
-            || self.refusals.refuses(*tenant, name, now)
+    /// The refusal, if a query is one too many for this node or for those that it would go to.
+    pub(crate) fn refusal_at_once(&self, query: &Request, now: Instant) -> Option<Reply> {
+        self.gate.refusal(query, self.owner.admission.unread_requests(), now)
     }
 
     /// A node that follows `name` knows its replicas before any reply has named them.

@@ -107,7 +107,7 @@ impl<T, S> Agenda<T, S> {
 
     /// How many clients' connections are waiting to be read.
     pub fn arrivals(&self) -> usize {
-        self.tasks.count(Priority::Arrival)
+        self.tasks.count(Priority::Arrival) + self.tasks.count(Priority::Newcomer)
     }
 
     pub fn add_search(&mut self, search: S) {

@@ -67,8 +67,9 @@ impl NetworkThreads {
     /// The same, for a client's connection.
     pub(super) fn spawn_client(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
         let is_new = AtomicBool::new(true);
-        let priority = move |is_from_socket| match is_new.swap(false, Relaxed) || is_from_socket {
-            true => Priority::Arrival,
+        let priority = move |is_from_socket| match is_new.swap(false, Relaxed) {
+            true => Priority::Newcomer,
+            false if is_from_socket => Priority::Arrival,
             false => Priority::Begun,
         };
         self.0.spawn(priority, task)

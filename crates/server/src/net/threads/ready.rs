@@ -3,12 +3,14 @@
 //! In one line, a ping or a peer's reply would wait behind every request that clients had sent. In an
 //! overload that took seconds, so sound nodes were evicted, and queries were half done and then given up.
 //! So membership goes first, and work that has been begun goes before new requests. An excess of those
-//! then gathers in one place, where it can be seen and refused. See `journal/overload.md`.
+//! then gathers in one place, where it can be seen and refused.
+//!
+//! New connections come last. One costs many refusals, and clients open more while their open ones wait. See `journal/overload.md`.
 
 use std::collections::VecDeque;
 
-/// New requests get one turn after so many others, so that peers cannot shut a node's own clients out.
-const MAX_TASKS_BETWEEN_ARRIVALS: usize = 16;
+/// A line gives those after it one turn after so many of its own, so that neither peers nor a flood shut clients out.
+const MAX_TURNS_IN_A_ROW: usize = 16;
 
 /// Which line a task waits in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +19,10 @@ pub(in crate::net) enum Priority {
     Membership,
     /// Other calls between peers, and the further steps of clients' requests.
     Begun,
-    /// A client's connection that is new, or whose socket has become ready.
+    /// A client's connection whose socket has become ready.
     Arrival,
+    /// A connection that has just been accepted.
+    Newcomer,
 }
 
 impl Priority {
@@ -29,13 +33,14 @@ impl Priority {
 }
 
 pub(super) struct Ready<T> {
-    lines: [VecDeque<T>; 3],
-    tasks_since_arrival: usize,
+    lines: [VecDeque<T>; 4],
+    /// For each line, its turns since a later one that is waiting had one.
+    turns_in_a_row: [usize; 4],
 }
 
 impl<T> Ready<T> {
     pub fn new() -> Self {
-        Self { lines: Default::default(), tasks_since_arrival: 0 }
+        Self { lines: Default::default(), turns_in_a_row: [0; 4] }
     }
 
     pub fn push(&mut self, task: T, priority: Priority) {
@@ -43,17 +48,18 @@ impl<T> Ready<T> {
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let [membership, begun, arrivals] = &mut self.lines;
-        if !membership.is_empty() {
-            return membership.pop_front();
+        if let Some(task) = self.lines[Priority::Membership as usize].pop_front() {
+            return Some(task);
         }
-        let is_overdue = self.tasks_since_arrival >= MAX_TASKS_BETWEEN_ARRIVALS;
-        if begun.is_empty() || is_overdue {
-            self.tasks_since_arrival = 0;
-            return arrivals.pop_front();
+        let last = self.lines.iter().rposition(|line| !line.is_empty())?;
+        for (line, turns) in self.lines[..last].iter_mut().zip(&mut self.turns_in_a_row) {
+            if !line.is_empty() && *turns < MAX_TURNS_IN_A_ROW {
+                *turns += 1;
+                return line.pop_front();
+            }
+            *turns = 0;
         }
-        self.tasks_since_arrival += usize::from(!arrivals.is_empty());
-        begun.pop_front()
+        self.lines[last].pop_front()
     }
 
     pub fn count(&self, priority: Priority) -> usize {
@@ -71,7 +77,7 @@ impl<T> Ready<T> {
 
 #[cfg(test)]
 mod tests {
-    use super::Priority::{Arrival, Begun, Membership};
+    use super::Priority::{Arrival, Begun, Membership, Newcomer};
     use super::*;
 
     #[test]
@@ -81,6 +87,15 @@ mod tests {
         pushed.concat().into_iter().for_each(|priority| ready.push(priority, priority));
         let order =
             [vec![Membership], vec![Begun; 16], vec![Arrival], vec![Begun; 4], vec![Arrival; 2]];
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| ready.pop())), order.concat());
+    }
+
+    #[test]
+    fn new_connections_wait_for_open_ones_but_not_for_ever() {
+        let mut ready = Ready::new();
+        let pushed = [vec![Newcomer; 2], vec![Arrival; 20]];
+        pushed.concat().into_iter().for_each(|priority| ready.push(priority, priority));
+        let order = [vec![Arrival; 16], vec![Newcomer], vec![Arrival; 4], vec![Newcomer]];
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| ready.pop())), order.concat());
     }
 }
