@@ -152,6 +152,23 @@ impl Bucket {
         health
     }
 
+    /// The trial for the last request that has failed since this was last called.
+    pub fn take_trial(&self) -> Option<Trial> {
+        self.link.monitor.lock().trial.take()
+    }
+
+    /// Passes a call's `outcome` on, and keeps its `trial` if it has failed.
+    pub(crate) fn note_outcome<T>(
+        &self,
+        outcome: Result<T, Unreachable>,
+        trial: impl FnOnce() -> Option<Trial>,
+    ) -> Result<T, Unreachable> {
+        if let Some(trial) = outcome.is_err().then(trial).flatten() {
+            self.link.monitor.lock().trial = Some(trial);
+        }
+        outcome
+    }
+
     /// Whether the bytes of several reads keep arriving. A small read that is late is then only behind them.
     pub fn is_receiving(&self) -> bool {
         self.link.transfers.are_arriving(self.host.now())

@@ -2,11 +2,13 @@
 //!
 //! Some stores accept the headers and ignore them, which would let two owners write one log.
 //! The probe takes two round trips, on keys of its own, so any number of nodes may run it at once.
+//! A running process tests its own path to the store by a [`Trial`].
 
 use bytes::Bytes;
 use futures::FutureExt;
 
 use crate::bucket::SINGLE_REQUEST_LIMIT;
+use crate::trial::{MAX_BYTES, Trial, WRITTEN_UNDER};
 use crate::{Bucket, Created, Precondition, Progress, StoreError, Swapped, Tag, Unreachable};
 
 /// Why the store cannot be relied on.
@@ -29,6 +31,20 @@ pub enum ProbeError {
 }
 
 impl Bucket {
+    /// Whether the bucket serves `trial`, within the usual retries.
+    pub async fn passes(&self, trial: &Trial) -> bool {
+        match trial {
+            Trial::Read { key } => self.get_range(key, 0..MAX_BYTES).await.is_ok(),
+            Trial::Write { folder, bytes } => {
+                let key = format!("{WRITTEN_UNDER}{folder}/trial");
+                let zeros = Bytes::from(vec![0; MAX_BYTES.min(*bytes) as usize]);
+                let created = self.create(&key, zeros).await;
+                let _ = self.delete(&[key]).await;
+                !matches!(created, Created::Unknown(_))
+            }
+        }
+    }
+
     /// Proves that the store honours conditional writes.
     pub async fn probe(&self) -> Result<(), ProbeError> {
         self.probe_under(&format!("probes/{:032x}-", self.host.token())).await

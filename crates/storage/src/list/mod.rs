@@ -19,20 +19,15 @@ use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
-use self::scan::{Candidate, Scan};
+pub use self::scan::PAGE_KEYS;
+use self::scan::{Candidate, SHORT_PAGE_TIME, Scan};
 use crate::errors::{unavailable, unreachable};
 use crate::head::{Aspect, SavedHead};
 use crate::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use crate::lineage::floor::{Floor, SavedFloor};
 
-/// The most that a bucket lists in one request.
-pub const PAGE_KEYS: usize = 1000;
-
 /// Heads that a listing reads at once.
 pub(crate) const CONCURRENT_READS: usize = 128;
-
-/// Reads are held for 10 s, and this leaves time for the reply. It also bounds the wait for one page of keys.
-const SHORT_PAGE_TIME: Duration = Duration::from_secs(9);
 
 /// Clients give up after a minute. The SDKs take a page with no names for the last, whatever its cursor,
 /// so this is an error.

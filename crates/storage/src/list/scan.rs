@@ -5,6 +5,7 @@
 //! spans, which are listed side by side. The spans always cover it all, so a poor cut costs only a request.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
@@ -12,12 +13,17 @@ use freshet_model::{Error, Name};
 use futures::future::{try_join_all, try_join3};
 
 use super::cuts::cuts_after;
-use super::{PAGE_KEYS, SHORT_PAGE_TIME};
 use crate::errors::{unavailable, unreachable};
 use crate::head::Head;
 use crate::lineage::current_head::name_note_bytes;
 use crate::lineage::floor::DELETED_FLOOR_BYTES;
 use crate::paths;
+
+/// The most that a bucket lists in one request.
+pub const PAGE_KEYS: usize = 1000;
+
+/// Reads are held for 10 s, and this leaves time for the reply. It also bounds the wait for one page of keys.
+pub(super) const SHORT_PAGE_TIME: Duration = Duration::from_secs(9);
 
 /// Each takes three requests, so these are half of all the listings that a process may have in flight.
 const MAX_SPANS_AT_ONCE: usize = 64;
