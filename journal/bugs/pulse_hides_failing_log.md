@@ -29,10 +29,11 @@ That is worse than the bug, and breaks the other half of L12. `nobody_gives_way_
 
 ## Fix
 
-When a read or a PUT of a namespace's data has failed for good, the process makes a harmless [trial](../../crates/bucket/src/trial.rs) like it. That reads the same object, or stores as many zeros in the same folder of a namespace that cannot exist.
+When a read or a PUT of a namespace's data has failed for good, the process makes a harmless [trial](../../crates/bucket/src/trial.rs) like it. That reads the same object. Or it makes a PUT whose condition cannot hold to the same folder of no namespace, and then stores as many zeros under `probes/`.
 If that fails too, it asks a peer of its own role to make the same trial, and then makes it again. Only if it fails twice here, and passes there in between, does the process count as failing. It does until it passes that trial itself.
 
-So a fault that all share moves nothing, and neither does one of a single namespace's log. A PUT whose condition can never hold would have left nothing to delete, but a store may refuse it before it reads the body, and a lasting 409 would look the same.
+So a fault that all share moves nothing, and neither does one of a single namespace's log. The first PUT alone would not do: a store may refuse it before it reads a body, and a lasting 409 would look the same.
+At first the zeros were stored in that folder, and the simulation's seed 0 found them left among the segments.
 
 ## Cost
 

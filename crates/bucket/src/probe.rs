@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 
 use crate::bucket::SINGLE_REQUEST_LIMIT;
-use crate::trial::{MAX_BYTES, Trial, WRITTEN_UNDER};
+use crate::trial::{MAX_BYTES, REFUSED_UNDER, Trial, WRITTEN_KEY};
 use crate::{Bucket, Created, Precondition, Progress, StoreError, Swapped, Tag, Unreachable};
 
 /// Why the store cannot be relied on.
@@ -36,10 +36,22 @@ impl Bucket {
         match trial {
             Trial::Read { key } => self.get_range(key, 0..MAX_BYTES).await.is_ok(),
             Trial::Write { folder, bytes } => {
-                let key = format!("{WRITTEN_UNDER}{folder}/trial");
                 let zeros = Bytes::from(vec![0; MAX_BYTES.min(*bytes) as usize]);
-                let created = self.create(&key, zeros).await;
-                let _ = self.delete(&[key]).await;
+                let key = format!("{REFUSED_UNDER}{folder}/trial");
+                let in_vain = || {
+                    let never = Precondition::Matches(Tag("1".into()));
+                    let is_answered = |outcome| match outcome {
+                        Ok(_) | Err(StoreError::Refused) => Ok(()),
+                        Err(error) => Err(error),
+                    };
+                    self.store.put(&key, Bytes::new(), never).map(is_answered).boxed()
+                };
+                if self.call(&self.kinds.conditional, &Progress::default(), in_vain).await.is_err()
+                {
+                    return false;
+                }
+                let created = self.create(WRITTEN_KEY, zeros).await;
+                let _ = self.delete(&[WRITTEN_KEY.into()]).await;
                 !matches!(created, Created::Unknown(_))
             }
         }

@@ -6,8 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-/// No namespace has this name. Each key under it is deleted at once, or else by the next trial.
-pub(crate) const WRITTEN_UNDER: &str = "namespaces/~check/";
+/// No namespace has this name, and nothing is ever stored there.
+pub(crate) const REFUSED_UNDER: &str = "namespaces/~check/";
+/// It is deleted at once, or else by the next trial.
+pub(crate) const WRITTEN_KEY: &str = "probes/trial";
 /// Enough for any limit on packets, and for the usual limit of a proxy on bodies.
 pub(crate) const MAX_BYTES: u64 = 2 << 20;
 
@@ -19,7 +21,7 @@ pub enum Trial {
         /// The object's.
         key: String,
     },
-    /// Stores zeros in the same folder of a namespace that does not exist.
+    /// Makes a PUT that cannot succeed to the same folder of no namespace, and stores as many zeros elsewhere.
     Write {
         /// Such as `log`.
         folder: String,
@@ -40,6 +42,5 @@ impl Trial {
 
 /// `None` unless `key` is that of a namespace's data.
 fn folder_of(key: &str) -> Option<&str> {
-    let in_namespace = key.strip_prefix("namespaces/").filter(|_| !key.starts_with(WRITTEN_UNDER));
-    in_namespace?.split('/').nth(1)
+    key.strip_prefix("namespaces/")?.split('/').nth(1)
 }
