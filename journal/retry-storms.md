@@ -35,6 +35,27 @@ The rest was in two places. The hot namespace gets one turn in each round, so it
 3. **A steep overload is recognised in 300 ms,** in a lane and at the door, by arrivals that far exceed the most that was lately served.
 4. **New connections wait for open ones,** so that a few carry the flood, and clients stop opening more.
 
+## Figures
+
+`freshet bench overload --capacity 4200`, or 4600 in the last row, whose build also commits in one round trip. Those capacities were given, and not found by the scenario: 4,000 a second had all been answered, and 5,460 had not.
+Each cell is for the last 8 s of 10. It has the share of capacity that was answered within 150 ms of its first attempt, the share of 429s within 50 ms, and the writes' p99 in ms.
+
+| Build | 1.3 times | Twice | Five times |
+|---|---|---|---|
+| The budget, and 60 ms | 0.88; 0.95; 598 | 1.12; 0.69; 1,458 | 1.28; 0.97; 672 |
+| And the gradual pace, and steepness by growth in the lanes | 1.01; 0.99; 598 | 1.42; 1.00; 557 | 0.32; 0.28; 4,194 |
+| Steepness by arrivals, and at the door too | 1.12; 1.00; 590 | 1.64; 1.00; 565 | 0; 0; 3,736 |
+| And new connections last | 1.04; 1.00; 270 | 1.72; 1.00; 254 | 1.82; 1.00; 254 |
+
+A share passes one because the busiest namespaces are refused first, and here their queries are the dearest. Five times was a lottery until the last change: a node that fell behind with its new connections stayed behind.
+
+In the last run nobody was evicted or withdrew, and 5 s after each overload the p99 was under 10 ms. A stall of all nodes for 300 ms at 70% refused nothing. **The first 2 s of each overload still miss the aims:**
+they gave 0.87, 1.39 and 0.46 of capacity, only 64-73% of their 429s came within 50 ms, and at five times the writes' p99 was 1,040 ms.
+
+Six such nodes then got 4,830 queries a second, or 70%. When one was killed, nothing was refused, and writes were back in 1.7 s. But the other namespaces' p99 rose from 6 to 40 ms for two seconds.
+A pause under the second build stopped writes for 2.2 s, and took that p99 from 15 to 178 ms. The last build's run of a pause was overloaded from before the fault to its end, and refused a third of its queries.
+The generator too was 30 times later than usual in it, and the host was taking a tenth of the machine some minutes afterwards. That suggests the machine, but does not prove it.
+
 ## What failed, or was not built
 
 - **Judging steepness by the queue's growth alone.** A node that was slowed by downloading a merge then refused queries at half of its capacity, and queries were refused in the second after a takeover. So it now goes by arrivals against the best recent service, and leaves out bursts that routers have held.
