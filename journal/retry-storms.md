@@ -54,7 +54,11 @@ they gave 0.87, 1.39 and 0.46 of capacity, only 64-73% of their 429s came within
 
 Six such nodes then got 4,830 queries a second, or 70%. When one was killed, nothing was refused, and writes were back in 1.7 s. But the other namespaces' p99 rose from 6 to 40 ms for two seconds.
 A pause under the second build stopped writes for 2.2 s, and took that p99 from 15 to 178 ms. The last build's run of a pause was overloaded from before the fault to its end, and refused a third of its queries.
-The generator too was 30 times later than usual in it, and the host was taking a tenth of the machine some minutes afterwards. That suggests the machine, but does not prove it.
+The generator too was 30 times later than usual in it, which suggests the machine, but does not prove it.
+A repeat was overloaded in all its parts, the warming included, while the host was taking up to five cores. So that build's pause has no clean run.
+
+In the same bad minutes the scenario found a capacity of only 2,634. With the excess in one namespace it then answered 0.39 of that in time, and refused 6% of the other namespaces' queries.
+A stall of over 60 ms during a flood can now cost its neighbours refusals, where that took 200 ms. That needs a run on a quiet machine.
 
 ## What failed, or was not built
 
