@@ -93,6 +93,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The allocator](allocator.md)
 - [Which thread runs a query](network-threads.md)
 - [A long search uses idle cores](idle-cores.md)
+- [A query's cost outside its search](query-overhead.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
 - [One layer for peers](peer-layer.md)

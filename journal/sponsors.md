@@ -35,7 +35,7 @@ Two of two would need no quorums, but one slow peer would send two nodes to the 
   So one ticket serves through an opening and a restart. A second look, which asks whether missing segments were collected, needs a new one.
 - **Tickets are numbers, not times.** A call stands for the tickets drawn before it, even if the clock stands still.
 - **No timer paces roll calls.** The prototype slept for 1 ms between calls, and gave each waiting query a timer. Tokio rounds a sleep up to the next millisecond, and it ends on another thread.
-  Now one roll call is open at a time. It begins with a ticket that comes 1 ms after the last call, or else when a finished search has nothing else to wait for. One timer of 10 ms serves all who wait.
+  Now one roll call is open at a time. It begins with a ticket that comes 1 ms after the last call, or else when a finished search has nothing else to wait for. One timer of 10 ms serves all who wait. A busy node [later came to hold calls back](query-overhead.md).
 - **A stopping sponsor needs no new field.** It has given up its weight already, and nodes avoid sponsors without weight.
 - **A write still reads the roster.** A roll call would let a wrong fence and one lost seal lose it. So reads of the roster do grow with writes, [up to a bound](bugs/writes_use_up_the_rosters_key.md). [Two keys for each slot](two-keys.md) later ended that.
 
