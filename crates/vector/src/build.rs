@@ -27,7 +27,7 @@ const BLOCKS_AT_ONCE: usize = 128;
 /// One part in this many of a segment's rows is too few to decide how the others are coded.
 const SLIVER_DIVISOR: usize = 50;
 /// Fewer codes are scored about as fast without a sieve, and the signs of shorter vectors tell too little.
-const MIN_SIEVE_CODE_BYTES: u64 = 640 << 10;
+const MIN_SIEVE_ROWS: u32 = 4097;
 const MIN_SIEVE_DIMENSIONS: usize = 65;
 
 /// The rows to aim for in each cluster. A query pays for every centroid that it ranks and for the
@@ -195,7 +195,7 @@ impl<'a> IndexBuilder<'a> {
     /// An empty sieve with room for so many `rows`, if it is to have one.
     fn new_sieve(&self, rows: usize) -> Option<SieveBuilder> {
         let directory = &self.directory;
-        let suits = directory.codes().payload_bytes() >= MIN_SIEVE_CODE_BYTES
+        let suits = directory.rows() >= MIN_SIEVE_ROWS
             && directory.frame.center.len() >= MIN_SIEVE_DIMENSIONS
             && !directory.beyond_codes;
         let space = SignSpace::new(directory.rotation, directory.code_shape())?;

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use freshet_format::ReadError;
+use freshet_format::{Damaged, ReadError};
 
 use crate::recycled::Recycled;
 
@@ -27,6 +27,19 @@ pub trait Candidates {
     fn list(&self, _rows: &mut Vec<u32>) -> Result<bool, ReadError> {
         Ok(false)
     }
+}
+
+/// [Lists](Candidates::list) the candidates of a segment that has `row_count` rows, and checks them.
+pub fn list_if_cheap(
+    candidates: &dyn Candidates,
+    row_count: u32,
+    rows: &mut Vec<u32>,
+) -> Result<bool, ReadError> {
+    let is_listed = candidates.list(rows)?;
+    if !rows.is_sorted() || rows.last() >= Some(&row_count) {
+        return Err(Damaged::new("filter lists rows that its segment lacks").into());
+    }
+    Ok(is_listed)
 }
 
 /// Appends the candidates in `range` to `rows`, in ascending order.

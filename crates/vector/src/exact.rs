@@ -7,7 +7,7 @@ use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
 use freshet_governor::{hold, release};
 
 use crate::Part;
-use crate::candidates::{Candidates, list_range};
+use crate::candidates::{Candidates, list_if_cheap, list_range};
 use crate::index::Index;
 use crate::loading::{BATCH_ROWS, load_vectors};
 use crate::recycled::Recycled;
@@ -15,9 +15,8 @@ use crate::top_k::TopK;
 
 /// One round asks for at most about this many bytes.
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
-/// The filter is evaluated on this many rows at a time, and on up to so many times more if it is thin.
+/// The filter is evaluated on this many rows at a time.
 const STEP_ROWS: u32 = 4096;
-const MAX_STEPS_AT_ONCE: u32 = 16;
 /// No more rows than this wait at once, however little they seem to lack.
 const MAX_WAITING_ROWS: usize = 1 << 20;
 
@@ -68,11 +67,14 @@ impl ExactScan {
             if self.is_window_full(reader) || self.waiting_rows() >= MAX_WAITING_ROWS {
                 break;
             }
-            let rows_per_match = (end / candidates.estimate()).clamp(1, MAX_STEPS_AT_ONCE);
-            let step =
-                self.next_row..end.min(self.next_row.saturating_add(rows_per_match * STEP_ROWS));
+            let mut step = self.next_row..end.min(self.next_row.saturating_add(STEP_ROWS));
             rows.clear();
-            list_range(candidates, step.clone(), &mut rows)?;
+            let is_thin = step.start == 0 && candidates.estimate() <= STEP_ROWS;
+            if is_thin && list_if_cheap(candidates, end, &mut rows)? {
+                step.end = end;
+            } else {
+                list_range(candidates, step.clone(), &mut rows)?;
+            }
             self.offer(self.next_segment, index, &rows, best, reader)?;
             self.next_row = step.end;
         }

@@ -21,8 +21,10 @@ use crate::sieve_floors::SieveFloors;
 use crate::target::Target;
 use crate::tiles::{SCORED, STRIP_WORDS};
 
-/// So many of each segment's clusters go first, and the query's [home](crate::home).
-const NEAREST_CLUSTERS: usize = 16;
+/// One in so many of each segment's clusters goes first, within these bounds, and the query's [home](crate::home).
+const CLUSTERS_PER_NEAREST: usize = 24;
+const MIN_NEAREST_CLUSTERS: usize = 4;
+const MAX_NEAREST_CLUSTERS: usize = 16;
 /// Up to this many matches in a segment, or so many for each of its clusters, cost less to score from
 /// a list than cluster by cluster.
 const MAX_LISTED_MATCHES: usize = 2048;
@@ -193,7 +195,9 @@ impl Plan {
         let distances = &mut self.distances[clusters];
         self.listed.iter().zip(&self.measured).for_each(|(&at, &it)| distances[at as usize] = it);
         let mut nearest = Recycled::default();
-        least(distances, NEAREST_CLUSTERS, &mut nearest);
+        let most = (distances.len() / CLUSTERS_PER_NEAREST)
+            .clamp(MIN_NEAREST_CLUSTERS, MAX_NEAREST_CLUSTERS);
+        least(distances, most, &mut nearest);
         // Without groups, the home is the nearest cluster of all.
         if is_sifted
             && target.index.directory.groups.count() > 0

@@ -5,10 +5,10 @@ use std::cell::OnceCell;
 
 use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 
-use crate::candidates::{Candidates, has_any, list_range};
+use crate::candidates::{Candidates, has_any, list_if_cheap};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
-use crate::kernels::{Batch, CodeRows, prefetch};
+use crate::kernels::{Batch, CodeRows, list_bits, prefetch};
 use crate::recycled::Recycled;
 use crate::sieve::{Sifter, SignSpace};
 use crate::top_k::TopK;
@@ -109,11 +109,8 @@ impl<'a> Target<'a> {
 
     /// Appends every candidate.
     pub fn list_all(&self, rows: &mut Vec<u32>) -> Result<(), ReadError> {
-        if !self.candidates.list(rows)? {
-            list_range(self.candidates, 0..self.index.directory.rows(), rows)?;
-        }
-        if !rows.is_sorted() || rows.last() >= Some(&self.index.directory.rows()) {
-            return Err(Damaged::new("filter lists rows that its segment lacks").into());
+        if !list_if_cheap(self.candidates, self.index.directory.rows(), rows)? {
+            list_bits(self.words()?, 0, rows);
         }
         Ok(())
     }

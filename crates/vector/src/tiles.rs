@@ -15,7 +15,7 @@ use crate::kernels::floats::LANES;
 use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_ROWS};
 use crate::kernels::{list_counted_bits, prefetch, runs};
 use crate::sieve::{
-    Gaps, SPREAD_BUNDLES, Sifter, TILE_ROWS, Tile, gains_of, is_any_far, is_worth_sifting,
+    Gaps, SPREAD_BUNDLES, Schedule, Sifter, TILE_ROWS, Tile, gains_of, has_dense_line, is_any_far,
     spread_over_bundles,
 };
 use crate::target::Target;
@@ -177,7 +177,8 @@ impl<'v, 'a> Visit<'v, 'a> {
     ) -> Result<(), ReadError> {
         let directory = &self.target.index.directory;
         let Some((layout, space)) = self.target.index.sieve() else { return Ok(()) };
-        if !self.radius.is_finite() || !is_worth_sifting(lines, directory.code_shape()) {
+        let least_matches = Schedule::of(space, directory.code_shape()).least_matches;
+        if !self.radius.is_finite() || !has_dense_line(lines, least_matches) {
             return Ok(());
         }
         let Some(block) = self.target.tile(self.rows.start / TILE_ROWS)? else { return Ok(()) };

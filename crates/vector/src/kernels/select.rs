@@ -31,7 +31,7 @@ fn list(simd: Simd, words: &[u64], count: usize, first: u32, rows: &mut Vec<u32>
         },
         // SAFETY: the processor has AVX2, and with it POPCNT and BMI1.
         #[cfg(target_arch = "x86_64")]
-        Simd::Avx2 | Simd::Avx512 if count < 6 * words.len() => unsafe {
+        Simd::Avx2 | Simd::Avx512 if count < 4 * words.len() => unsafe {
             avx2::list_sparse_bits(words, first, &mut rows[start..]);
         },
         _ if count > 2 * words.len() => list_by_bytes(words, first, &mut rows[start..]),

@@ -24,6 +24,7 @@
 mod build;
 mod gaps;
 mod limits;
+mod schedule;
 mod sifter;
 mod space;
 #[cfg(test)]
@@ -33,7 +34,8 @@ mod tile;
 pub use build::SieveBuilder;
 pub use gaps::{Gaps, SPREAD_BUNDLES, gains_of, is_any_far, spread_over_bundles};
 #[cfg(test)]
-pub use limits::TESTED_DEVIATIONS;
-pub use sifter::{Sifter, is_worth_sifting};
+pub use schedule::FORCED_SCHEDULE;
+pub use schedule::Schedule;
+pub use sifter::{Sifter, has_dense_line};
 pub use space::SignSpace;
 pub use tile::{Lengths, SieveLayout, TILE_ROWS, Tile};

@@ -1,41 +1,26 @@
 //! One query's use of one segment's sieve.
 
-use std::cell::Cell;
-
-use super::limits::{Limits, limits_for};
+use super::schedule::Schedule;
 use super::space::{MAX_PLANES, SignSpace};
 use super::tile::{TILE_LINES, Tile};
-use crate::codes::{NEGLIGIBLE_LENGTH, RoundedQuery};
+use crate::codes::RoundedQuery;
 use crate::kernels::sift::{
-    Bits, LINE_BUNDLES, LINE_ROWS, Line, MAX_OCTETS, OCTET, Octet, OnLines, STEPS, dispatch,
+    Bits, LINE_BUNDLES, LINE_ROWS, Line, MAX_OCTETS, OCTET, Octet, OnLines, dispatch,
 };
 use crate::kernels::{CodeLayout, prefetch, vectorised};
 use crate::recycled::Recycled;
-
-/// Costs are in lines of memory that are read in a run. One that is read alone costs this many, and
-/// so much is spent on each code besides reading it.
-const SCATTERED_LINE_COST: f32 = 1.3;
-const SCORING_COST: f32 = 1.1;
-/// A test that costs less than this rules out too few rows to pay.
-const LEAST_TEST_COST: f32 = 80.0;
 
 /// A line's test is chosen this many lines before it is made, and its ratios are loaded this many before that.
 const LINES_AHEAD: usize = 12;
 /// Signs are loaded this many octets before they are counted.
 const OCTETS_AHEAD: usize = 16;
-/// How many [roundings](Sifter::depth_for) a line's count of matches has.
-const DENSITIES: usize = 2 * LINE_ROWS.ilog2() as usize + 1;
 
 #[derive(Clone)]
 pub struct Sifter {
     space: SignSpace,
     /// The query's coordinates, the largest first. Those tell the most of a row's cosine.
     octets: [Octet; MAX_OCTETS],
-    limits: Limits,
-    /// The lines of memory that a code takes.
-    code_lines: f32,
-    /// The cheapest depths that have been worked out, by density and step.
-    depths: [[Cell<Option<u8>>; STEPS]; DENSITIES],
+    schedule: &'static Schedule,
 }
 
 impl Sifter {
@@ -43,31 +28,15 @@ impl Sifter {
         let (mut point, mut room) = (Recycled::default(), Recycled::default());
         query.decode(&mut point);
         let turned = RoundedQuery::new(space.coordinates(&point, &mut room));
-        let (weights, length) = (turned.weights(), query.squared_length.sqrt());
-        let (values, dimensions) = (weights.values, space.dimensions as f32);
-        let inverse_length = if length > NEGLIGIBLE_LENGTH { 1.0 / length } else { 0.0 };
-        let unit = weights.gain / 2.0 * inverse_length * dimensions.sqrt();
-
-        let mut octets = [Octet::default(); MAX_OCTETS];
-        let (mut sizes, ranked) = ([0.0; MAX_OCTETS], largest_first(values));
-        for ((octet, size), &coordinates) in
-            octets.iter_mut().zip(&mut sizes).zip(ranked.as_chunks::<OCTET>().0)
-        {
-            let values = coordinates.map(|coordinate| values[usize::from(coordinate)]);
-            let sum: u32 = values.iter().map(|value| u32::from(value.unsigned_abs())).sum();
-            *size = unit * sum as f32 / OCTET as f32;
-            *octet = Octet {
-                coordinates,
-                signs: values.map(|value| i32::from(value >> 7).cast_unsigned()),
-            };
-        }
-        Self {
-            space,
-            octets,
-            limits: limits_for(&sizes, dimensions),
-            code_lines: code_lines(shape),
-            depths: [const { [const { Cell::new(None) }; STEPS] }; DENSITIES],
-        }
+        let values = turned.weights().values;
+        let ranked = largest_first(values);
+        let octet = |number: usize| {
+            let coordinates = ranked.as_chunks::<OCTET>().0[number];
+            let signs =
+                coordinates.map(|it| i32::from(values[usize::from(it)] >> 7).cast_unsigned());
+            Octet { coordinates, signs }
+        };
+        Self { space, octets: std::array::from_fn(octet), schedule: Schedule::of(space, shape) }
     }
 
     /// Starts to load what sifting a `tile` will read first.
@@ -96,42 +65,17 @@ impl Sifter {
         counts
     }
 
-    /// Whether a row with these `counts` fails at some depth, at this `step` or a smaller one.
+    /// Whether a row with these `counts` fails at some depth, at this `step`.
     pub fn may_fail(&self, counts: &[u8; MAX_OCTETS], step: u8) -> bool {
-        let step = usize::from(step);
-        let least = |limits: &[u8; STEPS]| limits[..=step].iter().copied().fold(u8::MAX, u8::min);
-        counts.iter().zip(&self.limits.counts).any(|(&count, limits)| count > least(limits))
-    }
-
-    /// Remembers the [cheapest depth](Self::cheapest_depth), by the first two bits of `matches`.
-    #[inline(always)]
-    fn depth_for(&self, matches: u32, step: usize) -> usize {
-        let density = ((matches as f32).to_bits() - 1f32.to_bits()) >> 22;
-        let known = &self.depths[density as usize][step];
-        if known.get().is_none() {
-            known.set(Some(self.cheapest_depth(matches, step)));
-        }
-        known.get().map_or(0, usize::from)
-    }
-
-    /// The depth that costs least, for a line with so many `matches` that typically need this `step`.
-    #[inline(always)]
-    fn cheapest_depth(&self, matches: u32, step: usize) -> u8 {
-        let (mut least, lines) = (u32::MAX, self.code_lines);
-        let key = |cost: f32, depth: u32| cost.to_bits() & !0xff | depth;
-        for (last, share) in self.limits.usual_shares(step).into_iter().enumerate() {
-            let depth = last as u32 + 1;
-            let cost = (depth * OCTET as u32) as f32 + scoring_cost(share * matches as f32, lines);
-            least = least.min(key(cost, depth));
-        }
-        least.min(key(scoring_cost(matches as f32, lines), 0)) as u8
+        let limits = self.schedule.limits.counts.iter().map(|limits| limits[usize::from(step)]);
+        counts.iter().zip(limits).any(|(&count, limit)| count > limit)
     }
 }
 
 vectorised! {
-    /// Whether any line has so many `rows` that sifting it could cost less than scoring them.
-    pub fn is_worth_sifting(rows: &[Bits], shape: CodeLayout) -> bool {
-        rows.iter().any(|line| scoring_cost(line.count() as f32, code_lines(shape)) > LEAST_TEST_COST)
+    /// Whether any line of `rows` has at least so many `matches`.
+    pub fn has_dense_line(rows: &[Bits], matches: u32) -> bool {
+        rows.iter().any(|line| line.count() >= matches)
     }
 }
 
@@ -165,8 +109,9 @@ impl OnLines for Sifting<'_> {
             {
                 let steps = L::steps(&tile.ratios[ahead], &gains[ahead]);
                 let (occupied, sum) = L::load(rows).sum_occupied(&steps);
-                let depth = sifter.depth_for(matches, (sum / occupied) as usize);
-                limits[ahead] = L::look_up(&sifter.limits.counts[depth.saturating_sub(1)], &steps);
+                let depth = sifter.schedule.depth(matches, (sum / occupied) as usize);
+                limits[ahead] =
+                    L::look_up(&sifter.schedule.limits.counts[depth.saturating_sub(1)], &steps);
                 for (octet, place) in queue[queued..][..MAX_OCTETS].iter_mut().enumerate() {
                     *place = (ahead * MAX_OCTETS + octet) as u16;
                 }
@@ -197,19 +142,6 @@ impl OnLines for Sifting<'_> {
         }
         counted
     }
-}
-
-#[inline(always)]
-fn code_lines(shape: CodeLayout) -> f32 {
-    shape.row_bytes() as f32 / size_of::<Bits>() as f32
-}
-
-/// What it costs to score so many of the `rows` of one line.
-#[inline(always)]
-fn scoring_cost(rows: f32, code_lines: f32) -> f32 {
-    let (picking, streaming) =
-        (rows * (1.0 + code_lines) * SCATTERED_LINE_COST, LINE_ROWS as f32 * code_lines);
-    rows * SCORING_COST + if picking < streaming { picking } else { streaming }
 }
 
 /// The places of `values` by descending size, and then zeros. It is a counting sort.

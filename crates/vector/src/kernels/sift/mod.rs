@@ -12,7 +12,7 @@ mod plain;
 mod planes;
 
 pub use self::line::*;
-pub use self::plain::{floor_within, step_for};
+pub use self::plain::step_for;
 pub use self::planes::{Octet, Planes};
 use super::simd::Simd;
 

@@ -4,7 +4,7 @@ use super::line::{Bits, ByBundle, Counts, LAST_STEP, LINE_BUNDLES, Line, STEPS};
 
 /// Rounds a `value` that is not negative down, to at most `most`. A cast would not vectorise.
 #[inline(always)]
-pub fn floor_within(value: f32, most: u8) -> u8 {
+fn floor_within(value: f32, most: u8) -> u8 {
     // Floats from 256 to 512 have their whole part in bits 15 to 22.
     let value = if value < f32::from(most) { value } else { f32::from(most) };
     ((value + 256.0).to_bits() >> 15) as u8
