@@ -7,8 +7,9 @@ use freshet_format::Tier;
 use freshet_model::Metric;
 
 use super::fixture::*;
-use crate::sieve::{TESTED_DEVIATIONS, TILE_ROWS};
-use crate::{Neighbor, RowCounts};
+use crate::kernels::{CodeLayout, Width};
+use crate::sieve::{FORCED_SCHEDULE, Schedule, SignSpace, TILE_ROWS};
+use crate::{Neighbor, Rotation, RowCounts};
 
 const ROWS: usize = TILE_ROWS as usize + 9001;
 const DIMENSIONS: usize = 128;
@@ -19,7 +20,8 @@ fn sifted_noise(metric: Metric) -> Fixture {
 
 /// Makes this thread's sieves wrongly fail rows far more often.
 fn make_unlucky() {
-    TESTED_DEVIATIONS.set(1.0);
+    let space = SignSpace::new(Rotation::DrawnTwice(0), CodeLayout::new(Width::Two, DIMENSIONS));
+    FORCED_SCHEDULE.set(Some(Box::leak(Schedule::new(space.unwrap(), 40.0, 1.0).into())));
 }
 
 /// Its rows in the order that pages are cut from.
