@@ -140,8 +140,9 @@ fn offer_scattered(
     for batch in rows.chunks(BATCH_ROWS) {
         let located: [_; BATCH_ROWS] =
             std::array::from_fn(|place| Some((index, *batch.get(place)?)));
-        for (&row, record) in batch.iter().zip(&load_vectors(&located[..batch.len()], reader)?) {
-            let Some(record) = record else { return Ok(measured) };
+        let mut records = load_vectors(&located[..batch.len()], reader)?;
+        for (place, &row) in batch.iter().enumerate() {
+            let Some(record) = records.get(place) else { return Ok(measured) };
             best.offer(Part::Segment(segment as u32), row, index.floats(record, &mut widened))?;
             measured += 1;
         }

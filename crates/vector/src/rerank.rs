@@ -221,11 +221,10 @@ fn offer<'a>(
     if count == 0 {
         return Ok(());
     }
-    let records = load_vectors(&rows[..count], reader)?;
-    for ((pending, (index, row)), record) in located.iter().zip(rows.iter().flatten()).zip(&records)
-    {
+    let mut records = load_vectors(&rows[..count], reader)?;
+    for (place, (pending, (index, row))) in located.iter().zip(rows.iter().flatten()).enumerate() {
         let entry = pending.entry(entries);
-        let Some(record) = record else {
+        let Some(record) = records.get(place) else {
             want_centroid(entry, index, best, reader)?;
             waiting.push(*pending);
             continue;

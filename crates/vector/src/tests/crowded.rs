@@ -59,3 +59,20 @@ pub fn fewer_than_one_answer_in_a_hundred_lacks_half_of_its_rows_among_near_copi
     let poor = noise(QUERIES, 511, 3).into_iter().enumerate().map(is_poor).filter(|&it| it).count();
     assert!(100 * poor < QUERIES, "{poor} of {QUERIES}");
 }
+
+#[test]
+fn rows_that_no_code_can_tell_apart_are_scored_once_and_measured_once() {
+    const ROWS: usize = 30_000;
+    let mut rows = noise(ROWS, 128, 1);
+    rows.iter_mut().for_each(|row| row[0] = 0.0);
+    let fixture = Fixture::new(attribute(128, Metric::Cosine), rows, &[ROWS]);
+    for mut query in noise(5, 128, 2) {
+        query[0] = 1000.0;
+        let before = crate::RowCounts::of_this_thread();
+        let recall = fixture.recall((&query, &fixture.distances(&query)), 10, false, &|_| true);
+        let counts = crate::RowCounts::of_this_thread().since(before);
+        assert!(recall >= 0.9, "{recall}");
+        assert!(counts.scored - counts.centroids <= ROWS as u64, "{counts:?}");
+        assert!((ROWS / 2..=ROWS).contains(&(counts.reranked as usize)), "{counts:?}");
+    }
+}

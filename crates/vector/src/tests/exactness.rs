@@ -104,3 +104,30 @@ pub fn an_approximate_search_of_few_short_vectors_is_exact_too() {
         }
     }
 }
+
+#[test]
+fn scattered_rows_are_each_measured_once_though_some_have_just_left_memory() {
+    let mut fixture = Fixture::new(attribute(128, METRICS[0]), noise(9000, 128, 1), &[9000]);
+    fixture.tier = freshet_format::Tier::Memory;
+    for lost in [0, 2] {
+        let (index, mut blocks) = (&fixture.segments[0].0, (*fixture.blocks).clone());
+        index
+            .rows
+            .blocks()
+            .skip(1)
+            .step_by(2)
+            .take(lost)
+            .for_each(|it| drop(blocks.remove(&it.key(index.object))));
+        fixture.cached = blocks.into();
+        for (query, one_in) in noise(3, 128, 2).iter().zip([2, 30, 400]) {
+            let (before, distances) =
+                (crate::RowCounts::of_this_thread(), fixture.distances(query));
+            assert_eq!(
+                fixture.recall((query, &distances), 20, true, &|at| at.is_multiple_of(one_in)),
+                1.0
+            );
+            let measured = crate::RowCounts::of_this_thread().since(before).reranked;
+            assert_eq!(measured as usize, 9000_usize.div_ceil(one_in));
+        }
+    }
+}
