@@ -221,7 +221,7 @@ impl Index {
             && starts.is_sorted_by(|left, right| left < right)
             && directory.sieve.as_ref().is_none_or(|it| {
                 (directory.rotation.second().is_none()
-                    || it.by_cluster().map(<[f32]>::len) == [starts.len() - 1; 3])
+                    || it.by_cluster().map(<[f32]>::len) == [starts.len() - 1; 2])
                     && it.tiles.len() == rows.rows().div_ceil(TILE_ROWS) as usize
             })
             && directory.groups.is_sound(starts.len() - 1)

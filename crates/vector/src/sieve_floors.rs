@@ -38,12 +38,14 @@ impl SieveFloors {
         let (mut centroid, mut residual) = (Recycled::default(), Recycled::default());
         index.decode_centroid(cluster as u32, &mut centroid, reader)?;
         index.directory.residual(vector, &centroid, &mut residual);
-        let (ratio, counts) =
-            (Lengths::of_row(&residual, &centroid).ratio, self.sifter.counts_of(&residual));
+        let (bounds, counts) =
+            (Lengths::of_row(&residual, &centroid).bounds(), self.sifter.counts_of(&residual));
         let squares = layout.by_cluster().map(|squares| squares[cluster]);
         let fails = |radius: f32| {
-            self.sifter
-                .may_fail(&counts, step_for(ratio, self.gaps.gain(squares, distance, radius)))
+            self.sifter.may_fail(
+                &counts,
+                step_for(bounds, self.gaps.of(squares, distance, radius), self.gaps.unit),
+            )
         };
         if !fails(radius) {
             return Ok(0.0);

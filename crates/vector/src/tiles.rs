@@ -15,7 +15,7 @@ use crate::kernels::floats::LANES;
 use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_ROWS};
 use crate::kernels::{list_counted_bits, prefetch, runs};
 use crate::sieve::{
-    Gaps, SPREAD_BUNDLES, Schedule, Sifter, TILE_ROWS, Tile, gains_of, has_dense_line, is_any_far,
+    Gaps, SPREAD_BUNDLES, Schedule, Sifter, TILE_ROWS, Tile, gaps_of, has_dense_line, is_any_far,
     spread_over_bundles,
 };
 use crate::target::Target;
@@ -45,8 +45,8 @@ pub struct Listed {
     ends: Vec<u32>,
     /// The same for the start of each word, and for the end of the last.
     before: Vec<u32>,
-    /// The gains of its clusters, and of its bundles.
-    gains: [Vec<f32>; 2],
+    /// The gaps of its clusters, and of its bundles.
+    gaps: [Vec<f32>; 2],
 }
 
 /// One tile as one search sees it.
@@ -125,7 +125,7 @@ impl Listed {
         self.ends.clear();
         self.ends.extend(ends.iter().map(|&row| row.min(end) - start));
         visit.clear_far_clusters(words, &self.ends);
-        visit.sift(&mut self.lines, &self.ends, &mut self.gains)?;
+        visit.sift(&mut self.lines, &self.ends, &mut self.gaps)?;
 
         let words = as_words(&mut self.lines);
         self.before.resize(words.len() + 1, 0);
@@ -187,7 +187,7 @@ impl<'v, 'a> Visit<'v, 'a> {
         clusters.resize(ends.len(), 0.0);
         bundles.resize(TILE_BUNDLES + SPREAD_BUNDLES, 0.0);
         let squares = layout.by_cluster().map(|squares| &squares[self.clusters.clone()]);
-        gains_of(self.gaps, squares, self.distances, self.radius, clusters);
+        gaps_of(self.gaps, squares, self.distances, self.radius, clusters);
         spread_over_bundles(clusters, ends, bundles);
         self.target.sifter(space).sift(tile, bundles, lines);
         Ok(())

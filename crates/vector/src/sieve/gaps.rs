@@ -6,7 +6,7 @@ use crate::kernels::vectorised;
 
 /// Covers the rounding of a cluster's radius, and of the query's error.
 const RADIUS_ROUNDING: f32 = 1e-3;
-/// [`spread_over_bundles`] writes so many gains at a time, which is enough for most clusters.
+/// [`spread_over_bundles`] writes so many gaps at a time, which is enough for most clusters.
 pub const SPREAD_BUNDLES: usize = 32;
 
 /// What gaps need to know of a query.
@@ -15,7 +15,7 @@ pub struct Gaps {
     error: f32,
     squared_length: f32,
     /// The steps in a cosine of `1 / (2 |q|)`.
-    unit: f32,
+    pub unit: f32,
 }
 
 impl Gaps {
@@ -37,17 +37,15 @@ impl Gaps {
         distance * (1.0 - 4.0 * ROUNDING) - 4.0 * ROUNDING * self.squared_length
     }
 
-    /// The *gain* of a cluster at `distance` with these [squares](super::SieveLayout::by_cluster), for an
-    /// answer within `radius`. Times a row's ratio, it gives the row's step. It never rises with the radius.
+    /// The gap of a cluster at `distance` with these [squares](super::SieveLayout::by_cluster), for an answer
+    /// within `radius`. A positive one comes divided by the greatest square. It never rises with the radius.
     #[inline(always)]
-    pub fn gain(self, [centroid, least, greatest]: [f32; 3], distance: f32, radius: f32) -> f32 {
+    pub fn of(self, [centroid, greatest]: [f32; 2], distance: f32, radius: f32) -> f32 {
         let radius = self.widened(radius);
         let gap = self.lowered(distance) - centroid - radius * radius;
-        // Overflow must not raise a bound, and a cluster that is left out must not lower its neighbour's.
-        let capped = |value: f32| if value > f32::MAX { f32::MAX } else { value };
-        let gain =
-            capped(self.unit * (1.0 + capped(gap / if gap > 0.0 { greatest } else { least })));
-        if distance.is_finite() { gain.max(0.0) } else { f32::MAX }
+        let gap = if gap > 0.0 { (gap / greatest).min(f32::MAX) } else { gap };
+        // A cluster that is left out must not lower the gap of a bundle that it shares.
+        if distance.is_finite() { gap } else { f32::MAX }
     }
 
     /// Whether the triangle inequality rules out all of such a cluster, which has this `outer_radius`. So it does if the
@@ -67,33 +65,33 @@ vectorised! {
         })
     }
 
-    /// Sets `gains` to the [gain](Gaps::gain) of each cluster.
-    pub fn gains_of(gaps: Gaps, squares: [&[f32]; 3], distances: &[f32], radius: f32, gains: &mut [f32]) {
-        let count = gains.len();
-        let (centroids, least, greatest) = (&squares[0][..count], &squares[1][..count], &squares[2][..count]);
+    /// Sets `out` to the [gap](Gaps::of) of each cluster.
+    pub fn gaps_of(gaps: Gaps, squares: [&[f32]; 2], distances: &[f32], radius: f32, out: &mut [f32]) {
+        let count = out.len();
+        let (centroids, greatest) = (&squares[0][..count], &squares[1][..count]);
         let distances = &distances[..count];
         for at in 0..count {
-            gains[at] = gaps.gain([centroids[at], least[at], greatest[at]], distances[at], radius);
+            out[at] = gaps.of([centroids[at], greatest[at]], distances[at], radius);
         }
     }
 
-    /// Gives each of `bundles` the least of the `gains` of the clusters that have its rows. The clusters have
+    /// Gives each of `bundles` the least of the `gaps` of the clusters that have its rows. The clusters have
     /// these `ends`. It may write [`SPREAD_BUNDLES`] beyond the last.
-    pub fn spread_over_bundles(gains: &[f32], ends: &[u32], bundles: &mut [f32]) {
-        // The least gain so far in the bundle in which the next cluster starts.
+    pub fn spread_over_bundles(gaps: &[f32], ends: &[u32], bundles: &mut [f32]) {
+        // The least gap so far in the bundle in which the next cluster starts.
         let (mut first, mut shared) = (0, f32::INFINITY);
-        for (&gain, &end) in gains.iter().zip(ends) {
+        for (&gap, &end) in gaps.iter().zip(ends) {
             let (last, mut start) = (end as usize / BUNDLE_ROWS, first);
             loop {
-                bundles[start..start + SPREAD_BUNDLES].copy_from_slice(&[gain; SPREAD_BUNDLES]);
+                bundles[start..start + SPREAD_BUNDLES].copy_from_slice(&[gap; SPREAD_BUNDLES]);
                 start += SPREAD_BUNDLES;
                 if start > last {
                     break;
                 }
             }
-            shared = if shared < gain { shared } else { gain };
+            shared = if shared < gap { shared } else { gap };
             bundles[first] = shared;
-            shared = if last == first { shared } else { gain };
+            shared = if last == first { shared } else { gap };
             shared = if (end as usize).is_multiple_of(BUNDLE_ROWS) { f32::INFINITY } else { shared };
             first = last;
         }

@@ -5,8 +5,8 @@
 //! `squared distance = |q - c|^2 - |c|^2 + n - 2 |q| |r| cos(q, r)`
 //!
 //! Call `|q - c|^2 - |c|^2`, less the answer's squared radius, the cluster's *gap*. A row can be in the
-//! answer only if its cosine is at least `(n + gap) / (2 |q| |r|)`. That is its *ratio*, `n / |r|`, times a
-//! *gain* that is nearly the same throughout its cluster.
+//! answer only if its cosine is at least `(n + gap) / (2 |q| |r|)`. That is its *ratio*, `n / |r|`, times
+//! `(1 + gap / n) / (2 |q|)`.
 //!
 //! How many signs of two vectors differ
 //! after a random rotation depends on their cosine alone. So a row with too many fails, and the chance
@@ -32,7 +32,7 @@ mod tests;
 mod tile;
 
 pub use build::SieveBuilder;
-pub use gaps::{Gaps, SPREAD_BUNDLES, gains_of, is_any_far, spread_over_bundles};
+pub use gaps::{Gaps, SPREAD_BUNDLES, gaps_of, is_any_far, spread_over_bundles};
 #[cfg(test)]
 pub use schedule::FORCED_SCHEDULE;
 pub use schedule::Schedule;

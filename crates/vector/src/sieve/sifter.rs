@@ -1,5 +1,6 @@
 //! One query's use of one segment's sieve.
 
+use super::gaps::Gaps;
 use super::schedule::Schedule;
 use super::space::{MAX_PLANES, SignSpace};
 use super::tile::{TILE_LINES, Tile};
@@ -10,7 +11,7 @@ use crate::kernels::sift::{
 use crate::kernels::{CodeLayout, prefetch, vectorised};
 use crate::recycled::Recycled;
 
-/// A line's test is chosen this many lines before it is made, and its ratios are loaded this many before that.
+/// A line's test is chosen this many lines before it is made, and its bounds are loaded this many before that.
 const LINES_AHEAD: usize = 12;
 /// Signs are loaded this many octets before they are counted.
 const OCTETS_AHEAD: usize = 16;
@@ -20,6 +21,7 @@ pub struct Sifter {
     space: SignSpace,
     /// The query's coordinates, the largest first. Those tell the most of a row's cosine.
     octets: [Octet; MAX_OCTETS],
+    unit: f32,
     schedule: &'static Schedule,
 }
 
@@ -36,18 +38,23 @@ impl Sifter {
                 coordinates.map(|it| i32::from(values[usize::from(it)] >> 7).cast_unsigned());
             Octet { coordinates, signs }
         };
-        Self { space, octets: std::array::from_fn(octet), schedule: Schedule::of(space, shape) }
+        Self {
+            space,
+            octets: std::array::from_fn(octet),
+            unit: Gaps::new(query).unit,
+            schedule: Schedule::of(space, shape),
+        }
     }
 
     /// Starts to load what sifting a `tile` will read first.
     pub fn prefetch(tile: Tile<'_>) {
-        prefetch(&tile.ratios[..LINES_AHEAD.min(tile.ratios.len())]);
+        prefetch(&tile.bounds[..LINES_AHEAD.min(tile.bounds.len())]);
     }
 
-    /// Clears the bits of those `rows` of a `tile` whose signs rule them out. `gains` has the
-    /// [gain](super::Gaps::gain) of each bundle.
-    pub fn sift(&self, tile: Tile<'_>, gains: &[f32], rows: &mut [Bits]) {
-        let octets = dispatch(Sifting { sifter: self, tile, gains: gains.as_chunks().0, rows });
+    /// Clears the bits of those `rows` of a `tile` whose signs rule them out. `gaps` has the
+    /// [gap](super::Gaps::of) of each bundle.
+    pub fn sift(&self, tile: Tile<'_>, gaps: &[f32], rows: &mut [Bits]) {
+        let octets = dispatch(Sifting { sifter: self, tile, gaps: gaps.as_chunks().0, rows });
         crate::RowCounts::add(|counts| &mut counts.signs, octets * OCTET * LINE_ROWS);
     }
 
@@ -83,7 +90,7 @@ vectorised! {
 struct Sifting<'a> {
     sifter: &'a Sifter,
     tile: Tile<'a>,
-    gains: &'a [[f32; LINE_BUNDLES]],
+    gaps: &'a [[f32; LINE_BUNDLES]],
     rows: &'a mut [Bits],
 }
 
@@ -93,7 +100,7 @@ impl OnLines for Sifting<'_> {
 
     #[inline(always)]
     fn run<L: Line>(self) -> usize {
-        let Self { sifter, tile, gains, rows } = self;
+        let Self { sifter, tile, gaps, rows } = self;
         let planes = tile.planes_of(&sifter.octets);
         let (mut depths, mut limits) = ([0u8; TILE_LINES], [[0; LINE_BUNDLES]; TILE_LINES]);
         // The octets that are to be counted, in order, each with its line. So many have been asked for, and counted.
@@ -101,13 +108,13 @@ impl OnLines for Sifting<'_> {
         let (mut queued, mut loading, mut counted) = (0, 0, 0);
         for ahead in 0..rows.len() + LINES_AHEAD {
             if rows.get(ahead + LINES_AHEAD).is_some_and(|rows| *rows != Bits::default()) {
-                prefetch(&tile.ratios[ahead + LINES_AHEAD]);
+                prefetch(&tile.bounds[ahead + LINES_AHEAD]);
             }
             // A test is chosen before its rows' signs are read, and so is fair to each.
             if let Some(rows) = rows.get(ahead)
                 && let matches @ 1.. = rows.count()
             {
-                let steps = L::steps(&tile.ratios[ahead], &gains[ahead]);
+                let steps = L::steps(&tile.bounds[ahead], &gaps[ahead], sifter.unit);
                 let (occupied, sum) = L::load(rows).sum_occupied(&steps);
                 let depth = sifter.schedule.depth(matches, (sum / occupied) as usize);
                 limits[ahead] =

@@ -1,6 +1,6 @@
 //! How a sieve is stored: in *tiles*, each a block that covers [`TILE_ROWS`] consecutive rows.
 //!
-//! A tile starts with the least [ratio](Lengths::ratio) of each bundle of rows. Then comes a *plane* for each
+//! A tile starts with the [`Bounds`] of its bundles of rows. Then comes a *plane* for each
 //! coordinate: the bitmap of the rows that are negative there.
 
 use freshet_format::{Block, BlockRef, Damaged};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::kernels::floats;
-use crate::kernels::sift::{Bits, LINE_ROWS, MAX_OCTETS, Octet, Planes};
+use crate::kernels::sift::{Bits, Bounds, LINE_ROWS, MAX_OCTETS, Octet, Planes};
 
 /// A plane then has 4 KiB. Shorter ones come from memory a quarter slower.
 pub const TILE_LINES: usize = 64;
@@ -22,20 +22,18 @@ pub struct SieveLayout {
     pub tiles: Vec<BlockRef>,
     /// The squared length of each cluster's centroid, as it is coded.
     pub centroid_squares: Vec<f32>,
-    /// The least and the greatest [squared length](Lengths) among each cluster's rows.
-    #[serde(default)]
-    pub least_squares: Vec<f32>,
+    /// The greatest [squared length](Lengths) among each cluster's rows.
     #[serde(default)]
     pub greatest_squares: Vec<f32>,
-    /// A sieve without a second rotation has these in place of those two. No search reads such a sieve.
+    /// A sieve without a second rotation has these in place of those. No search reads such a sieve.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub centroid_margins: Vec<f32>,
 }
 
 impl SieveLayout {
     /// The arrays that have a number for each cluster.
-    pub fn by_cluster(&self) -> [&[f32]; 3] {
-        [&self.centroid_squares, &self.least_squares, &self.greatest_squares]
+    pub fn by_cluster(&self) -> [&[f32]; 2] {
+        [&self.centroid_squares, &self.greatest_squares]
     }
 }
 
@@ -54,6 +52,11 @@ impl Lengths {
         Self { square, ratio: Self::ratio(square, radius) }
     }
 
+    /// The [`Bounds`] that it would have alone.
+    pub fn bounds(self) -> [f32; 2] {
+        [self.ratio.min(f32::MAX), 1.0 / self.square]
+    }
+
     /// A row's squared length over its distance from its centroid. A bundle is tested by the least of its
     /// rows' ratios, so a cluster's rows are stored in that order.
     pub fn ratio(square: f32, radius: f32) -> f32 {
@@ -70,17 +73,16 @@ pub fn stride(lines: usize) -> usize {
 /// A stored tile.
 #[derive(Clone, Copy)]
 pub struct Tile<'a> {
-    /// For each line of rows, the upper half of the bits of each bundle's ratio.
-    pub ratios: &'a [Bits],
+    pub bounds: &'a [Bounds],
     planes: &'a [Bits],
 }
 
 impl<'a> Tile<'a> {
     /// Views the tile of so many `lines` of rows, and so many `planes`.
     pub fn new(block: &'a Block, lines: usize, planes: usize) -> Result<Self, Damaged> {
-        match block.array()?.split_at_checked(lines) {
-            Some((ratios, signs)) if signs.len() == planes * stride(lines) => {
-                Ok(Self { ratios, planes: signs })
+        match block.array()?.split_at_checked(2 * lines) {
+            Some((bounds, signs)) if signs.len() == planes * stride(lines) => {
+                Ok(Self { bounds: bounds.as_chunks().0, planes: signs })
             }
             _ => Err(Damaged::new("a tile of a sieve has the wrong size")),
         }
@@ -89,6 +91,6 @@ impl<'a> Tile<'a> {
     /// The planes of a query's `octets`.
     #[inline(always)]
     pub fn planes_of(self, octets: &'a [Octet; MAX_OCTETS]) -> Planes<'a> {
-        Planes::new(self.planes, stride(self.ratios.len()), octets)
+        Planes::new(self.planes, stride(self.bounds.len()), octets)
     }
 }

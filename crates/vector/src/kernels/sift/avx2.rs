@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::line::{Bits, ByBundle, LAST_STEP, LINE_BUNDLES, Line, OnLines, STEPS};
+use super::line::{Bits, Bounds, ByBundle, LAST_STEP, LINE_BUNDLES, Line, OnLines, STEPS};
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
 pub fn run<W: OnLines>(work: W) -> W::Output {
@@ -68,14 +68,14 @@ impl Line for Halves {
     }
 
     #[inline(always)]
-    fn steps(ratios: &Bits, gains: &[f32; LINE_BUNDLES]) -> ByBundle {
-        let (ratios, gains): ([__m128i; 4], [__m256; 4]) =
-            (transmute!(*ratios), transmute!(*gains));
+    fn steps(bounds: &Bounds, gaps: &[f32; LINE_BUNDLES], unit: f32) -> ByBundle {
+        let [ratios, inverse_squares]: [[__m128i; 4]; 2] = transmute!(*bounds);
+        let gaps: [__m256; 4] = transmute!(*gaps);
         // SAFETY: the processor has AVX2.
         unsafe {
             let mut steps = [_mm256_setzero_si256(); 4];
             for (at, steps) in steps.iter_mut().enumerate() {
-                *steps = eight_steps(ratios[at], gains[at]);
+                *steps = eight_steps(ratios[at], inverse_squares[at], gaps[at], unit);
             }
             let [a, b, c, d] = steps;
             // Packing works within each half of a register.
@@ -127,11 +127,22 @@ impl Line for Halves {
 /// # Safety
 /// The processor must have AVX2.
 #[inline(always)]
-unsafe fn eight_steps(ratios: __m128i, gains: __m256) -> __m256i {
+unsafe fn eight_steps(
+    ratios: __m128i,
+    inverse_squares: __m128i,
+    gaps: __m256,
+    unit: f32,
+) -> __m256i {
     // SAFETY: no memory is touched.
     unsafe {
         let ratios = _mm256_castsi256_ps(_mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(ratios)));
-        let needed = _mm256_max_ps(_mm256_mul_ps(ratios, gains), _mm256_setzero_ps());
+        let inverse_squares =
+            _mm256_castsi256_ps(_mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(inverse_squares)));
+        let (zero, one) = (_mm256_setzero_ps(), _mm256_set1_ps(1.0));
+        let factors =
+            _mm256_blendv_ps(one, inverse_squares, _mm256_cmp_ps::<_CMP_LT_OQ>(gaps, zero));
+        let bounds = _mm256_mul_ps(ratios, _mm256_add_ps(one, _mm256_mul_ps(gaps, factors)));
+        let needed = _mm256_max_ps(_mm256_mul_ps(_mm256_set1_ps(unit), bounds), zero);
         let raised = _mm256_add_ps(
             _mm256_min_ps(needed, _mm256_set1_ps(LAST_STEP.into())),
             _mm256_set1_ps(256.0),

@@ -18,6 +18,10 @@ pub const COUNT_BITS: usize = 6;
 pub const COUNTS: u8 = 1 << COUNT_BITS;
 pub const NO_LIMIT: u8 = u8::MAX;
 
+/// For each bundle of a line, its least ratio, and then one over its least squared length. Each is the upper
+/// half of an `f32`.
+pub type Bounds = [Bits; 2];
+
 /// A byte for each bundle of a line.
 pub type ByBundle = [u8; LINE_BUNDLES];
 
@@ -55,8 +59,8 @@ pub trait Line: Copy {
     /// All ones for each bundle whose byte lacks this `bit`.
     fn lacking(bytes: &ByBundle, bit: usize) -> Self;
 
-    /// The [step](step_for) of each bundle. `ratios` has the upper half of the bits of each.
-    fn steps(ratios: &Bits, gains: &[f32; LINE_BUNDLES]) -> ByBundle;
+    /// The [step](super::step_for) of each bundle.
+    fn steps(bounds: &Bounds, gaps: &[f32; LINE_BUNDLES], unit: f32) -> ByBundle;
 
     /// How many bundles have any bit set, and the sum of their `steps`.
     fn sum_occupied(self, steps: &ByBundle) -> (u32, u32);

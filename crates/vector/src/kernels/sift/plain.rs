@@ -1,6 +1,6 @@
 //! Lines as plain loops, which the compiler vectorises for the target's baseline.
 
-use super::line::{Bits, ByBundle, Counts, LAST_STEP, LINE_BUNDLES, Line, STEPS};
+use super::line::{Bits, Bounds, ByBundle, Counts, LAST_STEP, LINE_BUNDLES, Line, STEPS};
 
 /// Rounds a `value` that is not negative down, to at most `most`. A cast would not vectorise.
 #[inline(always)]
@@ -10,11 +10,12 @@ fn floor_within(value: f32, most: u8) -> u8 {
     ((value + 256.0).to_bits() >> 15) as u8
 }
 
-/// The step of the cosine that rows need, which is their `ratio` times their cluster's `gain`.
+/// The step of the cosine that rows with these [`Bounds`] need, in a cluster with this
+/// [`gap`](crate::sieve::Gaps::of). It never falls as the gap rises.
 #[inline(always)]
-pub fn step_for(ratio: f32, gain: f32) -> u8 {
+pub fn step_for([ratio, inverse_square]: [f32; 2], gap: f32, unit: f32) -> u8 {
     // It is NaN or negative if there is no bound.
-    let needed = ratio * gain;
+    let needed = unit * (ratio * (1.0 + gap * if gap < 0.0 { inverse_square } else { 1.0 }));
     floor_within(if needed > 0.0 { needed } else { 0.0 }, LAST_STEP)
 }
 
@@ -69,11 +70,12 @@ impl Line for Bits {
     }
 
     #[inline(always)]
-    fn steps(ratios: &Bits, gains: &[f32; LINE_BUNDLES]) -> ByBundle {
+    fn steps(bounds: &Bounds, gaps: &[f32; LINE_BUNDLES], unit: f32) -> ByBundle {
         let mut steps = [0; LINE_BUNDLES];
         for (bundle, step) in steps.iter_mut().enumerate() {
-            *step =
-                step_for(f32::from_bits(u32::from(ratios.bundles()[bundle]) << 16), gains[bundle]);
+            let value =
+                |field: usize| f32::from_bits(u32::from(bounds[field].bundles()[bundle]) << 16);
+            *step = step_for([value(0), value(1)], gaps[bundle], unit);
         }
         steps
     }
