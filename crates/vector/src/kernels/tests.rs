@@ -202,16 +202,16 @@ fn every_instruction_set_sifts_as_scalar_code_does() {
     }
 }
 
-/// A line's ratios, gains and rows, and a table of limits.
+/// A line's bounds, gaps and rows, and a table of limits.
 #[derive(Clone, Copy)]
-struct Limited(Bits, [f32; LINE_BUNDLES], Bits, [u8; STEPS]);
+struct Limited([Bits; 2], [f32; LINE_BUNDLES], Bits, [u8; STEPS]);
 
 impl OnLines for Limited {
     type Output = (ByBundle, (u32, u32), ByBundle);
 
     fn run<L: Line>(self) -> Self::Output {
-        let Self(ratios, gains, rows, table) = self;
-        let steps = L::steps(&ratios, &gains);
+        let Self(bounds, gaps, rows, table) = self;
+        let steps = L::steps(&bounds, &gaps, 50.0);
         (steps, L::load(&rows).sum_occupied(&steps), L::look_up(&table, &steps))
     }
 }
@@ -220,13 +220,20 @@ impl OnLines for Limited {
 fn every_instruction_set_gives_a_line_the_same_limits() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     for is_awkward in [false, true].repeat(1000) {
-        let mut line = Limited(Bits(random.random()), [0.0; _], Bits::default(), random.random());
+        let mut line = Limited(
+            [Bits(random.random()), Bits(random.random())],
+            [0.0; _],
+            Bits::default(),
+            random.random(),
+        );
         for bundle in 0..LINE_BUNDLES {
             line.1[bundle] = f32::from_bits(random.random());
             line.2.bundles_mut()[bundle] = (1u32 << random.random_range(0..32)) as u16;
             if !is_awkward {
-                line.0.bundles_mut()[bundle] = (random.random::<f32>().to_bits() >> 16) as u16;
-                line.1[bundle] = random.random_range(0.0..90.0);
+                for field in &mut line.0 {
+                    field.bundles_mut()[bundle] = (random.random::<f32>().to_bits() >> 16) as u16;
+                }
+                line.1[bundle] = random.random_range(-1.0..1.0);
             }
         }
         for_each_instruction_set(|| assert_eq!(sift::dispatch(line), line.run::<Bits>()));

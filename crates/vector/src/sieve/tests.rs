@@ -114,7 +114,7 @@ fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
             ([0, 1, 2, 16, 23, 40, 48, 49, 300, 512], BlockWriter::new(ObjectId(0)));
         let layout = builder.write(&vec![Vec::new(); 9], &starts, &mut writer);
         let block = Block::copy_of(&writer.finish()[HEADER_BYTES..]);
-        let ratios = &Tile::new(&block, 1, space.planes).unwrap().ratios[0];
+        let bounds = &Tile::new(&block, 1, space.planes).unwrap().bounds[0];
         for (row, (residual, centroid)) in rows.iter().enumerate() {
             let square = floats::squared_error(residual, centroid, -1.0);
             let radius = floats::wide_dot(residual, residual).sqrt();
@@ -129,10 +129,11 @@ fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
                 let gaps = Gaps::new(&RoundedQuery::new(&[length as f32]));
                 let (distance, within) =
                     (share.max(0.0) * square, ((-share).max(0.0) * square).sqrt());
-                let (mut gains, mut bundles) = ([0.0; 9], [0.0; LINE_BUNDLES + SPREAD_BUNDLES]);
-                gains_of(gaps, layout.by_cluster(), &[distance; 9], within, &mut gains);
-                spread_over_bundles(&gains, &starts[1..], &mut bundles);
-                let found = Bits::steps(ratios, bundles.first_chunk().unwrap())[row / BUNDLE_ROWS];
+                let (mut clusters, mut bundles) = ([0.0; 9], [0.0; LINE_BUNDLES + SPREAD_BUNDLES]);
+                gaps_of(gaps, layout.by_cluster(), &[distance; 9], within, &mut clusters);
+                spread_over_bundles(&clusters, &starts[1..], &mut bundles);
+                let found = Bits::steps(bounds, bundles.first_chunk().unwrap(), gaps.unit)
+                    [row / BUNDLE_ROWS];
                 assert!(found < step, "step {found} for row {row} at {share}");
             }
         }
@@ -230,7 +231,7 @@ fn a_damaged_sieve_never_causes_a_panic() {
     };
     assert!(open(|sieve| sieve.tiles.truncate(1)).is_err());
     assert!(open(|sieve| sieve.centroid_squares.truncate(1)).is_err());
-    assert!(open(|sieve| sieve.least_squares.clear()).is_err());
+    assert!(open(|sieve| sieve.greatest_squares.clear()).is_err());
     fixture.segments[0].0 = open(|sieve| sieve.tiles[0].payload_bytes = 640).unwrap();
     blocks.insert(key, Block::copy_of(&[0; 640]));
     fixture.cached = Arc::new(blocks);
