@@ -2,7 +2,7 @@
 
 ## The problem
 [The sieve](sieve.md) made searches two to three times as fast in a loop, and [hardly showed in a cluster](headline-with-sponsors.md). On the measuring machine, which has only AVX2, the vector crate took 36% of a query's 1.07 ms.
-The aim was a third of that. **It was missed: the stage takes about three quarters of its time.** Building an index takes a third to a half.
+The aim was a third of that. **It was missed: the stage takes about three quarters of its time here, and [gained little or nothing there](#results).** Building an index takes a third to a half.
 
 Times here are of a Zen 5 with `FRESHET_SIMD=avx2`, at a load of 30 to 150 on 32 cores. Variants in one process took turns query by query, and agree to 2% unless it says otherwise. Separate processes differ by a fifth. Counts are exact.
 The *mix* is the headline's 1,000 namespaces and 17 filters, with the filters ready-made and no tails.
@@ -41,6 +41,11 @@ Each pair is before and after, in separate processes.
 | 100,000 real passages x 384, all filters | 120 → 110 | 36 → 12 |
 
 With AVX-512 the million rows take 381, 310, 158 and 696. No mean recall was under 0.999. These runs had one line of bounds, and not two: see below.
+
+**The measuring machine did not confirm the gain.** With 256 planes and the new kernel, but before small segments had sieves, sifting and scoring still took 0.23 ms a query, and the crate 40% of the nodes' CPU. That was at 20,000 queries a second,
+and the earlier profile at 15,000. So they may be bound by the memory that its cores share. Its indexers fell to 0.5-1.6 cores, along with other changes to folding.
+
+A sieve costs storage. In the counted costs, giving one to small segments raised the bytes that steady writing puts in the bucket by 12%. It cut a small namespace's search from 4,801 codes to 428, and 160 lines of signs.
 
 ## Each change by itself
 | Change | Gain | Kept |
