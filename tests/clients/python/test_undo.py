@@ -56,7 +56,10 @@ def test_the_stamp_of_a_query_gives_back_what_it_saw(client, name):
 
 
 def test_a_deleted_namespace_comes_back_unless_its_name_is_in_use(client, name):
-    undelete = lambda name: client.post(f"/v1/namespaces/{name}/undelete", cast_to=object)
+
+    def undelete(name):
+        return client.post(f"/v1/namespaces/{name}/undelete", cast_to=object)
+
     client.namespace(name).delete_all()
     assert undelete(name) == {"status": "OK"}
     assert look(client, name)[0] == [1, 2]
@@ -79,7 +82,10 @@ def test_a_legal_hold_is_one_call_and_so_is_a_writable_copy_of_it(client, name):
 
 def test_a_copy_that_is_started_through_one_node_is_polled_through_any(client, name):
     copy = client.namespace(f"{name}-copy")
-    start = lambda source, **options: copy.start_copy_from(source_namespace=source, **options).token
+
+    def start(source, **options):
+        return copy.start_copy_from(source_namespace=source, **options).token
+
     assert finish(copy.id, start(f"{name}-never")).error.status_code == 404
     # A resend under one key is the same copy.
     key = {"Idempotency-Key": str(uuid.uuid4())}
