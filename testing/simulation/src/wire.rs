@@ -316,7 +316,9 @@ pub fn answer(
         (_, 400) if reply["error"].as_str()?.contains("is read-only") => Answer::ReadOnly,
         (Operation::Read(query), 400) if query.needs_an_upsert() => Answer::Disallowed,
         (Operation::Copy(..), 400) | (Operation::Undelete, 409) => Answer::Occupied,
-        (_, 400) if reply["error"].as_str()?.contains("too early") => Answer::TooEarly,
+        (Operation::Branch { .. }, 400) if reply["error"].as_str()?.contains("too early") => {
+            Answer::TooEarly
+        }
         (_, 404) => Answer::Absent,
         _ => return None,
     })

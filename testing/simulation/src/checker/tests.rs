@@ -6,12 +6,31 @@ use crate::reference::Answer;
 use crate::reference::{Batch, Query, Row};
 use crate::world::Dice;
 
+/// A namespace, and what its deletion took.
+type WithDeleted = (State, State);
+
+/// Nothing is undeleted if it `is_too_late`.
+fn apply(operation: &Operation, (state, deleted): &mut WithDeleted, is_too_late: bool) -> Answer {
+    match operation {
+        Operation::Undelete if deleted.is_some() && !is_too_late => {
+            *state = deleted.take();
+            return Answer::Yes;
+        }
+        Operation::Delete if state.is_some() => deleted.clone_from(state),
+        _ => {}
+    }
+    let answer = operation.apply(state);
+    deleted.take_if(|_| state.is_some() || *operation == Operation::Purge);
+    answer
+}
+
 /// Tries every order, with no shortcut.
-fn is_linearizable(left: &[&Event], state: &State) -> bool {
+fn is_linearizable(left: &[&Event], state: &WithDeleted) -> bool {
     let can_be_next = |index: usize| {
         let (event, mut state, mut rest) = (left[index], state.clone(), left.to_vec());
         rest.remove(index);
-        let answer = event.operation.apply(&mut state);
+        let is_too_late = matches!(event.ended, Some((_, Answer::Absent)));
+        let answer = apply(&event.operation, &mut state, is_too_late);
         rest.retain(|other| !event.is_resend_of(other));
         rest.iter().flat_map(|other| &other.ended).all(|(ended, _)| *ended > event.began)
             && event.ended.as_ref().is_none_or(|(_, given)| *given == answer)
@@ -74,6 +93,22 @@ fn random_history_with_resends(dice: &Dice) -> Vec<Event> {
             None if dice.chance(0.7) => _ = operation.apply(&mut state),
             None => {}
         }
+    }
+    events
+}
+
+/// As `random_history`, but some operations give way to deletions, their undoing, and purges.
+fn random_history_with_undoing(dice: &Dice) -> Vec<Event> {
+    use Operation::{Delete, Purge, Undelete};
+    let (mut events, mut state) = (random_history(dice), (None, None));
+    for (place, Event { operation, ended, .. }) in events.iter_mut().enumerate() {
+        if place == 0 {
+            *operation = Operation::Write(Batch { stamp: 9, upserts: vec![0], ..Batch::default() });
+        } else if dice.chance(0.5) {
+            *operation = dice.pick(&[Delete, Delete, Undelete, Undelete, Undelete, Purge]);
+        }
+        let answer = apply(operation, &mut state, dice.chance(0.1));
+        *ended = ended.take().map(|(moment, _)| (moment, answer));
     }
     events
 }
@@ -176,11 +211,32 @@ fn so_it_is_with_attempts_that_were_resent_without_a_key() {
     compare_verdicts(random_history_with_resends);
 }
 
+#[test]
+fn so_it_is_with_deletions_that_are_undone_or_purged() {
+    compare_verdicts(random_history_with_undoing);
+}
+
+#[test]
+fn only_an_undelete_that_may_have_worked_excuses_a_namespace_that_is_back() {
+    let is_excused = |between: &[Event]| {
+        let before = [create(1), event(Operation::Delete, 10, 15, Answer::Yes)];
+        let after = [event(Operation::Exists, 50, 55, Answer::Yes)];
+        check(&[&before, between, &after].concat()).is_ok()
+    };
+    let undelete = |began, answer| event(Operation::Undelete, began, began + 5, answer);
+    assert!(is_excused(&[undelete(30, Answer::Yes)]));
+    assert!(is_excused(&[unknown(Operation::Undelete, 30)]));
+    assert!(!is_excused(&[undelete(30, Answer::Absent)]));
+    assert!(!is_excused(&[undelete(60, Answer::Yes)]));
+    let purge = event(Operation::Purge, 20, 25, Answer::Yes);
+    assert!(!is_excused(&[purge, undelete(30, Answer::Yes)]));
+}
+
 fn compare_verdicts(draw_history: fn(&Dice) -> Vec<Event>) {
     let (dice, mut verdicts) = (Dice::new(0), [0, 0]);
     for _ in 0..5_000 {
         let events = draw_history(&dice);
-        let expected = is_linearizable(&events.iter().collect::<Vec<_>>(), &None);
+        let expected = is_linearizable(&events.iter().collect::<Vec<_>>(), &(None, None));
         assert_eq!(check(&events).is_ok(), expected, "{events:#?}");
         verdicts[usize::from(expected)] += 1;
     }

@@ -21,7 +21,7 @@ pub fn mirror_of(key: &str) -> Option<String> {
 
 /// Whether [`Storage::spoil`] wrote it, so that it holds no row.
 pub(super) fn is_rubbish(body: &[u8]) -> bool {
-    body.iter().all(|byte| *byte == RUBBISH)
+    !body.is_empty() && body.iter().all(|byte| *byte == RUBBISH)
 }
 
 impl Storage {

@@ -393,11 +393,10 @@ impl World {
 
     fn classify_swap(&self, sender: usize, key: &str, body: &[u8]) -> Step {
         let (old, new) = (self.head(key), HeadSummary::decode(body).unwrap_or_default());
-        // A swap in a later epoch that only meets a head which was put back is refused.
+        // A swap in a later epoch may only be meeting a head that was put back. It is judged if it is saved.
         let is_claim = Head::decode(body).is_ok_and(|it| it.claims.began_at(it.revision));
-        if new.revision == old.revision + 1 && (new.epoch == old.epoch || is_claim) {
-            let least = old.generation.0 + u64::from(new.exists != old.exists);
-            assert!(new.generation.0 >= least, "creation and deletion raise the generation");
+        if new.epoch == old.epoch || is_claim {
+            check_generation(&old, &new);
         }
         let Some(owner) = new.owner else { return Step::Release };
         if new.epoch != old.epoch {
@@ -416,5 +415,12 @@ impl World {
     fn head(&self, key: &str) -> HeadSummary {
         let body: Option<Bytes> = self.storage.read(key);
         body.and_then(|body| HeadSummary::decode(&body)).unwrap_or_default()
+    }
+}
+
+pub(super) fn check_generation(old: &HeadSummary, new: &HeadSummary) {
+    if new.revision == old.revision + 1 {
+        let least = old.generation.0 + u64::from(new.exists != old.exists);
+        assert!(new.generation.0 >= least, "creation and deletion raise the generation");
     }
 }

@@ -17,7 +17,7 @@ use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Roste
 use freshet_format::{Block, BlockKey, ObjectId, envelope};
 use freshet_host::Host;
 use freshet_model::Name;
-use freshet_storage::head::Head;
+use freshet_storage::head::{Head, HeadSummary};
 use freshet_storage::log::Record;
 use freshet_storage::paths::{self, Part};
 use futures::FutureExt;
@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::log::is_rubbish;
-use super::steps::Passage;
+use super::steps::{Passage, check_generation};
 use super::{Phase, Place, World, ms};
 use crate::versions::{self, Versions};
 
@@ -477,8 +477,15 @@ impl Store for Connection {
                 world.storage.uploads.lock().insert(key.clone(), Upload::of(&body, world.now()));
             }
             let objects = world.storage.objects_for(from);
+            let heads = namespace.and_then(|_| {
+                let old = objects.get(&key, None).now_or_never()?.ok()??;
+                HeadSummary::decode(&old.body).zip(HeadSummary::decode(&body))
+            });
             let put = objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
+            if let (Ok(_), Some((old, new))) = (&outcome, heads) {
+                check_generation(&old, &new);
+            }
             tracing::debug!(from, key, is_saved = outcome.is_ok(), "put");
             outcome
         };
