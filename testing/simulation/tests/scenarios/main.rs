@@ -86,6 +86,14 @@ fn without_mirrors(plan: &mut Plan) {
     plan.features = &features::ALL[..place.unwrap()];
 }
 
+/// For a cluster that collects a deleted namespace at once.
+fn without_undo(plan: &mut Plan) {
+    plan.settings.retention = Some(Duration::ZERO);
+}
+
+/// What is kept for `undelete` would hide whether anything else keeps it, or collects it.
+const WITHOUT_AND_WITH_UNDO: [fn(&mut Plan); 2] = [without_undo, |_| {}];
+
 fn upsert(client: &Client, ids: impl IntoIterator<Item = u64>, score: u64) -> Operation {
     let upserts = ids.into_iter().collect();
     Operation::Write(Batch { stamp: client.unique(), score, upserts, ..Batch::default() })

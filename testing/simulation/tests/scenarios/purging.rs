@@ -111,9 +111,19 @@ fn the_upload_of_an_indexer_that_died_halfway_is_aborted() {
 
 #[test]
 fn a_dead_owners_entry_that_lands_after_the_sweep_is_collected() {
+    land_an_entry_after_the_sweep(Some(Duration::ZERO), ms(50_000));
+}
+
+/// That keeps the namespace for a minute, and its end may wait as long for a sweep.
+#[test]
+fn so_it_is_if_the_deletion_could_be_undone_at_first() {
+    land_an_entry_after_the_sweep(None, ms(50_000 + 120_000));
+}
+
+fn land_an_entry_after_the_sweep(retention: Option<Duration>, collected_within: Duration) {
     let adjust = |plan: &mut Plan| {
         purge_soon(plan);
-        plan.settings.retention = Some(Duration::ZERO);
+        plan.settings.retention = retention;
     };
     tell(adjust, async |client| {
         let (fleet, world) = (&client.fleet, &client.fleet.world);
@@ -125,7 +135,7 @@ fn a_dead_owners_entry_that_lands_after_the_sweep_is_collected() {
         }
         fleet.kill(owner);
         client.perform(NAME, Operation::Delete).await;
-        sleep(ms(50_000)).await;
+        sleep(collected_within).await;
         assert!(traces(client).is_empty());
         drop(held);
         await_late_arrival(client).await;
@@ -172,7 +182,15 @@ fn a_mirrored_entry_that_it_leaves_is_indexed_and_listed_unprompted() {
 
 #[test]
 fn a_failed_attempt_that_lands_after_its_entry_was_collected_is_collected_too() {
-    tell(purge_soon, async |client| {
+    WITHOUT_AND_WITH_UNDO.into_iter().for_each(land_a_failed_attempt_after_a_deletion);
+}
+
+fn land_a_failed_attempt_after_a_deletion(undo: fn(&mut Plan)) {
+    let adjust = |plan: &mut Plan| {
+        purge_soon(plan);
+        undo(plan);
+    };
+    tell(adjust, async |client| {
         let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
         // It is chance whether an attempt is late enough, so the story is staged until one is.
         for _ in 0..5 {

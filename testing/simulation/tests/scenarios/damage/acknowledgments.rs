@@ -150,18 +150,17 @@ fn an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more() {
 
 #[test]
 fn a_floor_that_is_lost_or_damaged_under_its_owner_fails_no_write() {
-    tell(
-        |_| {},
-        async |client| {
-            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
-            for body in [None, Some(Bytes::from("damaged"))] {
-                storage.overwrite(FLOOR, body.clone());
-                succeed(client, owner, upsert(client, [1], 0)).await;
-                sleep(FLOOR_LAG * 2).await;
-                assert_ne!(storage.read(FLOOR), body);
-            }
-        },
-    );
+    let story = async |client: &Client, lag| {
+        let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+        for body in [None, Some(Bytes::from("damaged"))] {
+            storage.overwrite(FLOOR, body.clone());
+            succeed(client, owner, upsert(client, [1], 0)).await;
+            sleep(lag).await;
+            assert_ne!(storage.read(FLOOR), body);
+        }
+    };
+    tell(without_mirrors, async |client| story(client, Duration::ZERO).await);
+    tell(|_| {}, async |client| story(client, FLOOR_LAG * 2).await);
 }
 
 #[test]

@@ -71,6 +71,15 @@ fn lifting_the_hold_of_a_damaged_namespace_is_answered_at_once_and_says_that_it_
 
 #[test]
 fn objects_that_cannot_be_deleted_never_make_a_namespace_look_damaged() {
+    lock_objects_through_deletions_and_restarts(without_undo);
+}
+
+#[test]
+fn nor_do_they_beside_what_is_kept_for_undelete() {
+    lock_objects_through_deletions_and_restarts(|_| {});
+}
+
+fn lock_objects_through_deletions_and_restarts(adjust: fn(&mut Plan)) {
     for seed in 0..6 {
         let story = async |rig: &Rig| {
             let mut locked = BTreeSet::new();
@@ -92,7 +101,7 @@ fn objects_that_cannot_be_deleted_never_make_a_namespace_look_damaged() {
             sleep(ms(3_600_000)).await;
             assert_eq!(rig.damage().await, [""; 0]);
         };
-        tell_from(seed, &Objects::new(), story).unwrap();
+        tell_adjusted(seed, &Objects::new(), adjust, story).unwrap();
     }
 }
 

@@ -186,7 +186,12 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
 
 /// `kinds` are those that the shape must have among its objects.
 fn try_all(shape: Shape, kinds: &[&str]) {
-    let sound = tell_afresh(async |rig| build(rig, shape).await);
+    try_all_adjusted(|_| {}, shape, kinds);
+}
+
+fn try_all_adjusted(adjust: fn(&mut Plan), shape: Shape, kinds: &[&str]) {
+    let sound = tell_adjusted(0, &Objects::new(), adjust, async |rig| build(rig, shape).await);
+    let sound = sound.unwrap();
     let keys =
         Vec::from_iter(sound.objects.keys().filter(|key| key.contains(NAME) && !is_mirror(key)));
     assert!(kinds.iter().all(|it| keys.iter().any(|key| kind(key) == *it)), "{keys:?}");
@@ -194,15 +199,17 @@ fn try_all(shape: Shape, kinds: &[&str]) {
     for key in keys {
         for (harm, body) in harms(&sound, key) {
             let mut objects = sound.objects.clone();
-            for key in mirror_of(key).into_iter().chain([key.clone()]) {
+            let mirror = mirror_of(key).filter(|it| objects.contains_key(it));
+            for key in mirror.into_iter().chain([key.clone()]) {
                 objects.remove(&key);
                 objects.extend(body.clone().map(|body| (key, body)));
             }
             let put_back = async |rig: &Rig| use_and_put_back(rig, &sound, shape, key).await;
-            let mut told = tell_from(1, &objects, put_back);
+            let mut told = tell_adjusted(1, &objects, adjust, put_back);
             // A deletion is a swap of the head, so it needs one.
             if told.is_ok() && kind(key) != "heads" {
-                told = tell_from(1, &objects, async |rig| delete_and_load_again(rig, shape).await);
+                let delete = async |rig: &Rig| delete_and_load_again(rig, shape).await;
+                told = tell_adjusted(1, &objects, adjust, delete);
             }
             failures.extend(told.err().map(|reason| format!("{key}, {harm}: {reason}")));
         }
@@ -224,6 +231,11 @@ fn nor_to_one_with_a_sealed_tail() {
 }
 
 #[test]
+fn nor_to_one_whose_slots_have_one_key() {
+    try_all_adjusted(without_mirrors, Shape::Sealed, &["log", "segments"]);
+}
+
+#[test]
 fn nor_to_one_that_is_read_only() {
     try_all(Shape::Held, &["log"]);
 }
@@ -236,6 +248,11 @@ fn nor_to_one_that_was_deleted_and_written_again() {
 #[test]
 fn nor_to_one_that_is_deleted() {
     try_all(Shape::Deleted, &["heads", "receipts"]);
+}
+
+#[test]
+fn nor_to_one_that_is_deleted_and_collected() {
+    try_all_adjusted(without_undo, Shape::Deleted, &["heads", "receipts"]);
 }
 
 /// No process starts on a damaged roster, so that is left to the tests of real processes.

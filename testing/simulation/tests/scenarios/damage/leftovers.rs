@@ -79,9 +79,18 @@ fn a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded() {
 /// A store may refuse for good to delete one object, such as one under a legal hold.
 #[test]
 fn objects_that_cannot_be_deleted_keep_no_others_in_the_bucket() {
-    let no_undo = |plan: &mut Plan| plan.settings.retention = Some(Duration::ZERO);
+    collect_beside_locked_objects(Some(Duration::ZERO), HOUR / 4);
+}
+
+#[test]
+fn nor_do_they_past_the_deadline_if_the_deletion_could_be_undone_at_first() {
+    collect_beside_locked_objects(None, HOUR);
+}
+
+fn collect_beside_locked_objects(retention: Option<Duration>, collected_within: Duration) {
+    let adjust = |plan: &mut Plan| plan.settings.retention = retention;
     for is_inherited in [false, true] {
-        tell_adjusted(0, &Objects::new(), no_undo, async |rig| {
+        tell_adjusted(0, &Objects::new(), adjust, async |rig| {
             rig.kill_indexer();
             rig.append(NAME, 0..40).await;
             let locked = BTreeSet::from([0, 1, 17].map(|place| slot(NAME, 1, place)));
@@ -94,7 +103,7 @@ fn objects_that_cannot_be_deleted_keep_no_others_in_the_bucket() {
                 let log = (0..40).map(|place| slot(NAME, 1, place));
                 BTreeSet::from_iter(log.filter(|key| rig.world.storage.read(key).is_some()))
             };
-            sleep(HOUR / 4).await;
+            sleep(collected_within).await;
             assert_eq!(entries(), locked);
             rig.world.storage.lock_against_deletion(BTreeSet::new());
             sleep(HOUR).await;

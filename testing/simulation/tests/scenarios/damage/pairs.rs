@@ -224,7 +224,8 @@ impl Story<'_> {
         }
         earlier.push(rig.objects());
         match self.case.ending {
-            Ending::Entries | Ending::Takeover => {}
+            // Only an entry is acknowledged ahead of its floor.
+            Ending::Entries | Ending::Takeover => sleep(FLOOR_LAG).await,
             Ending::Fold => {
                 rig.fleet.start(INDEXER);
                 rig.index(NAME).await;
@@ -234,7 +235,6 @@ impl Story<'_> {
             Ending::Hold => assert_eq!(rig.set_read_only(NAME, true).await, 200),
             Ending::Deletion => assert_eq!(rig.delete(NAME).await, 200),
         }
-        sleep(FLOOR_LAG).await;
         let rows = [rig.rows(NAME).await, rig.rows(TWIN).await];
         Sound { rows, objects: rig.objects(), earlier }
     }

@@ -145,7 +145,11 @@ fn the_guides_repair_removes_all_that_was_written_on_top_of_a_wrong_head() {
 /// Each owner's objects land again after every later claim, as uploads that were held up would.
 #[test]
 fn late_objects_of_any_earlier_owner_rule_out_nothing() {
-    tell_afresh(async |rig| {
+    WITHOUT_AND_WITH_UNDO.into_iter().for_each(land_objects_of_every_owner_late);
+}
+
+fn land_objects_of_every_owner_late(undo: fn(&mut Plan)) {
+    tell_adjusted(0, &Objects::new(), undo, async |rig| {
         let mut all = Objects::new();
         for id in 0..MAX_CLAIMS as u64 + 4 {
             rig.write(NAME, &[id], &[]).await;
@@ -170,7 +174,8 @@ fn late_objects_of_any_earlier_owner_rule_out_nothing() {
             sleep(ms(5_000)).await;
         }
         assert!(rig.rows(NAME).await.is_ok());
-    });
+    })
+    .unwrap();
 }
 
 /// Neither repair may be taken for a head that has gone back.
@@ -326,19 +331,27 @@ fn so_it_does_if_that_entry_lands_after_the_node_has_stopped() {
 /// Such a copy has our secret. Either side may be the one whose processes ran on while it was made.
 #[test]
 fn the_deleted_head_and_floor_of_an_unadopted_copy_get_no_entry_collected() {
+    WITHOUT_AND_WITH_UNDO.into_iter().for_each(meet_the_deleted_head_of_an_unadopted_copy);
+}
+
+fn meet_the_deleted_head_of_an_unadopted_copy(undo: fn(&mut Plan)) {
     for is_deleter_older in [false, true] {
         let delete = async |rig: &Rig| {
             rig.append(NAME, 10..14).await;
             assert_eq!(rig.delete(NAME).await, 200);
             rig.objects()
         };
-        let (common, mut other) = tell_afresh(async |rig| {
+        let (common, mut other) = tell_adjusted(0, &Objects::new(), undo, async |rig| {
             rig.kill_indexer();
             let common = rig.objects();
             sleep(ms(2_000)).await;
             (common, delete(rig).await)
-        });
-        let without_indexer = |plan: &mut Plan| plan.indexers = 0;
+        })
+        .unwrap();
+        let without_indexer = |plan: &mut Plan| {
+            undo(plan);
+            plan.indexers = 0;
+        };
         if !is_deleter_older {
             other = tell_adjusted(7, &common, without_indexer, delete).unwrap();
         }
@@ -373,13 +386,17 @@ fn the_deleted_head_and_floor_of_an_unadopted_copy_get_no_entry_collected() {
 /// Our entries have the stamp of a claim that the copy shares. Its next owner sealed the log before them.
 #[test]
 fn the_head_and_floor_of_a_copy_that_was_made_within_our_epoch_get_no_entry_collected() {
+    WITHOUT_AND_WITH_UNDO.into_iter().for_each(meet_the_head_of_a_copy_from_our_epoch);
+}
+
+fn meet_the_head_of_a_copy_from_our_epoch(undo: fn(&mut Plan)) {
     for is_deleted in [true, false] {
         let begin = async |rig: &Rig| {
             rig.kill_indexer();
             rig.append(NAME, 0..1).await;
             rig.objects()
         };
-        let other = tell_from(7, &tell_afresh(begin), async |rig| {
+        let other = tell_adjusted(7, &tell_afresh(begin), undo, async |rig| {
             rig.append(NAME, 10..11).await;
             rig.index(NAME).await;
             if is_deleted {
@@ -398,6 +415,9 @@ fn the_head_and_floor_of_a_copy_that_was_made_within_our_epoch_get_no_entry_coll
                 }
             }
             rig.restart_node().await;
+            sleep(SWEEPING_TIME).await;
+            let is_kept = |place| rig.world.storage.read(&slot(NAME, 1, place)).is_some();
+            assert!((0..4).all(is_kept), "entries were collected at the first restart");
             // An owner that is too new for our roster is another case, which gets a 503 and an alert.
             let theirs: freshet_cluster::Roster =
                 freshet_format::envelope::decode(&other[freshet_cluster::ROSTER_KEY]).unwrap();
@@ -405,7 +425,6 @@ fn the_head_and_floor_of_a_copy_that_was_made_within_our_epoch_get_no_entry_coll
                 rig.restart_node().await;
             }
             sleep(SWEEPING_TIME).await;
-            let is_kept = |place| rig.world.storage.read(&slot(NAME, 1, place)).is_some();
             assert!((0..4).all(is_kept), "entries were collected");
             assert_eq!(rig.rows(NAME).await, Err(500));
             assert!(rig.damage().await.iter().any(|it| it.contains("rules out")));
@@ -475,7 +494,11 @@ fn deleting_repairs_a_sound_head_that_a_foreign_object_rules_out() {
 /// The entries are in slots that the other cluster has filled too.
 #[test]
 fn another_clusters_head_and_floor_get_no_entry_collected() {
-    let other = tell_from(7, &Objects::new(), async |rig| {
+    WITHOUT_AND_WITH_UNDO.into_iter().for_each(meet_the_deleted_head_of_another_cluster);
+}
+
+fn meet_the_deleted_head_of_another_cluster(undo: fn(&mut Plan)) {
+    let other = tell_adjusted(7, &Objects::new(), undo, async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 10..14).await;
         assert_eq!(rig.delete(NAME).await, 200);
