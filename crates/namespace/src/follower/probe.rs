@@ -369,3 +369,22 @@ impl InDoubt {
         Self { committed, doubt, confirms }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_storage::position::Epoch;
+
+    use super::*;
+
+    /// Recorded ends would often refuse it too, but a head from before `format-6` has none.
+    #[test]
+    fn a_head_beyond_our_position_is_refused_however_far_the_log_was_read() {
+        let head = Head { position: Epoch(1).start().advance(2), ..Head::unwritten() };
+        let from =
+            |slot| Applied { generation: head.generation, end: Epoch(1).start().advance(slot) };
+        for end in [head.position, Epoch(2).start()] {
+            assert!(check_head(&head, from(1), end).is_err());
+            assert!(check_head(&head, from(2), end).is_ok());
+        }
+    }
+}

@@ -49,6 +49,17 @@ fn the_answer_for_fewer_rows_is_the_start_of_that_for_more_however_the_sieve_err
     }
 }
 
+/// The tests that rely on that would otherwise show nothing.
+#[test]
+fn an_unlucky_sieve_does_change_answers() {
+    let (fixture, queries) = (sifted_noise(Metric::Cosine), noise(100, DIMENSIONS, 2));
+    let usual = Vec::from_iter(queries.iter().map(|query| answer(&fixture, query, 10, 1)));
+    make_unlucky();
+    let pairs = queries.iter().zip(&usual);
+    let changed = pairs.filter(|(query, usual)| answer(&fixture, query, 10, 1) != **usual).count();
+    assert!(changed >= 10, "{changed}");
+}
+
 #[test]
 fn the_floors_of_a_sieve_leave_the_highest_recall_target_met() {
     for fixture in METRICS.map(sifted_noise) {

@@ -28,7 +28,13 @@ fn legal_sentences(text: &str) -> usize {
 
 #[test]
 fn a_sentence_ends_only_where_that_is_certain() {
-    for end in ["sold to DEF. ", "lives at 12 Park Pl. ", "failed its MOT. ", "answer: No.\t"] {
+    for end in [
+        "sold to DEF. ",
+        "sold to DEF.\n",
+        "lives at 12 Park Pl. ",
+        "failed its MOT. ",
+        "answer: No.\t",
+    ] {
         assert_eq!(legal_sentences(&format!("ABC {end}Smith left.")), 1, "{end}");
     }
     for end in

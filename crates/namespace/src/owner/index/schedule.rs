@@ -474,10 +474,16 @@ mod tests {
             schedule.fold_late_after(late_after.map(at));
             let purging =
                 &Purging { within: within.map(Duration::from_secs), ..Purging::default() };
+            let mut alarms = Vec::new();
             let folds = |second: &u64| {
-                !schedule.plan(&Facts { purging, ..facts(*second, &tail) }).jobs.is_empty()
+                let plan = schedule.plan(&Facts { purging, ..facts(*second, &tail) });
+                alarms.extend(plan.jobs.is_empty().then_some(plan.alarm));
+                !plan.jobs.is_empty()
             };
-            at((100..1000).find(folds).unwrap())
+            let due = at((100..1000).find(folds).unwrap());
+            // Nothing else need wake the owner in time.
+            assert!(alarms.iter().all(|alarm| alarm.is_some_and(|it| it <= due)), "{alarms:?}");
+            due
         };
         let mut small = tail(&[0; 63]);
         assert_eq!(due(&small, Some(99), None), at(220));
