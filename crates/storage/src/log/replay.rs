@@ -168,6 +168,8 @@ impl EpochLog {
         }
         // The old owner stops appending when it meets its backlog limit or learns of its eviction.
         while !self.sealed {
+            // A seal says that every slot before it was filled, so none of those may rest on one key.
+            Box::pin(self.repair(host, bucket, name)).await?;
             self.sealed = seal(bucket, name, self.next, self.is_mirrored).await?
                 || self.recorded_end == Some(self.next);
             if !self.sealed {

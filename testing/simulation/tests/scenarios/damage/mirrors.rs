@@ -126,3 +126,31 @@ fn an_epoch_gains_its_mirrors_midway_once_the_feature_is_on() {
     });
     told.unwrap();
 }
+
+#[test]
+fn an_unacknowledged_entry_may_lose_its_only_key_while_a_successor_is_copying_it() {
+    for body in [None, Some(Bytes::from("damaged"))] {
+        tell_afresh(async |rig| {
+            let (storage, keys) = (&rig.world.storage, both_keys(1, 1));
+            rig.kill_indexer();
+            rig.append(NAME, 0..1).await;
+            let expected = rig.rows(NAME).await;
+            let held = rig.world.hold_append(NODE, keys[0].clone());
+            tokio::time::timeout(ms(500), rig.write(NAME, &[7], &[])).await.unwrap_err();
+            rig.fleet.kill(NODE);
+            drop(held);
+            sleep(ms(10)).await;
+            // As if this PUT had never been sent.
+            storage.overwrite_one(&keys[0], None);
+            assert!(storage.read(&keys[1]).is_some());
+
+            let _repairs = [NODE, NODE + 1].map(|it| rig.world.hold_append(it, keys[0].clone()));
+            rig.restart_node().await;
+            rig.fleet.await_fences().await;
+            tokio::time::timeout(ms(2_000), rig.rows(NAME)).await.unwrap_err();
+            storage.overwrite_one(&keys[1], body.clone());
+            rig.restart_node().await;
+            assert_eq!(rig.rows(NAME).await, expected);
+        });
+    }
+}
