@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 343: 11 open, 22 partly fixed, 309 fixed, 1 refuted.
+There are 347: 11 open, 22 partly fixed, 313 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -84,6 +84,7 @@ There are 343: 11 open, 22 partly fixed, 309 fixed, 1 refuted.
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
+| [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
@@ -282,6 +283,7 @@ There are 343: 11 open, 22 partly fixed, 309 fixed, 1 refuted.
 | [repeated_pauses_starve_queries](repeated_pauses_starve_queries.md) | fixed | lost service | A node that was paused again and again answered no query |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
+| [seal_before_repair](seal_before_repair.md) | fixed | lost service | The loss of an unacknowledged entry's only key, amid a takeover, made its namespace answer 500 |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
 | [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |
 | [shared_slowness](shared_slowness.md) | fixed | lost service | When the bucket turns slow for every process, healthy ones are evicted or withdraw |
@@ -326,6 +328,7 @@ There are 343: 11 open, 22 partly fixed, 309 fixed, 1 refuted.
 | [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |
 | [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
 | [leaver_reports_a_copy](leaver_reports_a_copy.md) | fixed | broken promise | A process that was stopping logged that its bucket was a copy |
+| [loans_in_a_circle](loans_in_a_circle.md) | fixed | broken promise | Legal holds that were made of each other kept their rows for ever |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | fixed | broken promise | Options and constants with many digits are read slightly wrong |
@@ -337,6 +340,7 @@ There are 343: 11 open, 22 partly fixed, 309 fixed, 1 refuted.
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
+| [purge_of_nothing_kept](purge_of_nothing_kept.md) | fixed | broken promise | A deleted namespace that kept no past seemed purged while its rows were in the bucket |
 | [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |

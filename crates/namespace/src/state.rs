@@ -117,6 +117,8 @@ pub struct State {
     pub(crate) pinned_replicas: u16,
     /// Likewise. See [`Head::has_remains`].
     pub(crate) has_remains: bool,
+    /// Likewise: whether the name has ever been deleted, so that garbage of it may be left.
+    pub(crate) was_deleted: bool,
     /// The first slot of the current epoch that is not applied.
     pub(crate) end: Position,
     /// The generation and the revision of the last head that it followed.
@@ -344,6 +346,7 @@ impl State {
             properties,
             pinned_replicas,
             has_remains: head.has_remains(),
+            was_deleted: head.deleted_at.is_some(),
             end: epoch.start(),
             generation,
             revision,

@@ -19,6 +19,7 @@ use freshet_namespace::{
 };
 use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::list;
 use serde::{Deserialize, Serialize};
@@ -398,8 +399,16 @@ impl Namespaces {
         change: PurgeChange,
         identity: Identity,
     ) -> Result<PurgeStatus, Failure> {
-        let owned = self.open_to_change(call, identity).await?;
-        owned.for_request().change_purging(call, identity, change).await
+        let mut opened = self.open_to_change(call, identity).await;
+        // A head that keeps nothing does not show whether the garbage of its deletion has gone.
+        if let (Err(Failure::Error(Error::NotFound(_))), PurgeChange::Now) = (&opened, change)
+            && let Some(saved) = SavedHead::read(&self.registry.context.bucket, &call.name).await?
+            && saved.head.deleted_at.is_some()
+        {
+            let intent = Intent { creation: Creation::Always, ..Intent::existing(call.may_claim) };
+            opened = self.registry.open(&call.name, intent, call.deadline).await;
+        }
+        opened?.for_request().change_purging(call, identity, change).await
     }
 
     /// Opens the namespace, and starts bringing the rest of it into the caches.

@@ -290,6 +290,11 @@ impl Head {
 
     /// Creates, replaces or deletes the namespace, and so starts the next generation.
     pub fn replace_contents(&mut self, contents: Option<Contents>) {
+        if let Some(Contents { created_at, updated_at, .. }) = contents {
+            // One that is brought back keeps the stamp of its creation.
+            let is_new = Some(created_at) > self.deleted_at;
+            self.restore_points.end_absence(if is_new { created_at } else { updated_at });
+        }
         self.contents = contents;
         self.checkpoint = None;
         // A purge that was asked for is not done until the old contents have been collected.

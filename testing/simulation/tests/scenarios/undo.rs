@@ -291,3 +291,76 @@ fn a_background_copy_ends_with_nobody_polling_and_no_late_poll_makes_it_again() 
         assert_eq!(client.insist(0, &name, &READ).await.0, Answer::Absent);
     });
 }
+
+#[test]
+fn legal_holds_that_were_made_of_each_other_can_both_be_purged() {
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        let hold = |name, source| {
+            let body = json!({"branch_from_namespace": source, "read_only": true});
+            client.manage("POST", format!("/v2/namespaces/{name}"), body)
+        };
+        // These have no keys, since their receipts would be held back too.
+        let remove = async |name| {
+            for change in [Operation::SetReadOnly(false), Operation::Delete] {
+                let attempt = client.attempt(0, name, &change, None, CALM_PATIENCE).await;
+                assert_eq!(attempt, Attempt::Answered(Answer::Yes));
+            }
+        };
+        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_uploads(it)));
+        hold("first", NAME).await;
+        hold("second", "first").await;
+        remove("first").await;
+        tokio::join!(hold("first", "second"), async {
+            sleep(ms(3_000)).await;
+            drop(stalls);
+        });
+        sleep(MINUTE).await;
+        remove("first").await;
+        remove("second").await;
+        client.perform(NAME, Operation::Delete).await;
+        sleep(purge_deadline(&fleet.plan.settings)).await;
+        assert_eq!(with_mark(client, "", b""), [""; 0]);
+    });
+}
+
+#[test]
+fn a_forgotten_time_after_an_undelete_is_too_early_and_not_one_of_absence() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            client.perform(NAME, Operation::Delete).await;
+            assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Yes);
+            let (stamp, _) = look(client).await;
+            client.perform(NAME, remove(7)).await;
+            client.await_index(NAME).await;
+            assert_eq!(rewind(client, stamp - 1).await, Answer::Absent);
+            assert_eq!(rewind(client, stamp).await, Answer::TooEarly);
+        },
+    );
+}
+
+#[test]
+fn a_deleted_namespace_that_keeps_no_past_is_purged_before_it_is_said_to_be_gone() {
+    for is_released in [false, true] {
+        let adjust = |plan: &mut Plan| {
+            (plan.settings.retention, plan.settings.grace) = (Some(Duration::ZERO), 10 * MINUTE);
+            plan.settings.idle_release = if is_released { ms(1_000) } else { HOUR };
+        };
+        tell(adjust, async |client| {
+            create(client).await;
+            client.perform(NAME, Operation::Delete).await;
+            sleep(8 * MINUTE).await;
+            let purge = |method| client.status_of(0, method, path(NAME, "purge"), Value::Null);
+            purge("POST").await;
+            while purge("GET").await != 404 {
+                assert!(client.fleet.world.now() < HOUR, "the purge does not end");
+                sleep(ms(5_000)).await;
+            }
+            assert_eq!(with_mark(client, "namespaces/tenant/", b""), [""; 0]);
+        });
+    }
+}

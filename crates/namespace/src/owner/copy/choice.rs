@@ -59,9 +59,8 @@ impl Choice {
 
     fn as_of(tenure: &Tenure, head: &Head, state: &State, stamp: i64) -> Result<Self, Error> {
         let Tenure { context, name, .. } = tenure;
-        let created_at = head.contents.as_ref().map(|it| it.created_at);
         // These come first, so that the past of a damaged namespace can still be had.
-        let next_kept = match head.restore_points.at(stamp, created_at, context.host.wall_time()) {
+        let next_kept = match head.restore_points.at(stamp, context.host.wall_time()) {
             Moment::Kept(point) => return Ok(Self::of(point)),
             Moment::Forgotten { next_kept } => next_kept,
             Moment::Deleted if stamp < head.stamp() => return Err(not_found(name)),

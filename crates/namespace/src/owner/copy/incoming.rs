@@ -90,8 +90,7 @@ impl StagedCopy {
         };
         let Description { mut schema, properties, segments, hidden, purge_times, folds, .. } =
             description;
-        let borrows =
-            request.read_only == Some(true) && context.cluster.view().roster.is_on(FORMAT_6);
+        let borrows = request.read_only == Some(true) && may_borrow(tenure, &segments).await;
         let foreign = if is_undelete || borrows { &[][..] } else { &segments };
         self.segments.retain(|object, _| foreign.iter().any(|info| info.object == *object));
         // One at a time, since with no indexer they take this node's memory.
@@ -178,6 +177,14 @@ impl StagedCopy {
         replacement.outputs.extend(segments.into_values());
         replacement
     }
+}
+
+/// A loan ends when its borrower keeps none of the segments. One that keeps any already may be doing so for
+/// a loan of its own, and the two would wait for each other for ever.
+async fn may_borrow(tenure: &Tenure, segments: &[SegmentInfo]) -> bool {
+    let saved = tenure.head.lock().await;
+    tenure.context.cluster.view().roster.is_on(FORMAT_6)
+        && !segments.iter().any(|info| saved.head.needs(Part::Segment(info.object)))
 }
 
 /// As in turbopuffer's API, a copy counts as writing every row, and a branch as writing none.

@@ -139,7 +139,8 @@ impl Writer {
     ) -> Result<WriteOutcome, Failure> {
         let may_be_deleted = change == PurgeChange::Now;
         let allowed = |state: &State| {
-            if state.documents.existing()?.is_none() && !(may_be_deleted && state.has_remains) {
+            let may_have_garbage = state.has_remains || state.was_deleted;
+            if state.documents.existing()?.is_none() && !(may_be_deleted && may_have_garbage) {
                 return Err(not_found(&call.name));
             }
             Ok(change != PurgeChange::Within(self.tenure.purge_within()))

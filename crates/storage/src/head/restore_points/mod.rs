@@ -129,21 +129,26 @@ impl RestorePoints {
         (point.deleted.is_some() && retained.until_stamp == stamp).then_some(point)
     }
 
-    /// What they know of the moment with this `stamp`. The namespace that now has the name was `created_at`.
-    pub fn at(&self, stamp: i64, created_at: Option<i64>, now: i64) -> Moment<'_> {
+    /// What they know of the moment with this `stamp`.
+    pub fn at(&self, stamp: i64, now: i64) -> Moment<'_> {
         let earlier = self.retained(now).rfind(|(point, _)| point.past.first_stamp() <= stamp);
         let later = self.retained(now).find(|(point, _)| point.past.first_stamp() > stamp);
         let later = later.map(|(point, _)| &point.past);
-        let next_creation = later.map(|past| past.contents.created_at).or(created_at);
         match earlier {
             Some((point, retained)) if stamp < retained.until_stamp => Moment::Kept(point),
-            Some((point, Retained { until_stamp, .. }))
-                if point.deleted.is_some()
-                    && next_creation.is_none_or(|it| !(until_stamp..=stamp).contains(&it)) =>
+            Some((point, _))
+                if point.deleted.is_some() && point.absent_until.is_none_or(|it| stamp < it) =>
             {
                 Moment::Deleted
             }
             _ => Moment::Forgotten { next_kept: later.map(|past| past.first_stamp()) },
+        }
+    }
+
+    /// Notes that the name, if it was deleted, is in use again from this `stamp` on.
+    pub fn end_absence(&mut self, stamp: i64) {
+        for point in self.0.iter_mut().filter(|point| point.deleted.is_some()) {
+            point.absent_until.get_or_insert(stamp);
         }
     }
 

@@ -26,6 +26,9 @@ pub struct RestorePoint<C = Arc<Contents>> {
     /// If it ends with the namespace's deletion: the age at which that was.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted: Option<Age>,
+    /// The commit stamp at which the name came into use again after that deletion, if it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absent_until: Option<i64>,
     /// One reason: a client may yet ask for one of its states.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retained: Option<Retained>,
@@ -65,14 +68,14 @@ impl Retained {
 impl<C> RestorePoint<C> {
     /// A point that has no reason to be kept yet.
     pub fn new(id: u64, past: Past<C>) -> Self {
-        let (readers, fallback_for) = Default::default();
-        Self { id, past, deleted: None, retained: None, readers, fallback_for, loan: None }
+        let (deleted, absent_until, retained, readers, fallback_for, loan) = Default::default();
+        Self { id, past, deleted, absent_until, retained, readers, fallback_for, loan }
     }
 
     pub(super) fn with_contents<D>(self, contents: D) -> RestorePoint<D> {
-        let Self { id, past, deleted, retained, readers, fallback_for, loan } = self;
+        let Self { id, past, deleted, absent_until, retained, readers, fallback_for, loan } = self;
         let past = past.with_contents(contents);
-        RestorePoint { id, past, deleted, retained, readers, fallback_for, loan }
+        RestorePoint { id, past, deleted, absent_until, retained, readers, fallback_for, loan }
     }
 
     pub(super) fn serves_copies(&self) -> bool {
