@@ -36,7 +36,7 @@ fn at_any_rate_of_writes_few_points_keep_the_whole_period_and_little_more() {
             points.expire(now);
             assert!(points.all().len() <= MAX_RETAINED);
             let oldest = (now - PERIOD_MS).max(0);
-            assert!(matches!(points.at(oldest, Some(0), now), Moment::Kept(_)), "at {now}");
+            assert!(matches!(points.at(oldest, now), Moment::Kept(_)), "at {now}");
             assert!(points.keeps(entry(oldest + 1)));
             let too_old = oldest - PERIOD_MS / i64::from(SPANS_PER_RETENTION);
             assert!(too_old < 0 || !points.keeps(entry(too_old)), "at {now}");
@@ -56,10 +56,10 @@ fn a_name_that_is_deleted_again_and_again_keeps_its_latest_deletions() {
         assert_eq!(points.before_deletion(now, now).map(|it| it.id), Some(now as u64));
         assert_eq!(points.before_deletion(now - 2, now), None);
         assert_eq!(points.before_deletion(now, now + PERIOD_MS), None);
-        assert_eq!(points.at(now, None, now), Moment::Deleted);
+        assert_eq!(points.at(now, now), Moment::Deleted);
     }
     assert_eq!(points.all().len(), MAX_RETAINED);
-    assert_eq!(points.at(0, None, 400), Moment::Forgotten { next_kept: Some(271) });
+    assert_eq!(points.at(0, 400), Moment::Forgotten { next_kept: Some(271) });
 }
 
 #[test]
