@@ -85,6 +85,8 @@ struct Round<'a> {
     /// What the head needs, and was read without fault.
     sound: BTreeSet<Part>,
     faults: BTreeMap<Part, String>,
+    /// Those of the faults for which a node refuses the head, whether or not it needs their objects.
+    ruled_out: BTreeSet<Part>,
     /// The entries that have lost one of their two keys, and how.
     single_copies: BTreeMap<Position, String>,
 }
@@ -131,10 +133,18 @@ impl Verifier<'_> {
         let (mut head, mut known_sound) = (self.read_head(name).await?, BTreeSet::new());
         for _ in 0..MAX_ROUNDS {
             let listed = list_all(self.bucket, &paths::prefix(name)).await?;
-            let (sizes, (sound, faults, single_copies)) =
+            let (sizes, (sound, faults, ruled_out, single_copies)) =
                 (parse_listing(name, &listed), Default::default());
-            let mut round =
-                Round { verifier: self, name, head: &head, sizes, sound, faults, single_copies };
+            let mut round = Round {
+                verifier: self,
+                name,
+                head: &head,
+                sizes,
+                sound,
+                faults,
+                ruled_out,
+                single_copies,
+            };
             // The log goes first, since it is collected soonest.
             let open_end = round.check_log().await?;
             let after_log = self.read_head(name).await?;
@@ -225,6 +235,7 @@ impl Round<'_> {
             // Another history has been here, so no foreign entry is to be excused.
             latest.stored = None;
             parts.remove(&part);
+            self.ruled_out.insert(part);
             self.note(part, Err(rules_out(name, part)))?;
         }
         Ok(())
@@ -265,8 +276,8 @@ impl Round<'_> {
         found.exists |= found.entries > 0;
         let present = self.head.without_history();
         for (part, reason) in self.faults {
-            if present.needs(part) { &mut found.damage } else { &mut found.lost_history }
-                .push(reason);
+            let is_past = !present.needs(part) && !self.ruled_out.contains(&part);
+            if is_past { &mut found.lost_history } else { &mut found.damage }.push(reason);
         }
         found
     }
