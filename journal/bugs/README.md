@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 347: 11 open, 22 partly fixed, 313 fixed, 1 refuted.
+There are 349: 11 open, 22 partly fixed, 315 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -75,6 +75,7 @@ There are 347: 11 open, 22 partly fixed, 313 fixed, 1 refuted.
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
 | [peer_stays_in_doubt](peer_stays_in_doubt.md) | fixed | lost data | After an ordinary outage a sound node stayed in doubt for ever, so it caught no copy |
+| [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
@@ -303,6 +304,7 @@ There are 347: 11 open, 22 partly fixed, 313 fixed, 1 refuted.
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
+| [verify_excuses_old_head](verify_excuses_old_head.md) | fixed | lost service | `verify` found no damage in a head that had gone back |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |

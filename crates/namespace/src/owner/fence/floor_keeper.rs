@@ -189,6 +189,13 @@ impl FloorKeeper {
         }
     }
 
+    /// Raises the floor that the bucket has now to all that was noted, even if that has been saved before.
+    pub async fn restore(&self, name: &Name) -> Result<(), Error> {
+        let Some(floor) = self.wanted.borrow().floor else { return Ok(()) };
+        let mut found = SavedFloor::for_owner(self.first_gap.borrow().epoch);
+        found.raise(&self.context.bucket, name, floor).await
+    }
+
     /// See [`SavedFloor::has_gone_back`].
     pub fn has_gone_back(&self) -> bool {
         self.progress.borrow().has_gone_back

@@ -150,7 +150,7 @@ impl Fence {
         let ((), are_there) = futures::try_join!(self.confirm_saved(Needed::Settings), recent)?;
         if !are_there {
             // So that the next claim misses them too.
-            let _ = self.floor.catch_up().await;
+            let _ = Box::pin(self.floor.restore(name)).await;
             return Err(self.distrust_store());
         }
         Ok(())

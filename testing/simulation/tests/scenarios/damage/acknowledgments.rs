@@ -148,6 +148,22 @@ fn an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more() {
     });
 }
 
+/// By then it has nothing new to tell the floor.
+#[test]
+fn it_leaves_the_next_owner_a_floor_that_shows_the_loss_however_long_it_was_quiet() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..1).await;
+        let older_floor = rig.world.storage.read(FLOOR);
+        rig.append(NAME, 1..200).await;
+        sleep(FLOOR_LAG * 2).await;
+        (1..200).for_each(|place| drop(rig.replace(&slot(NAME, 1, place), None)));
+        rig.replace(FLOOR, older_floor);
+        let status = rig.try_write(NAME, &[200], &[], None).await;
+        assert_eq!((status, rig.rows(NAME).await), (500, Err(500)));
+    });
+}
+
 #[test]
 fn a_floor_that_is_lost_or_damaged_under_its_owner_fails_no_write() {
     let story = async |client: &Client, lag| {
