@@ -211,9 +211,10 @@ fn a_legal_hold_waits_for_no_segment_and_outlives_its_source_and_every_process()
         for (name, source) in [("held", NAME), ("held-again", "held")] {
             let hold = json!({"branch_from_namespace": source, "read_only": true});
             client.manage("POST", format!("/v2/namespaces/{name}"), hold).await;
-            assert_eq!(client.insist(KEY, name, &Operation::Delete).await.0, Answer::ReadOnly);
+            // No change has a key, since a deletion stores the log's receipts, and that is held back too.
+            let attempt = client.attempt(0, name, &Operation::Delete, None, CALM_PATIENCE).await;
+            assert_eq!(attempt, Attempt::Answered(Answer::ReadOnly));
         }
-        // These have no keys, since their receipts would be held back too.
         for change in [Operation::SetReadOnly(false), Operation::Delete] {
             let attempt = client.attempt(0, "held", &change, None, CALM_PATIENCE).await;
             assert_eq!(attempt, Attempt::Answered(Answer::Yes));
