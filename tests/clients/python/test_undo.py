@@ -65,6 +65,10 @@ def test_a_deleted_namespace_comes_back_unless_its_name_is_in_use(client, name):
     assert look(client, name)[0] == [1, 2]
     with pytest.raises(turbopuffer.ConflictError):
         undelete(name)
+    client.namespace(name).update_metadata(extra_body={"read_only": True})
+    with pytest.raises(turbopuffer.ConflictError):
+        undelete(name)
+    client.namespace(name).update_metadata(extra_body={"read_only": False})
     with pytest.raises(turbopuffer.NotFoundError):
         undelete(f"{name}-never")
 

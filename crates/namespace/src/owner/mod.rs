@@ -355,7 +355,7 @@ impl Owner {
         &self,
         call: &Call,
         identity: Identity,
-        allowed: impl Fn(&Documents) -> Result<(), Error>,
+        allowed: impl Fn(&State) -> Result<(), Error>,
         staged: &mut StagedCopy,
     ) -> Result<WriteOutcome, Failure> {
         self.borrower.start();

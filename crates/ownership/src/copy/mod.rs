@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::planted;
-use freshet_model::{Affected, CopyKind, CopyRequest, Error, WriteOutcome};
+use freshet_model::{Affected, CopyKind, CopyRequest, Error, Properties, WriteOutcome};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
     Asker, Call, Failure, Freshness, Identity, Source, check_undo_is_on, no_longer_owner,
@@ -156,10 +156,10 @@ impl<'a> Attempt<'a> {
             return Ok(Staging::Complete(turn));
         }
         // The swap checks this too, but by then the work would be wasted.
-        let look =
-            |state: &State| state.properties.check_writable().map(|()| state.documents.clone());
+        let look = |state: &State| (state.documents.clone(), state.properties.clone());
         let deadline = self.renewed_call().deadline;
-        self.check_empty(&owner.tenure().read(owner.replica(), deadline, look).await??)?;
+        let (documents, properties) = owner.tenure().read(owner.replica(), deadline, look).await?;
+        self.check_destination(&documents, &properties)?;
         if new.is_some() {
             (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
         }
@@ -224,11 +224,11 @@ impl<'a> Attempt<'a> {
     }
 
     async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {
-        let allowed = |documents: &Documents| {
+        let allowed = |state: &State| {
             if planted("copy-no-recheck") {
-                return Ok(());
+                return state.properties.check_writable();
             }
-            self.check_empty(documents)
+            self.check_destination(&state.documents, &state.properties)
         };
         self.take_loan(&mut turn).await?;
         let (owner, call) = (&self.owned.owner, self.renewed_call());
@@ -257,10 +257,15 @@ impl<'a> Attempt<'a> {
         Ok(())
     }
 
-    fn check_empty(&self, documents: &Documents) -> Result<(), Error> {
+    fn check_destination(
+        &self,
+        documents: &Documents,
+        properties: &Properties,
+    ) -> Result<(), Error> {
         if self.request.kind == CopyKind::Undelete && documents.existing()?.is_some() {
             return Err(Error::NameInUse(self.call.name.to_string()));
         }
+        properties.check_writable()?;
         if documents.existing()?.is_some_and(|live| live.snapshot.size().rows > 0) {
             let name = &self.call.name;
             return Err(Error::Invalid(format!("the destination '{name}' already has documents")));

@@ -92,13 +92,10 @@ impl Writer {
         &self,
         call: &Call,
         identity: Identity,
-        allowed: impl Fn(&Documents) -> Result<(), Error>,
+        allowed: impl Fn(&State) -> Result<(), Error>,
         replacement: impl FnOnce() -> Replacement,
     ) -> Result<WriteOutcome, Failure> {
-        let allowed = |state: &State| {
-            state.properties.check_writable()?;
-            allowed(&state.documents).map(|()| true)
-        };
+        let allowed = |state: &State| allowed(state).map(|()| true);
         // The list call believes a head that has no floor at all, so a new name must have one first.
         if self.tenure.floor.saved_revision().is_none() {
             self.tenure.floor.catch_up_by(call.deadline).await?;
