@@ -44,7 +44,7 @@ fn at_any_rate_of_writes_few_points_keep_the_whole_period_and_little_more() {
         let mut bytes = Vec::new();
         encoding::write(&points, &[], &mut bytes);
         assert_eq!(encoding::read::<RestorePoints>(&bytes, &[]).unwrap(), points);
-        assert!(bytes.len() < 8 << 10, "{} bytes", bytes.len());
+        assert!(bytes.len() < 200 * MAX_RETAINED, "{} bytes", bytes.len());
     }
 }
 
