@@ -139,3 +139,46 @@ No fault test's limit was loosened. Several commits widen the simulation's workl
 | `aaab3915` Run four tests of memory at once (not marked) | Four for two | As strict: each keeps its limits, on a busier machine |
 | `07757009` pin the setting in six; `180c601f` keep choices of sponsors out of two; `a7e9284e` let three takeovers happen with sponsors too | Under `FRESHET_SPONSORS`, six tests run without sponsors, two avoid a swap that chooses them, two await a fence, and one presumes death | Their usual runs are the same. With sponsors they show less than they would have unchanged: the six show nothing, and one takeover's 10 s start at the fence |
 | Several that record counted costs | Rows scored fell by up to 88%. A pinned follower's query makes nine more allocations, and a keyword query four | Only the figures changed |
+
+## Since `49a829ce`
+
+Someone who wrote none of these changes read every removed or altered line of a test, a fixture or the simulation, marked or not, and compared the lists of tests' names. One name is gone, with the refusal that it asserted.
+The verdicts are by reading. Where a test had become weaker than [two keys](two-keys.md) require, the reviewer restored it in `78e25230`, `94e9e7b4` and `b0b49664`. Those commits add cases and assertions, and nobody else has read them.
+
+The stories of damage were also run once with a retention of 0, in part, and once without `format-6`. Neither setting broke a story that does not need the feature. But seven failed under every setting, through two bugs:
+[verify_excuses_old_head](bugs/verify_excuses_old_head.md) and [quiet_owner_forgives_rollback](bugs/quiet_owner_forgives_rollback.md). The product was fixed, and those tests are unchanged.
+
+### Tests of faults
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `a8bb7410` Keep the past in restore points (not marked): the checker | It knows `undelete` and purges | As strict: a history with no `undelete` has the same possibilities as before. The new rules were not compared with trying every order, and now are. A 404 for `undelete` is judged only under a retention that was set, so only a staged story holds the default to its 15 minutes. Any 400 with the words "too early" counted as an answer, and now only a branch's does |
+| The same: `purge_deadline` | It grows by a retention that was set, a sixteenth of it, and a sweep | As strict: that is the documented deadline, and it is unchanged by default. About 15% of seeds now set a retention |
+| The same, in stories that nobody edited | A deletion now keeps its objects for a while | **Weaker** in six. In three, a foreign deleted head must get no entry collected, but its restore point kept those slots anyway. `a_failed_attempt_that_lands_after_its_entry_was_collected…` took the kept row for a late one. `late_objects_of_any_earlier_owner…` and `objects_that_cannot_be_deleted_never_make…` put off what their deletions collect. All six now run both ways, and every damage is tried on a collected namespace again. Most stories of copies keep a deletion for only 2 s, which hides nothing |
+| `81e2bd3f`, `a49fe05a` five stories keep nothing for `undelete` | They have a retention of 0 | The same times and assertions. Three delete only to stage a collection. The other two, of a dead owner's late entry and of locked objects, no longer covered the default, and now have twins that do |
+| `fd4cd051` simulate faults at each key: `classify_swap` | A swap in another epoch is checked for its generation only if it is a claim | **Weaker.** Every swap that the bucket saves is now checked too |
+| The same: the store's helpers, and the seeds | Harming or holding a first key does the same to its mirror. The search for rows passes over planted rubbish. Seeds gain a theme, two faults and upgrades | As strict, and wider, but an empty object passed for rubbish. It no longer does |
+| `7bdf3e0d` harm both keys of a slot | Stories in `damage/`, `copy_sources.rs`, `deadly_requests.rs`, `receipts.rs`, `traps.rs`, `verify.rs` and `versions.rs` harm both keys, or count by the first | The same assertions. But a log with one key, which every upgraded cluster has, was no longer tried under every damage. It is again |
+| The same: four stories wait for the floor | 1.5 s, or 3 s for a floor that is lost under its owner | **Weaker,** as was decided for entries. `pairs.rs` also waited after a fold, a hold or a deletion, and no longer does. The lost floor is again checked at once without mirrors |
+| The same, and `fb464ec9`: four stories run without `format-6` | A damaged seal, an owner that dies before its marker, a last entry that is lost, and an entry that only the floor mentions | As strict there. With the feature, the first two have twins with new outcomes and the same limits. The third's twin is expected to fail, as was decided. The fourth's state cannot arise |
+| The same, and `2d29a202` (not marked) | The expected failure of a proxy's page moved from a log to a head, and must now pass | Stricter. No such page is tried on a log with one key |
+| `2c982c73` Tell the floor of a mirrored entry only after its proof (not marked) | The planted `probe-head-against-last-slot` also switches the check of recorded ends off | **Weaker:** a seed may now catch it for that alone, which is another planted bug. A unit test now fails on the comparison by itself. Whether any seed would was not tried |
+| `2d01b029` Send no undoing clients while `format-6` is off (not marked) | Seeds that upgrade have no such clients | It narrows only a new workload. So no seed undoes anything just after the feature is turned on |
+| `730eb192` two missed acquittals; `11f393cc` Give way when a peer passes a request (not marked) | Three expected failures must pass, and one is new | Stricter. The old stories keep their steps and times |
+| `80c020ab` make listings slow by names that still are | Three tests of running out of time use names that an earlier build deleted. Two expected failures must pass | The same counts and limits, and more cases |
+| `af2d7d3c` refuse every node's appends in a story of a repeated handover | Only the successor's were refused | As strict: a lone failure now makes it resign, and the repeated message must still reach it |
+| `9835d334` try to delete a hold without a key | A new story's refusal has no key, and one attempt | As strict. The story could not pass before |
+| `41144907`, from the last list | `the_head_and_floor_of_a_copy…` restarted its node before any sweep | It now also waits for a sweep and finds its entries before those restarts |
+
+### Other tests
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `5652ace9` Find the same legal sentences wherever a line is wrapped (not marked) | A line break after `DEF.` had to end a sentence, and a blank line now does | The opposite is now meant, and a new test tries every wrap. The old case was dropped, and is back with its new answer |
+| `00f2280f` Keep a tenant's prefix closed (not marked) | A prefix had to open once its entry was gone, and must now stay closed at every cut | Stricter. The test still shows that a prefix can be opened on purpose |
+| `4d48f045` look at when a late fold starts | It looked at the alarm | **Weaker,** in a new test: nothing had to wake the owner. An alarm must again ring by then |
+| `587ce2e0`, `7667aa1a`, `dc76745b` follow the sieve | An expected failure must pass. The sieve errs by a lower limit, where its bits were flipped. The calibration uses the search's own code | The same data and limits. Nothing showed that the sieve still errs, and a test now does. The calibration no longer counts signs independently, but the kernel's test does |
+| `5a5ce73a` scan texts that have no column | The same query and bound, on another table | As strict: the search must still stop for rows |
+| `a732214d`, `b0a479c0`, `dfc47b8c`, `47aaa207`, `a3c9686f` | Refusals of expressions, dropped vectors, a bare vector, an untyped array and copies in the background | Each went with a feature that is now built and tested |
+| `af2d7d3c`, its second change | A new test allows 64 restore points 12,800 bytes, where it allowed 8,192 | **Looser.** They take about 10,750, so the first limit was not met. `49a829ce` had no such test |
+| `deaf2be7`, `14b51557`, `b635df24` | Arguments and style | As strict |
