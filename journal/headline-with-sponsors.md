@@ -50,3 +50,14 @@ Every query was answered. In the first run of `f84d5dc1`, 1,513 writes were neve
 ## What is left
 That profile also had the rest of the vector search at 17%, Linux at 15%, filters and rows at 7%, the allocator at 5% and the server at 4%. Audits of recall took 0.7 cores.
 The machine is full, so the p99 is that of a queue, and the load generator itself was 34-434 ms late at its p99. Fewer cores must come first.
+
+## Was it a regression?
+`2b28a949` and `49a829ce`, which came just after `f84d5dc1`, later took turns on one machine, at 15,000 queries a second for 20 s.
+
+| Build | p50 | p99 | CPU a query | Waits |
+|---|--:|--:|--:|--:|
+| `2b28a949` | 2.8; 1.7; 1.6 | 154; 15; 9.3 | 1.18; 1.03; 1.06 | 10; 2; 11 |
+| `49a829ce` | 4.8; 19; 1.8 | 101; 901; 14 | 1.13; 1.15; 1.07 | 114; 241; 1 |
+
+They take the same CPU, and the later build's two bad runs are those in which the host took processors away. So no regression shows.
+In both, sifting and scoring were 21% of the nodes' time. Kernels that were three times faster in a loop had gained nothing here. [The vector stage](vector-stage.md) goes on from that.
