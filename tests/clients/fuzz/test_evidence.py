@@ -21,7 +21,8 @@ def seeds(folder, **variables):
     (folder / "spy.py").write_text(SPY)
     unseeded = {name: value for name, value in os.environ.items() if not re.fullmatch("FRESHET_.*_SEED", name)}
     command = [sys.executable, "-m", "pytest", "-p", "spy", "--collect-only", HERE / "test_openapi.py"]
-    output = subprocess.check_output(command, env=unseeded | variables | {"PYTHONPATH": folder}, text=True)
+    variables |= {"PYTHONPATH": folder, "FRESHET_FUZZ_SHARD": "0/100"}
+    output = subprocess.check_output(command, env=unseeded | variables, text=True)
     return set(re.findall(r"test_openapi.py: FRESHET_FUZZ_SEED=(\d+)", output)), set(re.findall(r"drawn from (\d+)", output))
 
 

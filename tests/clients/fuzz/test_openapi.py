@@ -1,6 +1,7 @@
 """Requests generated from the node's own OpenAPI description, valid and invalid alike.
 
 None may get a 5xx, and every reply must be as described. FRESHET_FUZZ_CASES makes the run longer.
+FRESHET_FUZZ_SHARD=3/8 takes every eighth operation, since merely collecting all their edge cases takes minutes.
 """
 
 import os
@@ -23,6 +24,8 @@ ROW = {"id": 0, "vector": [0.6, 0.8], "0": "", "00": 0, "1": [0.5], "A": False}
 CONFIG = schemathesis.Config(seed=int(os.environ["FRESHET_OPENAPI_SEED"]))
 
 description = schemathesis.openapi.from_url(f"{URLS[0]}/openapi.json", headers=HEADERS, config=CONFIG)
+shard, shards = map(int, os.environ.get("FRESHET_FUZZ_SHARD", "0/1").split("/"))
+description = description.include(name=[it.ok().label for it in description.get_all_operations()][shard::shards])
 existing = Namespace()
 
 
