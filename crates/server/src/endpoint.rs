@@ -108,6 +108,10 @@ impl Endpoint {
             };
         };
         let (name, action) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+        if action.starts_with(OPERATIONS) {
+            // Nothing else keeps a GET here from being a `fetched_token`.
+            Name::new(name)?;
+        }
         let operation = operation(version, action, method)?;
         let name = Name::new(&percent_decode_str(name).decode_utf8_lossy())?;
         Ok(Self::Namespace(name, operation))
