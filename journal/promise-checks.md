@@ -192,6 +192,14 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `b2ad7e0c` | fourth | default --lease 1s --seconds 120 | 790180 | 14 | 21,995 | 5,650 | 1,620 | 4,876 | 52 | B11, B14, W7, L7, L9, L10, D1, D3, D4 | none |
 | `b2ad7e0c` | fetching | long --sponsors 3 --faults namesake,long_split,long_one_way,detour_fails,restarts_in_outage,kill_all --seconds 200 | 853104 | 8 | 28,817 | 6,757 | 24,561 | 14,127 | 55 | B11, B14, W7, L7, L9, D2 | none |
 | `98ac9fbb` | fetching | tight --sponsors 3 | 759030 | 45 | 74,606 | 19,313 | 9,785 | 12,772 | 58 | W7, D2 | W4 (1) |
+| `da31a254` | undoing | tight --sponsors 3 | 34034 | 41 | 78,042 | 26,066 | 10,199 | 13,972 | 64 | B14, W7, D2 | none |
+| `da31a254` | undoing | default | 834470 | 38 | 74,474 | 22,332 | 9,156 | 11,578 | 64 | D1, D3, D4 | none |
+| `da31a254` | fourth | tight --lease 1s | 648599 | 45 | 73,731 | 20,474 | 9,818 | 13,054 | 58 | B14, W7, D2 | none |
+| `da31a254` | undoing | storm --sponsors 3 | 151681 | 72 | 77,186 | 24,950 | 6,002 | 17,481 | 60 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `da31a254` | undoing | default --sponsors 3 | 24692 | 47 | 86,836 | 29,533 | 10,078 | 13,078 | 64 | D1, D3, D4 | none |
+| `424118cf` | undoing | tight --sponsors 3 | 306529 | 40 | 83,468 | 29,876 | 18,564 | 13,763 | 63 | B11, W7, L9, D2 | none |
+| `424118cf` | undoing | tight | 187517 | 39 | 62,650 | 18,906 | 18,249 | 12,715 | 63 | B11, W7, L9, D2 | none |
+| `424118cf` | undoing | default --lease 1s | 548667 | 41 | 80,164 | 25,874 | 20,669 | 12,900 | 63 | B14, D1, D3, D4 | none |
 
 <!-- end of runs -->
 
@@ -223,6 +231,41 @@ Each of these was run on `1063bd29`, `b2ad7e0c` and `98ac9fbb`, except the last,
 | Four nodes and two indexers of `e61725e3` were upgraded one at a time, with three rollbacks and three kills, under upserts, deletes, `ANN`, phrases and BM25 on four namespaces of up to 24,000 rows. Then `format-5` was turned on, and at last everything was killed and wiped | None of 74,384 answers was stale or wrong, and followers gave about half. Recall was 1.0. Every row was there, and `verify` passed. No request was refused, and three lost their connections to kills |
 | The same, as to the feature | It was refused beside older members. No node had sponsors before it, and each had three within 2.4 s. The median query then took 4 to 9 ms, where it had taken about 160. An older process exited at its start |
 | A new node was started beside two running nodes of `2dae3d4`, under load | They turned to refusing every request. No answer through any of the three lacked an acknowledged write |
+
+## Two keys, undoing and `format-6`
+
+The eight runs of `da31a254` and `424118cf` broke no promise. They are of optimised builds, with the usual 420 s of faults, up to four at a time at a load of 50 to 170. Whoever started them had written none of the product, but for the two fixes below.
+`424118cf` has those fixes, and lacks all later commits. The profiles `long`, `starved`, `detours` and `keys` were not run.
+
+The fourth version still fits. A deleted namespace must leave only seals by the same deadline, under either key. The *undoing* version is the fetching one with two changes, and no other limit, rate or fault:
+
+- Six more clients each change a pair of namespaces, and query across them after every write (X3). They make a legal hold, delete its source, and expect a 404 from a query across both (X4).
+  They branch it as of an earlier query (N15), undelete it (N17), delete and purge it, expect a 404 from `undelete` (D12), and read the hold (N18). All 365 such stories ended rightly. Each sets a retention, so the default time to undelete is not tried. No doctored record shows that these verdicts can fail.
+- A fault that counts a backlog's entries counts each slot once. No run dealt that fault.
+
+No deferred change was refused for its age, which broke W4 before. 19 harmless requests were given up as deadly, each after the failures that the rule asks for.
+
+The check harms no object in the bucket, and so could not find the two bugs that [staged stories](changed-tests.md#since-49a829ce) found meanwhile:
+[verify_excuses_old_head](bugs/verify_excuses_old_head.md) and [quiet_owner_forgives_rollback](bugs/quiet_owner_forgives_rollback.md).
+
+### Upgrades to `format-6`
+
+Both builds opened what `2dae3d4`, `e61725e3` and a build from just before `49a829ce` had stored, each killed with a tail unindexed. Every row and setting was the same, and recall held.
+Of 126 answers, 36, 41 and none changed, all under the `legal` tokenizer, and none changed again with indexing.
+
+Five clusters were upgraded one process at a time, with the load, rollbacks and kills [of the last time](#upgrades). Clients now also made, read and deleted branches throughout, and under `format-6` made holds and undeleted them.
+Each feature was turned on under that load, and the largest namespace's owner was then killed.
+
+| From | To | Features, in order | Answers | Wrong |
+|---|---|---|--:|--:|
+| `e61725e3` | `da31a254` | `format-6`, `format-5` | 24,891 | 0 |
+| `e61725e3` | `424118cf` | `format-5`, `format-6` | 28,640 | 0 |
+| `49a829ce`, with sponsors | `da31a254` | `format-6` | 54,932 | 0 |
+| `49a829ce`, with `format-5` off | `da31a254` | `format-6`, `format-5` | 28,073 | 0 |
+| The same | `424118cf` | `format-5`, `format-6` | 29,274 | 0 |
+
+Followers gave over half of the answers, and recall was at least 0.999. After everything was killed and wiped, every row was there, and `verify` passed. No request was refused, and eleven lost their connections to kills.
+`format-6` was refused beside older members, and an older process exited at its start afterwards. The largest namespace had no mirror before the feature, and had some 16 s after it.
 
 ## What broke since the corrections
 
