@@ -182,3 +182,4 @@ The stories of damage were also run once with a retention of 0, in part, and onc
 | `a732214d`, `b0a479c0`, `dfc47b8c`, `47aaa207`, `a3c9686f` | Refusals of expressions, dropped vectors, a bare vector, an untyped array and copies in the background | Each went with a feature that is now built and tested |
 | `af2d7d3c`, its second change | A new test allows 64 restore points 12,800 bytes, where it allowed 8,192 | **Looser.** They take about 10,750, so the first limit was not met. `49a829ce` had no such test |
 | `deaf2be7`, `14b51557`, `b635df24` | Arguments and style | As strict |
+| `d39eb2f9` Fuzz the API's operations in eight processes (not marked) | Each takes every eighth operation, with a seed of its own | As strict: every operation has the same cases and checks, and any failure fails the part |
