@@ -104,8 +104,12 @@ fn hunt_bugs(
     let began = std::time::Instant::now();
     let mut missed = 0;
     println!("| Bug | Failing seeds | Seeds run | First | What it showed |\n|---|---|---|---|---|");
+    let mut caught = planted::catch_again(if wanted == 1 { &bugs } else { &[] }, seeds, threads);
     for bug in &bugs {
-        let (tried, failures) = planted::hunt(bug, seeds.clone(), threads, wanted);
+        let (tried, failures) = match caught.remove(bug) {
+            Some(failure) => (1, vec![failure]),
+            None => planted::hunt(bug, seeds.clone(), threads, wanted),
+        };
         let first = failures.first().map_or("NOT CAUGHT |".into(), |Failure { seed, reason }| {
             format!("{seed} | {:.70}", reason.lines().take(2).last().unwrap_or_default())
         });

@@ -5,12 +5,18 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use freshet_host::planting;
+use parking_lot::Mutex;
 
 use crate::{Failure, run_seeds};
 
 /// Each bug's name, and what it does.
 static BUGS: LazyLock<BTreeMap<String, String>> = LazyLock::new(|| {
     toml::from_str(include_str!("../planted.toml")).expect("the list maps names to descriptions")
+});
+
+/// The seed that last caught each bug.
+static LAST_CATCHES: LazyLock<BTreeMap<String, u64>> = LazyLock::new(|| {
+    toml::from_str(include_str!("../caught.toml")).expect("the list maps names to seeds")
 });
 
 /// Every bug's name.
@@ -38,4 +44,22 @@ pub fn hunt(
     planting::plant(None);
     failures.sort();
     (tried, failures)
+}
+
+/// Runs each of `bugs` on the seed that last caught it, if that is among `seeds`. Gives those that fail again.
+pub fn catch_again(
+    bugs: &[&'static str],
+    seeds: &Range<u64>,
+    threads: usize,
+) -> BTreeMap<&'static str, Failure> {
+    let untried = Mutex::new(bugs.iter().copied());
+    let catch = |bug: &'static str| {
+        let seed = *LAST_CATCHES.get(bug).filter(|seed| seeds.contains(seed))?;
+        Some((bug, hunt(bug, seed..seed + 1, 1, 1).1.pop()?))
+    };
+    let work = || Vec::from_iter(std::iter::from_fn(|| untried.lock().next()).filter_map(catch));
+    std::thread::scope(|scope| {
+        let workers = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
+        workers.into_iter().flat_map(|it| it.join().expect("a seed's panic is caught")).collect()
+    })
 }
