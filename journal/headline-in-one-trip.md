@@ -21,9 +21,24 @@ So each stage was taken up apart, and its page gives each change's gain: [vector
 
 The third run of `14b51557` also refused 19,283 queries while it warmed up.
 
+## Against the build before
+On another machine, with both builds under the newer one's benchmark:
+
+| Build | Refused | p50 | p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | Waits |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `49a829ce` | 39,047 | 33 | missed | missed | 664; 1,278 | 18.7; 3.6 | 279 |
+| | 1,285 | 12 | 115 | 160 | 471; 754 | 22.4; 2.7 | 2 |
+| | 271 | 3.4 | 46 | 93 | 430; 639 | 21.1; 1.8 | 1 |
+| `af2d7d3c` | 0 | 3.1 | 37 | 115 | 225; 340 | 16.1; 1.1 | 63 |
+| | 0 | 2.8 | 15 | 27 | 225; 1,196 | 15.0; 1.5 | 2 |
+| | 0 | 2.7 | 12 | 27 | 219; 260 | 14.4; 1.1 | 1 |
+
+Recall was at least 0.997. The first runs also had `freshet bench overload --capacity 4600`, and the older build's host was then busier. The newer build's capacity is over twice that figure, so only "five times" overloaded it.
+It then answered 10,600 queries a second within 150 ms, and the older none. Beside a greedy tenant it refused none of the neighbours' queries, and the older 13%.
+
 ## What it cost
-- A query takes 0.82-0.88 ms of the nodes' CPU, where it took 1.04-1.18. But at 10,000 a second its median rose from 1.5-2.0 ms to 2.7. That is probably the price of napping threads and held roll calls, which were not timed apart.
+- A query takes 0.71-0.88 ms of the nodes' CPU, where it took 1.04-1.18. But at 10,000 a second its median rose from 1.5-2.0 ms to 2.7. That is probably the price of napping threads and held roll calls, which were not timed apart.
 - A machine that loses its processors now refuses queries, where it made them wait for seconds.
 
 ## What is left
-The cause of the slow writes in the first run, and of the hot namespace's p99 in the second, was not looked for. In trials, the p99 rose with the indexers' cores, so large merges are the first suspects.
+The cause of the slow writes in two runs, and of the hot namespace's p99 in two others, was not looked for. In trials, the p99 rose with the indexers' cores, so large merges are the first suspects.

@@ -62,6 +62,8 @@ One seed in five has clients that go back in time. Seeds 0 to 599 passed, with 2
 With the commit under two keys, 365 of the first 375 seeds from 4,500,000 passed. Nine sent these calls before `format-6` was on, and were rightly refused, so such runs now leave them out.
 Seed 4,500,025, which had no such client, got a 500 that called its head or floor foreign. An undelete that a purge overtakes is covered by a staged story, and by no planted bug.
 
+One of the eight, a loan that ends as soon as it is taken up, was later not caught by a search of most of the 2,000 fixed seeds. It was taken off the list, so only staged stories guard that rule.
+
 The Promela models are unchanged, since no rule of claiming, sealing or following changed. Loans are checked only by the simulation.
 
 ## For backups

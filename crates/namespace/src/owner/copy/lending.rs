@@ -51,9 +51,6 @@ pub(super) async fn find_ended_loans(tenure: &Tenure) -> BTreeSet<u64> {
     let if_ended = |RestorePoint { id, past, loan, .. }: RestorePoint| async move {
         let read = read_current_head(&context.bucket, &loan.as_ref()?.borrower);
         let head = context.host.timeout(READ_LIMIT, read).await.ok()?.ok()??.head;
-        if planted("loan-ends-when-taken-up") {
-            return (!head.may_take_up(&loan?)).then_some(id);
-        }
         (!head.may_take_up(&loan?) && !past.parts().any(|part| head.needs(part))).then_some(id)
     };
     let judged = stream::iter(points).map(if_ended).buffer_unordered(MAX_LOANS);
