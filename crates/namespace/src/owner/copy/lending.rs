@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_format::ObjectId;
-use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::past::Past;
