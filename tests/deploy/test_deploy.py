@@ -6,7 +6,6 @@ Needs helm, promtool, hadolint, kubernetes-validate, openssl and freshet on the 
 import contextlib
 import json
 import os
-import socket
 import ssl
 import subprocess
 import time
@@ -16,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from ports import reserve_port
 import yaml
 
 ROOT = Path(__file__).parents[2]
@@ -124,11 +124,6 @@ def test_the_dashboards_queries_are_valid(tmp_path):
     run("promtool", "check", "rules", tmp_path / "rules.yml")
 
 
-def free_port():
-    with socket.create_server(("", 0)) as listener:
-        return listener.getsockname()[1]
-
-
 @contextlib.contextmanager
 def process(arguments, environment=None):
     child = subprocess.Popen(["freshet", *arguments], env={"PATH": os.environ["PATH"]} | (environment or {}))
@@ -180,14 +175,14 @@ def test_the_charts_containers_form_a_cluster_and_stop_cleanly(values, tmp_path)
     run("freshet", "key", "tenant", "--access=read", "--prefix=tenant-", "--keys-file", keys / "keys.toml")
     run(*"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test".split(),
         "-keyout", tls / "tls.key", "-out", tls / "tls.crt")
-    bucket = f"127.0.0.1:{free_port()}"
+    bucket = f"127.0.0.1:{reserve_port()}"
     credentials = {"AWS_ENDPOINT": f"http://{bucket}", "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}
     with contextlib.ExitStack() as running:
         running.enter_context(process(["emulator", "--listen", bucket, "--data", tmp_path / "bucket"]))
         # As in Kubernetes, neither waits for the other to be ready: only a node can create the cluster.
         started = []
         for kind in ["Deployment", "StatefulSet"]:
-            port = free_port()
+            port = reserve_port()
             [workload] = [each for each in render(values | {"port": port}) if each["kind"] == kind]
             [container] = workload["spec"]["template"]["spec"]["containers"]
             running.enter_context(process(container["args"], environment_of(container, tmp_path) | credentials))

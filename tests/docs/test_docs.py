@@ -13,12 +13,12 @@ import re
 import shlex
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from ports import reserve_port
 
 ROOT = Path(__file__).parents[2]
 PAGES = [
@@ -86,11 +86,6 @@ def run(script, folder, **variables):
             os.killpg(shell.pid, signal.SIGKILL)
 
 
-def free_port():
-    with socket.create_server(("", 0)) as listener:
-        return listener.getsockname()[1]
-
-
 @pytest.mark.parametrize("page", [page for page in GUIDES if steps(page)], ids=name)
 def test_a_page_can_be_followed_after_the_readme(page, tmp_path, capfd):
     urls = os.environ["FRESHET_URLS"].split(",")
@@ -111,9 +106,9 @@ def test_a_page_can_be_followed_after_the_readme(page, tmp_path, capfd):
 def test_the_operations_guide_starts_a_cluster_and_watches_it(tmp_path, capfd):
     script = steps(OPERATIONS, re.compile(r"10\.0\.0\.7"))
     assert script.index("freshet node") < script.index("/admin/status")
-    ports = {port: free_port() for port in ["8080", "8090"]}
+    ports = {port: reserve_port() for port in ["8080", "8090"]}
     script = re.sub(r"(?:10\.0\.0\.7|0\.0\.0\.0):(\d+)", lambda match: f"127.0.0.1:{ports[match[1]]}", script)
-    bucket = f"127.0.0.1:{free_port()}"
+    bucket = f"127.0.0.1:{reserve_port()}"
     setting_up = f"export PATH={shlex.quote(str(PROGRAMS))}:$PATH\nfreshet emulator --listen {bucket} --data bucket &\n"
     # The first node is slow to start, so that a step which does not wait for it fails every time.
     setting_up += 'freshet() { [ "$1" != node ] || sleep 2; command freshet "$@"; }\n'

@@ -5,30 +5,14 @@
 use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File, Permissions};
 use std::io::{self, Write};
-use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpSocket;
 
-/// A loopback port that is bound but not listened on. The kernel gives it to nobody else, yet a
-/// child can listen on it, so a restarted child always finds its address free.
-pub(crate) struct Port {
-    pub address: SocketAddr,
-    _reservation: TcpSocket,
-}
-
-impl Port {
-    fn reserve(number: u16) -> io::Result<Self> {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, number).into())?;
-        Ok(Self { address: socket.local_addr()?, _reservation: socket })
-    }
-}
+use crate::Port;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -73,10 +57,10 @@ impl Identity {
     /// The `required` port; without one, the port `name` had last time if that is free, or any.
     pub fn reserve(&mut self, name: &str, required: Option<u16>) -> Result<Port> {
         let port = match (required, self.saved.ports.get(name)) {
-            (Some(number), _) => Port::reserve(number)
+            (Some(number), _) => Port::exactly(number)
                 .with_context(|| format!("{name} needs port {number}; choose another --port"))?,
-            (None, Some(&last)) => Port::reserve(last).or_else(|_| Port::reserve(0))?,
-            (None, None) => Port::reserve(0)?,
+            (None, Some(&last)) => Port::preferably(last)?,
+            (None, None) => Port::any()?,
         };
         self.saved.ports.insert(name.to_owned(), port.address.port());
         write_json(&self.path, &self.saved)?;

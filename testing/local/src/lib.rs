@@ -10,6 +10,7 @@ mod azurite;
 mod cluster;
 mod identity;
 mod launch;
+mod port;
 mod process;
 mod seaweed;
 
@@ -18,5 +19,6 @@ pub use cluster::{BUCKET_NAME, ExternalBucket, LocalCluster, Options};
 pub use freshet_client::{Client, Reply};
 pub use freshet_emulator::{Counts, EVERYONE, Faults, KeyKind, Latency, Profile, Stats, Traffic};
 pub use launch::die_with_launcher;
+pub use port::Port;
 pub use process::{Process, Usage};
 pub use seaweed::Seaweed;

@@ -12,7 +12,7 @@ use freshet_client::Client;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
-use crate::identity::Port;
+use crate::Port;
 use crate::launch::launch;
 
 /// How long a process may take to become ready, even on a busy machine.

@@ -1,7 +1,6 @@
 //! SeaweedFS on loopback: an S3 server that we did not write, for tests to check against.
 
 use std::fs::File;
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -10,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use crate::launch::launch;
-use crate::{BUCKET_NAME, Client, ExternalBucket};
+use crate::{BUCKET_NAME, Client, ExternalBucket, Port};
 
 /// Names the `weed` program. `scripts/test` installs it and sets this.
 const PROGRAM: &str = "FRESHET_TEST_WEED";
@@ -26,6 +25,7 @@ const OPTIONAL_PORTS: [&str; 2] = ["-s3.port.iceberg", "-s3.port.lance"];
 pub struct Seaweed {
     child: Child,
     bucket: ExternalBucket,
+    _ports: Vec<Port>,
 }
 
 impl Seaweed {
@@ -55,12 +55,12 @@ impl Seaweed {
             .args(unwanted.map(|flag| format!("{flag}=0")))
             .args(["-dir=.", "-s3.config=keys.json"]);
         command.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
-        let [_, _, filer, s3] = choose_ports(&mut command)?;
+        let ([_, _, filer, s3], ports) = reserve_ports(&mut command)?;
         let log = File::create(data.join("log"))?;
         command.stdout(log.try_clone()?).stderr(log);
         let location = format!("s3://{BUCKET_NAME}");
         let bucket = ExternalBucket { location, endpoint: s3, access_key, secret_key };
-        let mut server = Self { child: launch(command)?, bucket };
+        let mut server = Self { child: launch(command)?, bucket, _ports: ports };
 
         let deadline = Instant::now() + LONGEST_START;
         while !server.is_ready(&filer).await {
@@ -99,17 +99,16 @@ impl Drop for Seaweed {
     }
 }
 
-/// Gives each service two free ports, and returns the services' URLs.
-fn choose_ports(command: &mut Command) -> Result<[String; SERVICES.len()]> {
-    // All are held until the end, so that none is chosen twice.
-    let mut held = Vec::new();
+/// Gives each service two ports, and returns the services' URLs. Some listen only after many seconds.
+fn reserve_ports(command: &mut Command) -> Result<([String; SERVICES.len()], Vec<Port>)> {
+    let mut ports = Vec::new();
     let mut urls: [String; SERVICES.len()] = Default::default();
     for (service, url) in SERVICES.iter().zip(&mut urls) {
-        let (http, grpc) = (TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
-        command.arg(format!("-{service}.port={}", http.local_addr()?.port()));
-        command.arg(format!("-{service}.port.grpc={}", grpc.local_addr()?.port()));
-        *url = format!("http://{}", http.local_addr()?);
-        held.extend([http, grpc]);
+        let (http, grpc) = (Port::any()?, Port::any()?);
+        command.arg(format!("-{service}.port={}", http.address.port()));
+        command.arg(format!("-{service}.port.grpc={}", grpc.address.port()));
+        *url = format!("http://{}", http.address);
+        ports.extend([http, grpc]);
     }
-    Ok(urls)
+    Ok((urls, ports))
 }

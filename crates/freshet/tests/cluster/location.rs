@@ -128,7 +128,8 @@ async fn a_node_that_started_on_a_copy_while_the_original_was_silent_never_reach
     copy(&original, &restored).await;
 
     production.node(0).pause();
-    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let reserved = freshet_local::Port::any().unwrap();
+    let port = reserved.address;
     let _node = command(&restored, &format!("node --name drill --listen {port}")).spawn().unwrap();
     until_true("it has joined the copy", async || roster_names(&restored, "drill").await).await;
     production.node(0).resume();
