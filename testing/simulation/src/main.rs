@@ -11,6 +11,9 @@ use freshet_simulation::{
 };
 use tracing_subscriber::fmt::format::Writer;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs whole clusters under seeded faults, and checks what their clients saw.
 #[derive(Parser)]
 struct Arguments {
