@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `it_leaves_the_next_owner_a_floor_that_shows_the_loss_however_long_it_was_quiet` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `an_owner_takes_nothing_from_another_clusters_floor_into_its_own` in `testing/simulation/tests/scenarios/damage/heads.rs`
+- **Test:** `it_leaves_the_next_owner_a_floor_that_shows_the_loss_however_long_it_was_quiet` and `a_rollback_is_recorded_though_the_bucket_refuses_the_floor_for_a_minute` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `an_owner_takes_nothing_from_another_clusters_floor_into_its_own` in `testing/simulation/tests/scenarios/damage/heads.rs`
 
 ## How it showed
 
@@ -16,4 +16,4 @@ With one key, every commit swaps the floor, and so repairs it. The older story o
 
 ## Fix
 
-The owner reads the floor afresh and raises it, whatever it has saved before. That costs nothing until a loss is found. It is tried once, so a bucket that also refuses that write still hides the loss.
+The owner reads the floor afresh and raises it, whatever it has saved before. That costs nothing until a loss is found. The first fix tried once, so a bucket that also refused that write still hid the loss. It is now tried for two minutes, like the commit itself.

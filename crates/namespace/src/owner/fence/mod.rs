@@ -150,7 +150,9 @@ impl Fence {
         let ((), are_there) = futures::try_join!(self.confirm_saved(Needed::Settings), recent)?;
         if !are_there {
             // So that the next claim misses them too.
-            let _ = Box::pin(self.floor.restore(name)).await;
+            if let Err(error) = Box::pin(context.persist(|| self.floor.restore(name))).await {
+                tracing::error!(namespace = %name, %error, "could not record the loss of writes");
+            }
             return Err(self.distrust_store());
         }
         Ok(())

@@ -148,19 +148,39 @@ fn an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more() {
     });
 }
 
-/// By then it has nothing new to tell the floor.
+/// Loses all entries but the first, and puts the floor back, when the owner has nothing new to tell the floor.
+async fn roll_back_a_quiet_namespace(rig: &Rig) {
+    rig.kill_indexer();
+    rig.append(NAME, 0..1).await;
+    let older_floor = rig.world.storage.read(FLOOR);
+    rig.append(NAME, 1..200).await;
+    sleep(FLOOR_LAG * 2).await;
+    (1..200).for_each(|place| drop(rig.replace(&slot(NAME, 1, place), None)));
+    rig.replace(FLOOR, older_floor);
+}
+
 #[test]
 fn it_leaves_the_next_owner_a_floor_that_shows_the_loss_however_long_it_was_quiet() {
     tell_afresh(async |rig| {
-        rig.kill_indexer();
-        rig.append(NAME, 0..1).await;
-        let older_floor = rig.world.storage.read(FLOOR);
-        rig.append(NAME, 1..200).await;
-        sleep(FLOOR_LAG * 2).await;
-        (1..200).for_each(|place| drop(rig.replace(&slot(NAME, 1, place), None)));
-        rig.replace(FLOOR, older_floor);
+        roll_back_a_quiet_namespace(rig).await;
         let status = rig.try_write(NAME, &[200], &[], None).await;
         assert_eq!((status, rig.rows(NAME).await), (500, Err(500)));
+    });
+}
+
+#[test]
+fn a_rollback_is_recorded_though_the_bucket_refuses_the_floor_for_a_minute() {
+    tell_afresh(async |rig| {
+        roll_back_a_quiet_namespace(rig).await;
+        let refused = rig.world.refuse_floors(rig.fleet.holders(NAME)[0]);
+        let mend = async {
+            sleep(ms(60_000)).await;
+            drop(refused);
+            sleep(ms(60_000)).await;
+        };
+        let (status, ()) = tokio::join!(rig.try_write(NAME, &[200], &[], None), mend);
+        assert_ne!(status, 200);
+        assert_eq!(rig.rows(NAME).await, Err(500));
     });
 }
 
