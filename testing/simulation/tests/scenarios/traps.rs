@@ -208,9 +208,17 @@ fn writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover(
             accepted += 1;
             assert!(accepted < 100);
         }
+        let latest_me = || client.fleet.cluster(owner).unwrap().view().latest_me;
+        let evicted = latest_me();
         client.fleet.world.evict(owner);
         for _ in 0..30 {
-            assert_eq!(join_all((0..3).map(write)).await, vec![Attempt::Refused(429); 3]);
+            // Without a lease, an eviction may be the only sign that a node has held a write for too long.
+            let may_have_frozen = client.fleet.plan.lease.is_zero() && latest_me() == evicted;
+            let mut attempts = join_all((0..3).map(write)).await;
+            if may_have_frozen && attempts[owner] == Attempt::Refused(503) {
+                attempts.remove(owner);
+            }
+            assert!(attempts.iter().all(|it| *it == Attempt::Refused(429)), "{attempts:?}");
             sleep(ms(100)).await;
         }
     });
