@@ -82,7 +82,7 @@ At `295571dd`, 14 scenarios and three tests of membership still failed with spon
 | `clocks::a_rolling_restart_…`, `deadly_requests::a_read_that_kills_its_node_counts_…`, `copy_sources::nor_do_they_keep_…` | They need a request to wait for the roster. | They take no sponsors. |
 | Three of `membership::freshness` | They are about the lease. | They take one. |
 
-Five still fail, and are unchanged. Each also fails with neither sponsors nor a lease:
+Five still failed. Each also failed with neither sponsors nor a lease:
 
 | Tests | How | Failing seeds: lease | Neither | Sponsors |
 |---|---|--:|--:|--:|
@@ -91,7 +91,9 @@ Five still fail, and are unchanged. Each also fails with neither sponsors nor a 
 | `followers::…_through_a_takeover_…` | By reading, likewise. It takes up to 603 ms with sponsors and 855 ms with neither, and 500 ms are allowed. | 0 of 40 | 40 | 18 |
 | `traps::writers_at_the_backlog_limit_…` | A write to the evicted node itself gets a 503, where a 429 is expected. | 0 of 40 | 30 | 29 |
 
-Which tests fail can change from build to build, since some depend on the timing of their seeds.
+Which tests fail changes from build to build, since some depend on the timing of their seeds. The first two passed once a commit took one round trip.
+The other three had limits that assume a lease. They keep those under one, and otherwise allow for the second round trip, and for the evicted node's 503.
+A new failure turned out to be [a fault of the system](bugs/trial_dropped_while_failing.md). CI now tells every story both ways.
 
 ## The models
 

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 349: 11 open, 22 partly fixed, 315 fixed, 1 refuted.
+There are 350: 11 open, 22 partly fixed, 316 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -301,6 +301,7 @@ There are 349: 11 open, 22 partly fixed, 315 fixed, 1 refuted.
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
+| [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |

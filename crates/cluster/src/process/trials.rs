@@ -20,6 +20,10 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let Shared { host, bucket, .. } = &*shared;
     loop {
         host.sleep(INTERVAL).await;
+        // A process whose requests all fail needs no trial to know it, until some of them pass again.
+        if bucket.health().is_failing {
+            continue;
+        }
         let Some(trial) = bucket.take_trial() else { continue };
         if Box::pin(fails_only_here(&shared, &trial)).await {
             tracing::warn!(?trial, "a request to the bucket fails here, and not on a peer");
@@ -34,9 +38,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
 
 /// Ours must fail both before and after the peer's passes, or an outage that ended would look the same.
 async fn fails_only_here(shared: &Shared, trial: &Trial) -> bool {
-    // A process whose requests all fail needs no trial to know it.
-    !shared.bucket.health().is_failing
-        && !shared.bucket.passes(trial).await
+    !shared.bucket.passes(trial).await
         && passes_on_a_peer(shared, trial).await
         && !shared.bucket.passes(trial).await
 }

@@ -172,13 +172,20 @@ fn it_leaves_the_next_owner_a_floor_that_shows_the_loss_however_long_it_was_quie
 fn a_rollback_is_recorded_though_the_bucket_refuses_the_floor_for_a_minute() {
     tell_afresh(async |rig| {
         roll_back_a_quiet_namespace(rig).await;
-        let refused = rig.world.refuse_floors(rig.fleet.holders(NAME)[0]);
+        let refused = Vec::from_iter(rig.fleet.addresses().map(|it| rig.world.refuse_floors(it)));
         let mend = async {
             sleep(ms(60_000)).await;
             drop(refused);
-            sleep(ms(60_000)).await;
         };
-        let (status, ()) = tokio::join!(rig.try_write(NAME, &[200], &[], None), mend);
+        let watch = async {
+            let end = rig.world.now() + ms(90_000);
+            while rig.world.now() < end {
+                let count = rig.rows(NAME).await.map(|rows| rows.as_array().unwrap().len());
+                assert!(matches!(count, Ok(200..) | Err(_)), "{count:?}");
+                sleep(ms(200)).await;
+            }
+        };
+        let (status, ..) = tokio::join!(rig.try_write(NAME, &[200], &[], None), mend, watch);
         assert_ne!(status, 200);
         assert_eq!(rig.rows(NAME).await, Err(500));
     });
