@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use freshet_governor::{hold, spend};
+use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Aggregated, Answer, Computed, Fragment, Measure, MeasuredRecall, Metadata, NamePage, Precision,
-    QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector, WriteOutcome,
+    Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, NamePage,
+    Precision, QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector, WriteOutcome,
 };
 use half::f16;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zerocopy::IntoBytes;
 
@@ -22,7 +22,7 @@ use crate::ReplyOptions;
 use crate::schema::{describe, summarise};
 
 /// Enough for a reply's fixed fields.
-const FIXED_BYTES: usize = 448;
+const FIXED_BYTES: usize = 560;
 /// Enough for a row's punctuation, id and distance.
 const ROW_BYTES: usize = 48;
 
@@ -36,6 +36,8 @@ pub struct Timing {
     pub execution: Duration,
     /// From the request's arrival.
     pub total: Duration,
+    /// Where the time in the namespace went.
+    pub stages: Stages,
 }
 
 /// The reply to a write or a copy.
@@ -77,33 +79,94 @@ fn render_change(message: &str, outcome: &WriteOutcome, total: Duration) -> Vec<
 
 /// The reply to a query.
 pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timing) -> Vec<u8> {
-    let fused = options.fusion.map(|fusion| fusion.fuse(&outcome.answers));
-    let answers = fused.as_ref().map_or(&outcome.answers[..], std::slice::from_ref);
-    let rows = answers.iter().flat_map(Answer::rows);
-    let returned_bytes: u64 = rows.clone().map(Row::logical_bytes).sum();
-    let capacity = FIXED_BYTES + rows.count() * ROW_BYTES + returned_bytes as usize * 3 / 2;
-    let mut out = Buffer::new(capacity);
-    out.text("{");
-    if options.multi {
-        out.text(r#""results":"#).array(answers, |out, answer| {
-            out.text("{").answer(answer, &outcome.schema, options);
-            out.text("}");
-        });
-    } else if let Some(answer) = answers.first() {
-        out.answer(answer, &outcome.schema, options);
+    QueryReply::new(outcome, options).render(timing)
+}
+
+/// How many rows a query returns, and their billed size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Returned(pub u64, pub u64);
+
+/// What the reply to a query holds, after any fusion.
+pub struct QueryReply<'a> {
+    outcome: &'a QueryOutcome,
+    options: ReplyOptions,
+    fused: Option<Answer>,
+    returned: Returned,
+}
+
+impl<'a> QueryReply<'a> {
+    /// Does that fusion.
+    pub fn new(outcome: &'a QueryOutcome, options: ReplyOptions) -> Self {
+        let fused = options.fusion.map(|fusion| fusion.fuse(&outcome.answers));
+        let reply = Self { outcome, options, fused, returned: Returned::default() };
+        let add =
+            |Returned(rows, bytes), row: &Row| Returned(rows + 1, bytes + row.logical_bytes());
+        Self { returned: reply.rows().fold(reply.returned, add), ..reply }
     }
-    let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
-    out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
-    out.text(r#","billable_logical_bytes_returned":"#).json(&returned_bytes);
-    out.text(r#"},"performance":{"approx_namespace_size":"#).json(&size.rows);
-    out.text(r#","exhaustive_search_count":"#).json(&size.unindexed_rows);
-    out.text(r#","query_execution_ms":"#).json(&whole_ms(timing.execution));
-    out.text(r#","server_total_ms":"#).json(&whole_ms(timing.total));
-    out.text(r#","cache_hit_ratio":"#).json(&ratio);
-    out.text(r#","cache_temperature":"#).json(temperature(ratio));
-    out.text(r#","last_included_write_at":"#).quoted(format_datetime(outcome.updated_at));
-    out.text("}}");
-    out.bytes
+
+    fn answers(&self) -> &[Answer] {
+        self.fused.as_ref().map_or(&self.outcome.answers[..], std::slice::from_ref)
+    }
+
+    /// Its rows, in order.
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.answers().iter().flat_map(Answer::rows)
+    }
+
+    /// Their number and size.
+    pub fn returned(&self) -> Returned {
+        self.returned
+    }
+
+    /// Its text.
+    pub fn render(&self, timing: Timing) -> Vec<u8> {
+        let Self { outcome, options, returned: Returned(rows, returned_bytes), .. } = *self;
+        let capacity = FIXED_BYTES + rows as usize * ROW_BYTES + returned_bytes as usize * 3 / 2;
+        let mut out = Buffer::new(capacity);
+        out.text("{");
+        if options.multi {
+            out.text(r#""results":"#).array(self.answers(), |out, answer| {
+                out.text("{").answer(answer, &outcome.schema, options);
+                out.text("}");
+            });
+        } else if let Some(answer) = self.answers().first() {
+            out.answer(answer, &outcome.schema, options);
+        }
+        let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
+        out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
+        out.text(r#","billable_logical_bytes_returned":"#).json(&returned_bytes);
+        out.text(r#"},"performance":{"approx_namespace_size":"#).json(&size.rows);
+        out.text(r#","exhaustive_search_count":"#).json(&size.unindexed_rows);
+        out.text(r#","query_execution_ms":"#).json(&whole_ms(timing.execution));
+        out.text(r#","server_total_ms":"#).json(&whole_ms(timing.total));
+        for (stage, milliseconds) in timing.stages.milliseconds() {
+            out.text(",\"").text(stage).text("\":").json(&milliseconds);
+        }
+        out.text(r#","restarts":"#).json(&timing.stages.restarts());
+        out.text(r#","cache_hit_ratio":"#).json(&ratio);
+        out.text(r#","cache_temperature":"#).json(temperature(ratio));
+        out.text(r#","last_included_write_at":"#).quoted(format_datetime(outcome.updated_at));
+        out.text("}}");
+        out.bytes
+    }
+}
+
+/// A row's id, with its namespace if the request had several.
+pub type RowId<'a> = (Option<&'a Name>, &'a Id);
+
+/// A JSON array of ids as replies show them. One that has a namespace is `[namespace, id]`.
+pub fn render_ids<'a>(ids: impl Iterator<Item = RowId<'a>>) -> String {
+    let ids = Vec::from_iter(ids);
+    let mut out = Buffer::new(ids.len() * ROW_BYTES);
+    out.array(&ids, |out, (namespace, id)| match namespace {
+        None => out.scalar(&id.0),
+        Some(namespace) => {
+            out.text("[").quoted(namespace);
+            out.text(",").scalar(&id.0);
+            out.text("]");
+        }
+    });
+    String::from_utf8(out.bytes).expect("JSON is UTF-8")
 }
 
 /// The reply to a request for metadata.

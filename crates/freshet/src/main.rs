@@ -14,6 +14,7 @@ mod features;
 mod fence;
 mod keys;
 mod process;
+mod records;
 mod serve;
 mod units;
 mod verify;
@@ -57,6 +58,10 @@ enum Command {
     Export(freshet_tools::export::Arguments),
     /// Show a cluster's nodes and open namespaces.
     Status(freshet_tools::status::Arguments),
+    /// Add up requests and billed bytes, by key, namespace or time.
+    Usage(records::usage::Arguments),
+    /// Print the audit log that nodes keep in the bucket.
+    Audit(records::audit::Arguments),
     /// Declare that a lost node has ended, so that others may take over its namespaces.
     Fence(fence::Arguments),
     /// Check namespaces' objects in the bucket, without disturbing their owners.
@@ -93,6 +98,8 @@ fn main() -> anyhow::Result<()> {
         Command::Import(arguments) => freshet_tools::import::run(arguments),
         Command::Export(arguments) => freshet_tools::export::run(arguments),
         Command::Status(arguments) => freshet_tools::status::run(arguments),
+        Command::Usage(arguments) => records::usage::run(arguments),
+        Command::Audit(arguments) => records::audit::run(arguments),
         Command::Fence(arguments) => fence::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Doctor(arguments) => doctor::run(arguments),

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use jiff::Timestamp;
+
 /// A number of bytes: plain, or with a unit such as `KB`, `MiB` or `G` (which is `GiB`).
 pub fn bytes(text: &str) -> Result<u64, String> {
     let digits = text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len());
@@ -37,6 +39,11 @@ pub fn lease(text: &str) -> Result<Duration, String> {
         Ok(number) if number != 0.0 => Err(format!("`{text}` needs a unit, as in 500ms or 1s")),
         _ => duration(text),
     }
+}
+
+/// A time with its offset, or a date, which stands for its start in UTC.
+pub fn time_of_day(text: &str) -> Option<Timestamp> {
+    text.parse().or_else(|_| format!("{text}T00:00:00Z").parse()).ok()
 }
 
 /// A duration as [`duration`] reads it.

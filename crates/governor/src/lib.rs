@@ -13,6 +13,7 @@ mod crew;
 mod headroom;
 mod memory;
 mod meter;
+mod stages;
 #[cfg(test)]
 mod tests;
 
@@ -20,3 +21,4 @@ pub use crew::{Crew, Helpers, with_crew};
 pub use headroom::{Gauge, Lack, Step, StepCost};
 pub use memory::{Governor, Load, Pool, Refusal, Reservation, Tenant, UNCHARGED_REQUEST_BYTES};
 pub use meter::{Scratch, catch_panic, hold, release, spend, supervise, supervise_steps, within};
+pub use stages::{Stage, Stages};

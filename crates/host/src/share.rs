@@ -7,9 +7,13 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
+use std::time::Duration;
 
-use freshet_governor::{Refusal, Reservation, Tenant};
+use freshet_governor::{Refusal, Reservation, Stage, Stages, Tenant};
 use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+
+use crate::Instant;
 
 tokio::task_local! {
     static CURRENT: (Share, Option<Arc<Account>>);
@@ -53,6 +57,8 @@ pub struct Account {
     /// An earlier run was stopped as [too long](Stop::TooLong), so this one takes no short cut.
     pub is_long: bool,
     steps: AtomicU32,
+    /// Where its time has gone, and since when a thread has been working for it, if one is.
+    stages: Mutex<(Stages, Option<Instant>)>,
     stop: OnceLock<Stop>,
     waker: AtomicWaker,
 }
@@ -75,6 +81,7 @@ impl Account {
             memory,
             is_long,
             steps: AtomicU32::new(0),
+            stages: Mutex::default(),
             stop: OnceLock::new(),
             waker: AtomicWaker::new(),
         })
@@ -113,6 +120,42 @@ impl Account {
     /// How many [steps](Self::note_step) it has taken.
     pub fn steps(&self) -> u32 {
         self.steps.load(Relaxed)
+    }
+
+    /// Counts `time` for the query which is being polled, if one is.
+    pub fn note(stage: Stage, time: Duration) {
+        let add = |account: &Arc<Self>| account.stages.lock().0.add(stage, time);
+        let _ = CURRENT.try_with(|(_, account)| account.as_ref().map(add));
+    }
+
+    /// A thread has begun work for it that was queued at `since`.
+    pub fn begin_work(&self, since: Instant, now: Instant) {
+        let (stages, working_since) = &mut *self.stages.lock();
+        stages.add(Stage::Queue, now - since);
+        if let Some(earlier) = working_since.replace(now) {
+            stages.add(Stage::Cpu, since - earlier);
+        }
+    }
+
+    /// The work that `began` then has ended. It may have passed its result on already, and more may have begun.
+    pub fn end_work(&self, began: Instant, now: Instant) {
+        let (stages, working_since) = &mut *self.stages.lock();
+        if working_since.take_if(|since| *since == began).is_some() {
+            stages.add(Stage::Cpu, now - began);
+        }
+    }
+
+    /// Where its time has gone until `now`.
+    pub fn stages(&self, now: Instant) -> Stages {
+        let (mut stages, working_since) = *self.stages.lock();
+        stages.add(Stage::Cpu, now - working_since.unwrap_or(now));
+        stages
+    }
+
+    /// Takes over the times of an `earlier` run of the same query.
+    pub fn follow(&self, mut earlier: Stages) {
+        earlier.restart();
+        self.stages.lock().0 = earlier;
     }
 
     /// Ends the run. Only the first reason counts.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
 use freshet_format::{ReadError, Reader, Tier};
-use freshet_governor::{Pool, Refusal, Reservation, UNCHARGED_REQUEST_BYTES};
+use freshet_governor::{Pool, Refusal, Reservation, Stage, UNCHARGED_REQUEST_BYTES};
 use freshet_host::{Account, Lane, Share};
 use freshet_model::{Error, Name};
 use freshet_search::{IdLookups, Purpose, Segment, SegmentInfo, ranges_to_open};
@@ -294,13 +294,18 @@ impl<'a> Loader<'a> {
         Account::note_step();
         let began = self.context.host.now();
         let Fetched { blocks, from_bucket } = fetch.await.map_err(fetch_failed)?;
+        let took = self.context.host.now() - began;
+        // A dry run's reads go on beside the opening, whose time is counted already.
+        if self.task == Task::Query {
+            Account::note(if from_bucket > 0 { Stage::Bucket } else { Stage::Disk }, took);
+        }
         tracing::debug!(
             namespace = %self.name,
             task = ?self.task,
             blocks = blocks.len(),
             from_bucket,
             bytes = blocks.iter().map(|(_, block)| block.len()).sum::<usize>(),
-            took = ?self.context.host.now() - began,
+            ?took,
             "fetched a round"
         );
         self.fetched += blocks.len();

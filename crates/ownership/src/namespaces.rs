@@ -7,8 +7,8 @@ use freshet_bucket::Bucket;
 use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
 use freshet_format::envelope;
-use freshet_governor::Governor;
-use freshet_host::{Host, Instant};
+use freshet_governor::{Governor, Stage};
+use freshet_host::{Account, Host, Instant};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning,
@@ -219,7 +219,11 @@ impl Namespaces {
 
     async fn open_for_query(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
         let intent = Intent { purpose: Purpose::Query, ..Intent::existing(call.may_claim) };
-        self.registry.open(&call.name, intent, call.deadline).await
+        let host = &self.registry.context.host;
+        let began = host.now();
+        let opened = self.registry.open(&call.name, intent, call.deadline).await;
+        Account::note(Stage::Bucket, host.now() - began);
+        opened
     }
 
     /// A fresh snapshot for a query across namespaces, and whether this one had to be opened first.

@@ -17,6 +17,8 @@ pub(crate) struct Authorized {
     pub(crate) grant: Arc<Grant>,
     /// Set if the request fetches a deferred change. The endpoint is then that of the change.
     pub(crate) token: Option<Box<Token>>,
+    /// Whether its record is to list the ids of its rows.
+    pub(crate) lists_ids: bool,
 }
 
 impl Authorized {
@@ -60,6 +62,7 @@ impl Authorized {
             may_be_copied: false,
             probes: None,
             step: None,
+            lists_ids: self.lists_ids,
             gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),
             accepts_gzip: gzip::is_accepted(&head.headers),
             body,

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use freshet_api as api;
 use freshet_cluster::FORMAT_6;
 use freshet_governor::Tenant;
-use freshet_model::Error;
+use freshet_model::{CopyRequest, Error};
 use freshet_storage::errors::unavailable;
 use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
@@ -56,10 +56,15 @@ impl BackgroundCopies {
         token: Option<&Token>,
     ) -> Result<Reply, Reply> {
         let Some(token) = token else {
-            self.check(&request)?;
-            let (token, text) = self.deferrals.issue_carrying(&request);
-            self.see_through(request, token)?;
-            return Ok(Reply::ok(api::render_started(&text)));
+            let copy = self.parse(&request)?;
+            let mut reply = Reply::forbidden();
+            if request.grant.as_ref().is_some_and(|grant| grant.covers(&copy.source)) {
+                let (token, text) = self.deferrals.issue_carrying(&request);
+                self.see_through(request, token)?;
+                reply = Reply::ok(api::render_started(&text));
+            }
+            reply.facts.details().note_copy(&copy);
+            return Ok(reply);
         };
         let mut ending = self.see_through(request, token.clone())?;
         let ended = async { ending.wait_for(Option::is_some).await.ok()?.clone() };
@@ -68,7 +73,7 @@ impl BackgroundCopies {
     }
 
     /// Refuses at once what no owner would accept.
-    fn check(&self, request: &Request) -> Result<(), Reply> {
+    fn parse(&self, request: &Request) -> Result<CopyRequest, Reply> {
         let owner = &self.router.owner;
         if !owner.cluster.view().roster.all_have(FORMAT_6) {
             return Err(
@@ -83,9 +88,7 @@ impl BackgroundCopies {
             true => gzip::inflate(&request.body, &mut owner.body_memory(request.tenant))?.into(),
             false => request.body.clone(),
         };
-        let source = api::parse_background_copy(&body)?.source;
-        let is_covered = request.grant.as_ref().is_some_and(|grant| grant.covers(&source));
-        if is_covered { Ok(()) } else { Err(Reply::forbidden()) }
+        Ok(api::parse_background_copy(&body)?)
     }
 
     /// Starts resending the copy, unless this node is doing so already.

@@ -1,6 +1,6 @@
 //! What a method and a path ask for, and the access that it takes.
 
-use freshet_model::Name;
+use freshet_model::{Error, Name};
 use http::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
@@ -108,10 +108,6 @@ impl Endpoint {
             };
         };
         let (name, action) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
-        if action.starts_with(OPERATIONS) {
-            // Nothing else keeps a GET here from being a `fetched_token`.
-            Name::new(name)?;
-        }
         let operation = operation(version, action, method)?;
         let name = Name::new(&percent_decode_str(name).decode_utf8_lossy())?;
         Ok(Self::Namespace(name, operation))
@@ -139,10 +135,13 @@ impl Endpoint {
 }
 
 /// The namespace and the token, if this fetches a [deferred](crate::deferral) change.
-pub(crate) fn fetched_token<'a>(method: &Method, path: &'a str) -> Option<(Name, &'a str)> {
+pub(crate) fn fetched_token<'a>(
+    method: &Method,
+    path: &'a str,
+) -> Option<Result<(Name, &'a str), Error>> {
     let rest = path.strip_prefix("/v1/namespaces/").filter(|_| method == Method::GET)?;
     let (name, token) = rest.split_once(OPERATIONS)?;
-    Some((Name::new(name).ok()?, token))
+    Some(Name::new(name).map(|name| (name, token)))
 }
 
 fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, Reply> {

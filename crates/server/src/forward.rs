@@ -44,6 +44,9 @@ pub(crate) struct Request {
     /// Set for [`Operation::Part`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) step: Option<Box<Step>>,
+    /// Whether the reply's facts are to list the ids of its rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) lists_ids: bool,
     pub(crate) gzipped: bool,
     pub(crate) accepts_gzip: bool,
     #[serde(skip)]

@@ -6,11 +6,13 @@
 //! 1. `endpoint` and `keys`: what is asked, and whether the caller may ask it;
 //! 2. `router`: finds the namespace's owner, to which the `relay` `forward`s the unparsed body.
 //!    A query may be `spread` to a follower instead;
-//! 3. `owner`: asks `admission`, parses the body, calls the namespace and renders the `reply`.
+//! 3. `owner`: asks `admission`, parses the body, calls the namespace and renders the `reply`;
+//! 4. `records`: counts the request, and puts it in the audit log.
 //!
 //! A query across namespaces goes to `fanout` instead, which sends one such request for each.
 //!
 //! [`net`] puts a node or an indexer on a real port.
+#![allow(clippy::result_large_err, reason = "to box a reply's facts would slow every query")]
 
 mod admission;
 mod arriving;
@@ -20,6 +22,7 @@ mod changes;
 mod console;
 mod deferral;
 mod endpoint;
+mod facts;
 mod fanout;
 mod forward;
 mod gzip;
@@ -32,6 +35,7 @@ mod listing;
 mod meters;
 pub mod net;
 mod node;
+mod records;
 mod reply;
 mod routing;
 mod sender;
@@ -43,4 +47,5 @@ pub use indexer::IndexerNode;
 pub use keys::{Access, Grant, KeyError, KeySummary, Keys, Quotas, Scope, list_keys, revoke_key};
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};
+pub use records::{AuditDestination, AuditLevel, RecordSettings, UsageLine, UsageTotals};
 pub use sender::{Probe, Sender};

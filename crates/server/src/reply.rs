@@ -11,6 +11,8 @@ use http::header::{CONTENT_ENCODING, CONTENT_TYPE, LOCATION, RETRY_AFTER, WWW_AU
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 use serde::{Deserialize, Serialize};
 
+use crate::facts::Facts;
+
 /// The SDKs prefer this to `Retry-After`, which counts whole seconds.
 const RETRY_AFTER_MS: HeaderName = HeaderName::from_static("retry-after-ms");
 /// The SDKs obey this rather than the status.
@@ -32,6 +34,9 @@ pub(crate) struct Reply {
     pub(crate) is_final: bool,
     #[serde(default, skip_serializing_if = "Resend::is_unstated")]
     pub(crate) resend: Resend,
+    /// For the router's record of the request.
+    #[serde(default, skip_serializing_if = "Facts::is_empty")]
+    pub(crate) facts: Facts,
     /// Where the client is to fetch its answer, if its change was [deferred](crate::deferral).
     #[serde(skip)]
     pub(crate) location: Option<Box<str>>,
@@ -81,6 +86,7 @@ impl Reply {
             news: None,
             is_final: false,
             resend: Resend::Unstated,
+            facts: Facts::default(),
             location: None,
             is_covered: false,
             body: body.into(),

@@ -1,5 +1,7 @@
 //! The connection that a change came on, as far as owners need to [know of it](freshet_namespace::Presence).
 
+use std::net::IpAddr;
+
 use async_trait::async_trait;
 use freshet_namespace::ClockReading;
 use parking_lot::Mutex;
@@ -18,6 +20,8 @@ pub trait Probe: Send + Sync {
 /// A connection, and what its probes have shown.
 pub struct Sender {
     probe: Box<dyn Probe>,
+    /// That of its other end, for the audit log.
+    pub(crate) address: Option<IpAddr>,
     /// It was open after each of these. The newest comes first.
     readings: Mutex<Vec<ClockReading>>,
 }
@@ -25,7 +29,7 @@ pub struct Sender {
 impl Sender {
     /// One that has not been probed yet.
     pub fn new(probe: impl Probe + 'static) -> Self {
-        Self { probe: Box::new(probe), readings: Mutex::default() }
+        Self { probe: Box::new(probe), address: None, readings: Mutex::default() }
     }
 
     pub(crate) fn readings(&self) -> Vec<ClockReading> {

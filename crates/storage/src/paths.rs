@@ -7,6 +7,7 @@ use freshet_bucket::parse_upload_note;
 use freshet_format::ObjectId;
 use freshet_model::Name;
 use freshet_search::SegmentInfo;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::position::{Epoch, Position, Slot};
@@ -21,6 +22,10 @@ pub const NAMES: &str = "names/";
 pub const NAMESPACES: &str = "namespaces/";
 /// Holds every marker.
 pub const MARKERS: &str = "chores/";
+/// Holds the audit log, if it is kept in the bucket.
+pub const AUDIT: &str = "audit/";
+/// Holds the nodes' totals of requests.
+pub const USAGE: &str = "usage/";
 /// Within a log, holds the second key of each slot.
 const MIRROR: &str = "mirror/";
 /// Precedes the time in a reminder's key.
@@ -39,6 +44,19 @@ pub fn floor(name: &Name) -> String {
 /// Says that the name has been claimed.
 pub fn used_name(name: &Name) -> String {
     format!("{NAMES}{name}")
+}
+
+/// An object of [`AUDIT`] or [`USAGE`]. They sort by `time`, and `token` tells those of one time apart.
+pub fn records(folder: &str, time: i64, token: u64) -> String {
+    let time = Timestamp::from_millisecond(time).unwrap_or_default().strftime("%F/%H%M%S%.3f");
+    format!("{folder}{time}-{token:016x}.jsonl.gz")
+}
+
+/// The time in such a key.
+pub fn time_of_records(key: &str) -> Option<i64> {
+    let (time, _token) = key.strip_suffix(".jsonl.gz")?.split_once('/')?.1.rsplit_once('-')?;
+    let time: Timestamp = format!("{}Z", time.replace('-', "").replace('/', "T")).parse().ok()?;
+    Some(time.as_millisecond())
 }
 
 /// One of the namespace's markers.

@@ -126,7 +126,7 @@ fn state(node: &Value) -> &'static str {
 }
 
 /// With control characters escaped, so that no name can command the terminal.
-fn text(value: &Value) -> String {
+pub fn text(value: &Value) -> String {
     value.as_str().unwrap_or("-").escape_debug().to_string()
 }
 
@@ -135,7 +135,8 @@ fn names(list: &Value) -> String {
     if names.is_empty() { "-".into() } else { names.join(",") }
 }
 
-fn count(value: &Value) -> String {
+/// With its digits grouped.
+pub fn count(value: &Value) -> String {
     value.as_u64().map_or("-".into(), |count| HumanCount(count).to_string())
 }
 

@@ -79,10 +79,9 @@ fn access(level: String) -> Access {
 
 fn expiry(text: &str) -> Result<Timestamp, &'static str> {
     let now = Timestamp::now();
-    let date = || format!("{text}T00:00:00Z").parse().ok();
     let span =
         || now.checked_add(humantime::parse_duration(text).ok()?).ok()?.round(Unit::Second).ok();
-    match text.parse().ok().or_else(date).or_else(span) {
+    match units::time_of_day(text).or_else(span) {
         Some(time) if time > now => Ok(time),
         Some(_) => Err("that time has passed"),
         None => Err("give a span such as 90d, a date such as 2030-01-31, or 2030-01-31T17:00:00Z"),

@@ -12,6 +12,7 @@ use freshet_namespace::Settings;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
 
+use super::audit::AuditArguments;
 use super::budget::{Budget, check_size, default_cache_bytes};
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
@@ -98,6 +99,8 @@ pub struct NodeArguments {
     /// The most threads that serve connections and run brief searches [default: --threads].
     #[arg(long, env = "FRESHET_NETWORK_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     network_threads: Option<u16>,
+    #[command(flatten)]
+    audit: AuditArguments,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -141,6 +144,7 @@ impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
         let memory_bytes = self.memory.unwrap_or_else(process::memory_bytes);
         check_size(memory_bytes)?;
+        self.audit.prepare()?;
         let threads = NetworkThreads::start(self.network_threads())?;
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, memory_bytes, threads).await?;
@@ -160,10 +164,12 @@ impl NodeArguments {
         };
         self.member.sponsors.advise(config.lease);
         let sponsors = self.member.sponsors.settings(self.cache_dir.as_deref());
+        let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
         let node = Node::start(parts, settings).await?;
+        node.keep_records(records);
         host.detach(budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()));
         Ok((server, node, cache))
     }

@@ -21,6 +21,7 @@ const HELP: &str = include_str!("metrics.txt");
 /// Prometheus sees no increase in a series that is born above zero. So the counters of rare events,
 /// whose first is the one to alert on, are exported from the start.
 const RARE_EVENTS: &[(&str, &[(&str, &str)])] = &[
+    ("freshet_audit_records_dropped_total", &[("from", "key")]),
     ("freshet_cache_disk_failures_total", &[("operation", "read")]),
     ("freshet_cache_disk_failures_total", &[("operation", "write")]),
     ("freshet_claims_total", &[("kind", "takeover")]),

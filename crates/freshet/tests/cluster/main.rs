@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "tests of real processes")]
 
 mod access;
+mod audit_log;
 mod backpressure;
 mod bench;
 mod caches;

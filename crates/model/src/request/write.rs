@@ -104,6 +104,11 @@ impl WriteRequest {
             || self.0.declarations().any(|declaration| declaration.drop)
     }
 
+    /// The ids that it lists. Those of its by-filter operations are not known.
+    pub fn ids(&self) -> impl Iterator<Item = &Id> {
+        self.0.tables().flat_map(|table| &table.ids)
+    }
+
     /// Whether it would create a namespace that does not exist.
     pub fn creates(&self) -> bool {
         self.0.create_namespace.unwrap_or_else(|| self.0.has_upserts() || self.0.declares())

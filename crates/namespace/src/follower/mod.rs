@@ -28,7 +28,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
-use freshet_host::{Instant, Task, planted};
+use freshet_governor::Stage;
+use freshet_host::{Account, Instant, Task, planted};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Error, QueryOutcome};
 use freshet_storage::errors::unavailable;
@@ -247,6 +248,7 @@ impl Follower {
         }
         let asked = self.replica().context().host.now();
         let proof = self.prove(call.deadline).await?;
+        Account::note(Stage::Freshness, self.replica().context().host.now() - asked);
         if let Proof::Confirmed(applied) = proof {
             let mut last_answer = self.last_answer.lock();
             *last_answer = last_answer.filter(|(last, _)| *last > asked).or(Some((asked, applied)));

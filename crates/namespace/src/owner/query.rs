@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_cluster::NoProof;
-use freshet_host::Instant;
+use freshet_governor::Stage;
+use freshet_host::{Account, Instant};
 use freshet_model::QueryOutcome;
 use freshet_model::request::QueryRequest;
 use freshet_storage::head::Aspect;
@@ -29,8 +30,10 @@ pub(super) async fn answer(
     let outcome = tenure.replica.query(&unproved, call.deadline, request, was_cold).await;
     if unproved.has_read.into_inner() {
         // A search may outlast the deadline, which limits only the waiting.
-        let deadline = call.deadline + (host.now() - began);
+        let searched = host.now();
+        let deadline = call.deadline + (searched - began);
         tenure.fence.before_reply(Aspect::Contents, ticket, deadline).await?;
+        Account::note(Stage::Freshness, host.now() - searched);
     }
     outcome
 }

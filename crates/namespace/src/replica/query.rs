@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_governor::{UNCHARGED_REQUEST_BYTES, within};
+use freshet_governor::{Stage, UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Account, Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
@@ -126,7 +126,9 @@ impl Replica {
         freshness: &impl Freshness,
         deadline: Instant,
     ) -> Result<Live, Failure> {
+        let began = self.context.host.now();
         let documents = freshness.read(self, deadline, |state| state.documents.clone()).await?;
+        Account::note(Stage::Freshness, self.context.host.now() - began);
         Ok(documents.into_live(&self.name)?)
     }
 

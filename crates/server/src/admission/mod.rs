@@ -239,14 +239,16 @@ impl FairLane {
             searching.delay.note(began - since, began);
         }
         let core = self.idle_cores.as_ref().map(IdleCores::occupy);
-        match query {
+        match &query {
             Some(query) => {
-                self.run_with_helpers(&query, work, began).unwrap_or_else(|stop| query.stop(stop))
+                query.begin_work(since, began);
+                self.run_with_helpers(query, work, began).unwrap_or_else(|stop| query.stop(stop))
             }
             None => work(),
         }
         drop(core);
         let ended = self.host.now();
+        query.inspect(|query| query.end_work(began, ended));
         let cost = ended - began;
         if let Some(searching) = &self.searching {
             searching.add(cost);

@@ -22,6 +22,7 @@ use freshet_model::{Error, Name};
 use http::StatusCode;
 
 use self::run::{Plan, Run, Setback};
+use crate::facts::Facts;
 use crate::forward::Request;
 use crate::handler::compress;
 use crate::keys::Grant;
@@ -50,17 +51,20 @@ pub(crate) async fn query(
         return refusal;
     }
     let share = Share::new(request.tenant, request.name.as_str());
-    let (Ok(reply) | Err(reply)) =
-        share.scope(answer(router, grant, usage, request, arrival)).await;
+    let mut named = Vec::new();
+    let (Ok(mut reply) | Err(mut reply)) =
+        share.scope(answer(router, (grant, usage), request, arrival, &mut named)).await;
+    reply.facts.details().namespaces = named;
     reply
 }
 
+/// Leaves in `named` the namespaces that the query is of, even if it fails.
 async fn answer(
     router: &Router,
-    grant: &Grant,
-    usage: &Usage,
+    (grant, usage): (&Grant, &Usage),
     request: Request,
     arrival: Arrival,
+    named: &mut Vec<Name>,
 ) -> Result<Reply, Reply> {
     let (owner, host, accepts_gzip) = (&router.owner, &router.owner.host, request.accepts_gzip);
     let (QueryAcross { namespaces, ignore_missing, cursors, query }, _) =
@@ -68,6 +72,10 @@ async fn answer(
     let template = Request { body: query.into(), gzipped: false, accepts_gzip: false, ..request };
     let ((request, options), parsed) = owner.parse(&template, api::parse_query).await?;
     let names = select(router, grant, &namespaces).await?;
+    named.clone_from(&names);
+    if !names.iter().all(|name| grant.covers(name)) {
+        return Err(Reply::forbidden());
+    }
     if !owner.cluster.view().roster.all_have(FORMAT_6) {
         let reason = "a query across namespaces must wait until every member has been upgraded";
         return Err(Error::Unsupported(reason.into()).into());
@@ -78,7 +86,14 @@ async fn answer(
 
     // One that has been deleted since it was listed no longer has the prefix.
     let skips_missing = ignore_missing || matches!(namespaces, Selection::Prefix(_));
-    let plan = Plan { template, request: Arc::new(request), names, cursors, skips_missing };
+    let plan = Plan {
+        template,
+        request: Arc::new(request),
+        names,
+        cursors,
+        skips_missing,
+        stages: Default::default(),
+    };
     let reserve = || {
         let memory = owner.namespaces.memory().reserve(Pool::Requests, grant.tenant);
         Arc::new(memory.beside(parsed.request_bytes()))
@@ -90,7 +105,10 @@ async fn answer(
         match Run::new(router, &plan, memory.clone()).answer().await {
             Ok(outcome) => break (outcome, memory),
             Err(Setback::Refused(reply)) => return Err(reply),
-            Err(Setback::Lost) => metrics::counter!("freshet_fanout_restarts_total").increment(1),
+            Err(Setback::Lost) => {
+                metrics::counter!("freshet_fanout_restarts_total").increment(1);
+                plan.stages.lock().restart();
+            }
         }
     };
     let outcome = match (outcome, namespaces) {
@@ -102,21 +120,20 @@ async fn answer(
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
 
+    let (stages, lists_ids) = (*plan.stages.lock(), plan.template.lists_ids);
     let timing =
-        api::Timing { execution: host.now() - began, total: host.now() - arrival.received };
+        api::Timing { execution: host.now() - began, total: host.now() - arrival.received, stages };
     let bytes = if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) { 0 } else { usize::MAX };
-    let render = move || memory.cover(|| api::render_query(&outcome, options, timing));
-    let body = sized(host, Lane::Query, bytes, render).await.map_err(Error::from)?;
-    Ok(compress(host, Reply::ok(body), accepts_gzip).await)
+    let render =
+        move || memory.cover(|| Facts::render_query(&outcome, (options, timing), lists_ids));
+    let (body, facts) = sized(host, Lane::Query, bytes, render).await.map_err(Error::from)?;
+    Ok(compress(host, Reply { facts, ..Reply::ok(body) }, accepts_gzip).await)
 }
 
 /// The names, in ascending order. A prefix selects just those that a listing would show the key.
 async fn select(router: &Router, grant: &Grant, selection: &Selection) -> Result<Vec<Name>, Reply> {
     let prefix = match selection {
-        Selection::Names(names) if names.iter().all(|it| grant.covers(it)) => {
-            return Ok(names.clone());
-        }
-        Selection::Names(_) => return Err(Reply::forbidden()),
+        Selection::Names(names) => return Ok(names.clone()),
         Selection::Prefix(prefix) => prefix.clone(),
     };
     let request = ListRequest { prefix, after: None, limit: MAX_QUERIED_NAMESPACES + 1 };

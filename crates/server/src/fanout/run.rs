@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::{Ack, Incarnation, Role};
-use freshet_governor::Reservation;
+use freshet_governor::{Reservation, Stages};
 use freshet_host::Lane;
 use freshet_model::request::QueryRequest;
 use freshet_model::{Error, Name, QueryOutcome};
 use freshet_namespace::Task;
 use freshet_search::Seat;
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 
 use super::merging::Merging;
+use crate::facts::Search;
 use crate::forward::{Message, Outcome, Request};
 use crate::limits::sized;
 use crate::reply::Reply;
@@ -40,6 +42,8 @@ pub(super) struct Plan {
     /// For each query that has a cursor, the namespace of that row.
     pub cursors: Vec<Option<Name>>,
     pub skips_missing: bool,
+    /// The times of all the steps so far, added up.
+    pub stages: Mutex<Stages>,
 }
 
 /// Why a run gave no answer.
@@ -150,6 +154,9 @@ impl<'a> Run<'a> {
                 }
             }
         };
+        if let Some(Search(stages, ..)) = reply.facts.search {
+            self.plan.stages.lock().include(stages);
+        }
         match reply.status {
             200 => Ok(Some(reply.body)),
             404 if *skips_missing && handle.is_none() => Ok(None),

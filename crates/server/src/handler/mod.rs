@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use freshet_api as api;
 use freshet_cluster::{Cluster, Standing};
-use freshet_governor::{Pool, Reservation, Tenant, hold};
+use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 
 use crate::admission::{Admission, too_many_queries};
 use crate::endpoint::Operation;
+use crate::facts::Facts;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::running::Running;
 use crate::keys::quotas::exceeded;
@@ -61,6 +62,24 @@ struct Work<'a> {
     began: Instant,
     as_follower: bool,
     share: Share,
+}
+
+/// What a query's second run begins with.
+struct Restart {
+    call: Call,
+    stages: Stages,
+}
+
+impl Work<'_> {
+    fn begin_run<'a>(
+        &'a self,
+        memory: Reservation,
+        restart: Option<&'a Restart>,
+    ) -> (&'a Call, Arc<Account>) {
+        let account = Account::new(memory, restart.is_some());
+        let restart = restart.inspect(|it| account.follow(it.stages));
+        (restart.map_or(&self.call, |it| &it.call), account)
+    }
 }
 
 impl Owner {
@@ -107,7 +126,7 @@ impl Owner {
             operation if operation.changes_state() => {
                 share.scope(self.change(&mut work).boxed()).await
             }
-            _ => share.scope(self.manage(&work).boxed()).await,
+            _ => share.scope(self.manage(&work, &mut Facts::default()).boxed()).await,
         };
         let mut outcome = match reply {
             Ok(reply) if request.accepts_gzip && reply.body.len() > gzip::MIN_BYTES => {
@@ -176,27 +195,31 @@ impl Owner {
         self.admission.note_held(work.attempt.waited);
         self.admission.admit(work.share, work.began)?;
         let ((query, options), parsed) = self.parse(work.request, api::parse_query).await?;
-        let mut renewed: Option<Box<Call>> = None;
+        let mut restart = None;
         loop {
-            let (is_long, call) = (renewed.is_some(), renewed.as_deref().unwrap_or(&work.call));
-            let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), is_long);
+            let memory = self.reserve(work).beside(parsed.request_bytes());
+            let (call, account) = work.begin_run(memory, restart.as_deref());
             let _listed = self.running.list(work.request.id, &account);
             match account
                 .run(work.share, pin!(self.answer(work, call, &query, &options, &account)))
                 .await
             {
-                Err(Stop::TooLong) if !is_long => {}
+                Err(Stop::TooLong) if !account.is_long => {}
                 ended => return ended.map_err(refusal)?,
             }
-            renewed = Some(self.restart(work));
+            restart = Some(self.restart(work, &account));
         }
     }
 
-    /// The call for a query that is run again in a slower lane. It may be past its deadline by now.
-    fn restart(&self, work: &Work<'_>) -> Box<Call> {
+    /// Prepares to run a query again in a slower lane. It may be past its deadline by now.
+    fn restart(&self, work: &Work<'_>, stopped: &Account) -> Box<Restart> {
         metrics::counter!("freshet_restarted_queries_total").increment(1);
-        let deadline = work.call.deadline.max(self.host.now() + TIME_TO_RESTART);
-        Box::new(Call { deadline, ..work.call.clone() })
+        let now = self.host.now();
+        let deadline = work.call.deadline.max(now + TIME_TO_RESTART);
+        Box::new(Restart {
+            call: Call { deadline, ..work.call.clone() },
+            stages: stopped.stages(now),
+        })
     }
 
     async fn answer(
@@ -213,18 +236,20 @@ impl Owner {
             self.namespaces.query(call, query).await?
         };
         let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
-        let execution = self.host.now() - work.began;
-        let timing = api::Timing { execution, total: work.attempt.waited + execution };
+        let (now, lists_ids) = (self.host.now(), work.request.lists_ids);
+        let (execution, stages) = (now - work.began, account.stages(now));
+        let form =
+            (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
-            return Ok(Reply::ok(api::render_query(&outcome, *options, timing)));
+            let (body, facts) = Facts::render_query(&outcome, form, lists_ids);
+            return Ok(Reply { facts, ..Reply::ok(body) });
         }
-        let options = *options;
         // The text is charged to the account as it is written.
-        let render = move || api::render_query(&outcome, options, timing);
-        let body = Box::pin(self.host.compute(Lane::Query, render)).await;
+        let render = move || Facts::render_query(&outcome, form, lists_ids);
+        let (body, facts) = Box::pin(self.host.compute(Lane::Query, render)).await;
         // The rows are gone by now, and only their text is left.
         account.memory.resize(body.len() as u64).map_err(Error::from)?;
-        Ok(Reply { is_covered: true, ..Reply::ok(covered(body.into(), account.clone())) })
+        Ok(Reply { is_covered: true, facts, ..Reply::ok(covered(body.into(), account.clone())) })
     }
 
     /// Makes a change, unless its router must first show the [`Presence`] of its client.
@@ -233,9 +258,10 @@ impl Owner {
         let fingerprint = identity::fingerprint(&self.host, request).await;
         let presence = |probes| Presence::new(probes, context.process_id, fingerprint);
         work.call.presence = request.probes.as_ref().map(presence);
+        let mut facts = Facts::default();
         let reply = match request.operation {
-            operation if operation.is_write() => self.write(work).await,
-            _ => self.manage(work).boxed().await,
+            operation if operation.is_write() => self.write(work, &mut facts).await,
+            _ => self.manage(work, &mut facts).boxed().await,
         };
         let is_final = match &reply {
             Err(Failure::Error(error @ Error::MayBeAbandoned)) => {
@@ -248,14 +274,22 @@ impl Owner {
         if let Some(fingerprint) = fingerprint.filter(|_| is_final) {
             context.note_answer(fingerprint);
         }
-        reply
+        match reply {
+            Ok(reply) => Ok(Reply { facts, ..reply }),
+            Err(Failure::Error(refusal)) if is_final => Ok(Reply { facts, ..refusal.into() }),
+            Err(failure) => Err(failure),
+        }
     }
 
-    async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+    async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
         let (write, parsed) = match work.request.operation {
             Operation::Write => self.parse(work.request, api::parse_write).await?,
             _ => self.parse_other_copy(work).boxed().await?,
         };
+        match &write {
+            api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
+            api::Write::Copy(copy) => facts.details().note_copy(copy),
+        }
         if let api::Write::Copy(CopyRequest { source, read_only, .. }) = &write
             && !work.request.grant.as_ref().is_some_and(|grant| {
                 grant.covers(source) && (*read_only != Some(false) || grant.access == Access::Admin)
@@ -285,6 +319,7 @@ impl Owner {
             }
             (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
         };
+        facts.details().note_outcome(&outcome);
         let total = work.attempt.waited + (self.host.now() - work.began);
         let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
         let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
@@ -345,7 +380,7 @@ impl Owner {
         }
     }
 
-    async fn manage(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+    async fn manage(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
         let (namespaces, call) = (&self.namespaces, &work.call);
         let body = match work.request.operation {
             Operation::Delete => {
@@ -358,6 +393,7 @@ impl Owner {
             }
             Operation::UpdateSchema => {
                 let (update, _memory) = self.parse(work.request, api::parse_schema_update).await?;
+                facts.details().note_batch(&update, false);
                 if !work.request.may_delete() && update.removes() {
                     return Ok(Reply::may_not_delete());
                 }
@@ -369,6 +405,7 @@ impl Owner {
             Operation::UpdateMetadata => {
                 let (update, _memory) =
                     self.parse(work.request, api::parse_metadata_update).await?;
+                facts.details().note_update(update);
                 // A legal hold must stand against the keys that it keeps from writing.
                 let is_admin =
                     work.request.grant.as_ref().is_some_and(|it| it.access == Access::Admin);

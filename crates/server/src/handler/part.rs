@@ -11,6 +11,7 @@ use futures::FutureExt;
 
 use super::held::Visit;
 use super::{Owner, Work};
+use crate::facts::Facts;
 use crate::limits::{covered, sized};
 use crate::reply::Reply;
 use crate::step::{Done, Handle, Opened, OwnSchema, Step};
@@ -29,17 +30,16 @@ impl Owner {
                 self.parts.begin(&self.host, id, request, memory)?
             }
         };
-        let mut renewed = None;
+        let mut restart = None;
         loop {
-            let (is_long, call) = (renewed.is_some(), renewed.as_deref().unwrap_or(&work.call));
-            let account = Account::new(self.reserve(work), is_long);
+            let (call, account) = work.begin_run(self.reserve(work), restart.as_deref());
             let _listed = self.running.list(work.request.id, &account);
             let taken = self.take_step(call, step, &visit, &account).boxed();
             match account.run(work.share, taken).await {
-                Err(freshet_host::Stop::TooLong) if !is_long => {}
+                Err(freshet_host::Stop::TooLong) if !account.is_long => {}
                 ended => return ended.map_err(super::refusal)?,
             }
-            renewed = Some(self.restart(work));
+            restart = Some(self.restart(work, &account));
         }
     }
 
@@ -62,7 +62,8 @@ impl Owner {
         let held_bytes = account.memory.bytes() as usize;
         let body = sized(&self.host, Lane::Query, held_bytes, || done.encode()).await;
         account.memory.resize(body.len() as u64).map_err(Error::from)?;
-        Ok(Reply { is_covered: true, ..Reply::ok(covered(body, account.clone())) })
+        let facts = Facts::of_step(account.stages(self.host.now()));
+        Ok(Reply { is_covered: true, facts, ..Reply::ok(covered(body, account.clone())) })
     }
 
     async fn first_step(

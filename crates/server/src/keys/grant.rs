@@ -1,12 +1,13 @@
 //! What one key allows: a level of access, over some namespaces.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
 use freshet_governor::Tenant;
 use freshet_model::Name;
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 use super::quotas::Quotas;
@@ -55,6 +56,9 @@ pub enum Scope {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub(crate) name: String,
+    /// Set once it is among a process's keys.
+    #[serde(skip)]
+    pub(crate) id: Option<KeyId>,
     pub(crate) tenant: Tenant,
     pub(crate) access: Access,
     /// Sorted, and none starts with another, so the names under them are in order too.
@@ -114,6 +118,7 @@ impl Grant {
         let tenant = Tenant(first_word(&digest(name.as_bytes())));
         Ok(Self {
             name: name.into(),
+            id: None,
             tenant,
             access,
             prefixes,
@@ -164,6 +169,28 @@ impl Grant {
 /// Each prefix of `text` that is not empty, longest first.
 pub(super) fn beginnings(text: &str) -> impl Iterator<Item = &str> {
     (1..=text.len()).rev().filter_map(|end| text.get(..end))
+}
+
+/// A key's id is the start of its digest, so whoever holds a leaked key can work its id out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct KeyId(u64);
+
+impl KeyId {
+    pub(super) fn of(digest: &KeyDigest) -> Self {
+        Self(first_word(digest).swap_bytes() >> 16)
+    }
+}
+
+impl fmt::Display for KeyId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:012x}", self.0)
+    }
+}
+
+impl Serialize for KeyId {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_str(self)
+    }
 }
 
 pub(super) type KeyDigest = [u8; 32];

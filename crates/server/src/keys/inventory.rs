@@ -5,10 +5,7 @@ use serde::Serialize;
 use toml_edit::{DocumentMut, Item};
 
 use super::file;
-use super::grant::{Access, Grant, KeyDigest, KeyError};
-
-/// A key's id is the start of its digest, so whoever holds a leaked key can work its id out.
-const ID_BYTES: usize = 6;
+use super::grant::{Access, Grant, KeyDigest, KeyError, KeyId};
 
 /// One key, in words.
 #[derive(Debug, Serialize)]
@@ -22,7 +19,7 @@ pub struct KeySummary {
 }
 
 fn id_of(digest: &KeyDigest) -> String {
-    hex::encode(&digest[..ID_BYTES])
+    KeyId::of(digest).to_string()
 }
 
 /// Each entry of a key file, or what is wrong with it.

@@ -20,6 +20,7 @@ use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 
+pub(crate) use self::grant::KeyId;
 pub use self::grant::{Access, Grant, KeyError, Scope};
 use self::grant::{KeyDigest, digest, first_word};
 pub use self::inventory::{KeySummary, list_keys, revoke_key};
@@ -133,7 +134,7 @@ impl Keys {
     }
 
     /// What the request's bearer key allows, if it is one of ours.
-    fn find(&self, headers: &HeaderMap) -> Option<Arc<Grant>> {
+    pub(crate) fn find(&self, headers: &HeaderMap) -> Option<Arc<Grant>> {
         let (scheme, key) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(7)?;
         let offered = digest(key.trim_ascii());
         let table = self.table.load();
@@ -143,7 +144,8 @@ impl Keys {
     }
 }
 
-fn insert(table: &mut Table, digest: KeyDigest, grant: Arc<Grant>) -> Result<(), KeyError> {
+fn insert(table: &mut Table, digest: KeyDigest, mut grant: Arc<Grant>) -> Result<(), KeyError> {
+    Arc::make_mut(&mut grant).id = Some(KeyId::of(&digest));
     match table.insert(first_word(&digest), (digest, grant.clone())) {
         None => Ok(()),
         Some(_) => Err(KeyError(format!("key `{}`: the same key is given twice", grant.name))),

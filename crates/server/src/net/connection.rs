@@ -42,6 +42,7 @@ pub(super) async fn serve(
     place: OwnedSemaphorePermit,
 ) -> Option<()> {
     tune(&socket).ok()?;
+    let address = socket.peer_addr().ok().map(|it| it.ip().to_canonical());
     let (socket, lookout) = site.settings.threads.adopt(socket).ok()?;
     let accepted = site.host.now();
     let Stream { io, binding } = match &site.settings.tls {
@@ -52,7 +53,8 @@ pub(super) async fn serve(
         None => Stream::plain(socket),
     };
     let io = ProbedIo::new(io);
-    let sender = Sender::new(io.probe(lookout.clone()));
+    let mut sender = Sender::new(io.probe(lookout.clone()));
+    sender.address = address;
     let connection = Connection::new(opened, binding, lookout, sender, site.host.now());
     serve_http(&site, &connection, Box::new(io), &mut sweeps).await;
     let link = unless_swept(connection.into_peer_link(), site.host.now(), &mut sweeps).await??;

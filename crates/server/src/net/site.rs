@@ -106,9 +106,15 @@ impl Site {
     ) -> Response<Bytes> {
         let (head, mut body) = request.into_parts();
         let mut response = match self.answer_at_once(&head) {
+            Some(denial) if denial.status().is_client_error() => {
+                self.record_refusal(&head, connection, denial)
+            }
             Some(response) => response,
             None if head.uri.path() == peer::PATH => return self.upgrade(head, connection).await,
-            None => self.answer_api(&head, &mut body, connection).await.unwrap_or_else(refuse),
+            None => match self.answer_api(&head, &mut body, connection).await {
+                Ok(response) => response,
+                Err(refusal) => self.record_refusal(&head, connection, refuse(refusal)),
+            },
         };
         body::discard(body);
         let spent =
@@ -123,6 +129,18 @@ impl Site {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
+    }
+
+    fn record_refusal(
+        &self,
+        head: &Head,
+        connection: &Connection,
+        refusal: Response<Bytes>,
+    ) -> Response<Bytes> {
+        match self.process.get().and_then(|process| process.node.as_ref()) {
+            Some(node) => node.record_refusal(head, Some(&connection.sender), refusal),
+            None => refusal,
+        }
     }
 
     pub(super) fn answer_at_once(&self, head: &Head) -> Option<Response<Bytes>> {
@@ -215,11 +233,10 @@ impl Site {
             return Ok(serve.await);
         }
         let hung_up = || {
-            Error::Unsettled(
-                "the client hung up; the write may or may not have been applied".into(),
-            )
+            let reason = "the client hung up; the write may or may not have been applied";
+            refuse(Error::Unsettled(reason.into()).into())
         };
-        Ok(connection.while_connected(serve).await.ok_or_else(hung_up)?)
+        Ok(connection.while_connected(serve).await.unwrap_or_else(hung_up))
     }
 
     /// Holds a request to its key's limits. It `is_early` if it came before the node had joined.

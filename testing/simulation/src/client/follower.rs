@@ -74,7 +74,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
     };
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
         Ok(outcome) => {
-            let timing = api::Timing { execution: Duration::ZERO, total: Duration::ZERO };
+            let timing = api::Timing::default();
             (200, api::render_query(&outcome, options, timing))
         }
         // A router takes this to the owner too.

@@ -1,0 +1,165 @@
+//! What nodes record of requests: the audit log, usage, and where a query's time went.
+
+use std::io::Write;
+
+use freshet_local::Client;
+use serde_json::{Value, json};
+
+use crate::access::{Tenants, send};
+use crate::fixture::{Cluster, Folder, gauge, until, until_true};
+use crate::tool::tool;
+
+const CASE: &str = "/v2/namespaces/a-case";
+const QUERY: &str = "/v2/namespaces/a-case/query";
+const METADATA: &str = "/v1/namespaces/a-case/metadata";
+const ROWS: &str = r#"{"upsert_rows":[{"id":"x\"}\n\u2028","text":"privileged"},{"id":"y"}]}"#;
+const SEARCH: &str =
+    r#"{"top_k":5,"filters":["text","Eq","privileged"],"include_attributes":true}"#;
+
+fn records(log: &str) -> Vec<Value> {
+    let lines = log.split_inclusive('\n').filter(|it| it.starts_with('{') && it.ends_with('\n'));
+    lines.map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Those that have all the `fields`.
+fn having(records: &[Value], fields: Value) -> Vec<Value> {
+    let fields = fields.as_object().unwrap();
+    let matches = |record: &&Value| fields.iter().all(|(name, value)| record[name] == *value);
+    records.iter().filter(matches).cloned().collect()
+}
+
+/// The records in `file`, once one has all the `fields`.
+async fn once_logged(file: &std::path::Path, fields: Value) -> Vec<Value> {
+    until(&format!("{fields} is logged"), async || {
+        let records = records(&std::fs::read_to_string(file).ok()?);
+        (!having(&records, fields.clone()).is_empty()).then_some(records)
+    })
+    .await
+}
+
+async fn post(client: &Client, path: &str, body: &str) -> Value {
+    send(client, "POST", path, body).await.ok().unwrap()
+}
+
+#[tokio::test]
+async fn deletions_holds_and_denials_are_logged_by_default_without_a_secret_or_a_text() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a-").await;
+    // One of the two nodes is not the owner, and parses no body.
+    for node in 0..2 {
+        let admin = tenants.cluster.client(node);
+        let ann = tenants.client(node, &key).with_header("x-freshet-actor", r#"ann","key":"admin"#);
+        let stranger = tenants.client(node, "a-mistyped-secret").with_header("x-request-id", "r-1");
+        for (client, method, path, body, status) in [
+            (&ann, "POST", CASE, ROWS, 200),
+            (&ann, "POST", QUERY, SEARCH, 200),
+            (&ann, "POST", CASE, r#"{"delete_by_filter":["text","Eq","privileged"]}"#, 200),
+            (&ann, "PATCH", METADATA, r#"{"read_only":true}"#, 200),
+            (&ann, "PATCH", METADATA, r#"{"read_only":false}"#, 403),
+            (&ann, "DELETE", CASE, "", 400),
+            (&ann, "POST", "/v2/query", r#"{"namespaces":["a-case","b"],"top_k":1}"#, 403),
+            (&stranger, "POST", QUERY, SEARCH, 401),
+            (&admin, "PATCH", METADATA, r#"{"read_only":false}"#, 200),
+            (&ann, "DELETE", CASE, "", 200),
+        ] {
+            assert_eq!(send(client, method, path, body).await.status, status, "{method} {body}");
+        }
+        let last =
+            json!({"operation": "delete", "status": 200, "key": "acme", "address": "127.0.0.1"});
+        let log = once_logged(tenants.cluster.node(node).log(), last).await;
+        for fields in [
+            json!({"operation": "write", "status": 200}),
+            json!({"rows_deleted": 1, "key": "acme", "actor": r#"ann","key":"admin"#}),
+            json!({"read_only": true, "status": 200, "namespace": "a-case"}),
+            json!({"read_only": false, "status": 403, "key": "acme"}),
+            json!({"operation": "delete", "status": 400}),
+            json!({"namespaces": ["a-case", "b"], "status": 403}),
+            json!({"operation": "query"}),
+            json!({"request_id": "r-1", "status": 401, "key_id": null, "namespace": "a-case"}),
+            json!({"read_only": false, "status": 200, "key": "admin"}),
+        ] {
+            assert_eq!(having(&log, fields.clone()).len(), 1, "{fields} in {log:#?}");
+        }
+        let key_id = &having(&log, json!({"key": "acme"}))[0]["key_id"];
+        assert!(
+            std::fs::read_to_string(tenants.file()).unwrap().contains(key_id.as_str().unwrap())
+        );
+        for secret in [&key, tenants.cluster.api_key(), "mistyped", "privileged"] {
+            assert!(!json!(log).to_string().contains(secret), "{secret}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_log_in_the_bucket_says_who_read_which_rows_and_usage_adds_up_what_replies_billed() {
+    let cluster = Cluster::start(2, &["--audit=rows", "--audit-log=bucket"]).await;
+    let written = post(&cluster.client(0), CASE, ROWS).await;
+    let mut found = Value::Null;
+    for client in cluster.clients() {
+        found = post(&client.with_header("x-freshet-actor", "ann"), QUERY, SEARCH).await;
+    }
+    post(&cluster.client(0), "/v2/query", r#"{"prefix":"a-","top_k":1}"#).await;
+    send(&cluster.client(0), "POST", "/v2/namespaces/absent/query", SEARCH).await;
+    futures::future::join_all(cluster.nodes().iter().map(|node| node.terminate())).await;
+
+    let printed = tool(&cluster, "audit --from 1h --namespace a-case").await.ok().stdout;
+    assert!(printed.is_ascii() && !printed.contains("privileged") && !printed.contains("absent"));
+    let (log, id) = (records(&printed), &found["rows"][0]["id"]);
+    let stamp = &found["performance"]["last_included_write_at"];
+    let read = json!({"actor": "ann", "ids": [id], "last_included_write_at": stamp});
+    assert_eq!(having(&log, read).len(), 2, "{printed}");
+    assert_eq!(having(&log, json!({"ids": [id, "y"], "status": 200})).len(), 1, "{printed}");
+    assert_eq!(having(&log, json!({"ids": [["a-case", id]]})).len(), 1, "{printed}");
+    assert_eq!(tool(&cluster, "audit --from 2d --to 1d").await.ok().stdout, "");
+
+    let usage = records(&tool(&cluster, "usage --by key,namespace --json").await.ok().stdout);
+    let twice = |name: &str| found["billing"][name].as_u64().unwrap() * 2;
+    let billed = json!({
+        "key": "admin", "namespace": "a-case", "queries": 2, "writes": 1,
+        "bytes_queried": twice("billable_logical_bytes_queried"),
+        "bytes_returned": twice("billable_logical_bytes_returned"),
+        "bytes_written": written["billing"]["billable_logical_bytes_written"],
+    });
+    assert_eq!((usage.len(), having(&usage, billed).len()), (2, 1), "{usage:#?}");
+    assert!(tool(&cluster, "usage").await.ok().stdout.starts_with("KEY    REQUESTS"));
+    tool(&cluster, "usage --from 1d --to 2d").await.failed("--to must be later");
+}
+
+#[tokio::test]
+async fn a_slow_query_is_logged_with_the_times_of_its_reply_also_after_the_file_is_rotated() {
+    let folder = Folder::new();
+    let file = folder.0.path().join("audit.jsonl");
+    let flags = ["--slow-query=0", &format!("--audit-log={}", file.display())];
+    let cluster = Cluster::start(1, &flags).await;
+    let client = cluster.client(0);
+    post(&client, CASE, ROWS).await;
+    std::fs::rename(&file, file.with_extension("old")).unwrap();
+    cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    let times = post(&client, QUERY, SEARCH).await["performance"].take();
+    assert!(times["cpu_ms"].as_f64() > Some(0.0), "{times}");
+    // A sweep may have opened it first.
+    assert!(times["cache_temperature"] != "cold" || times["bucket_ms"].as_f64() > Some(0.0));
+    let log = once_logged(&file, json!({"slow": true, "status": 200})).await;
+    for stage in ["freshness_wait_ms", "queue_ms", "cpu_ms", "disk_ms", "bucket_ms", "restarts"] {
+        assert!(times[stage].is_number() && log.last().unwrap()[stage] == times[stage], "{stage}");
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_is_logged_though_its_client_hangs_up() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (node, client, key) = (cluster.node(0), cluster.client(0), cluster.api_key());
+    let unanswered = json!({"operation": "delete", "status": 499, "may_be_applied": true});
+    until_true("a client has hung up before its answer", async || {
+        post(&client, CASE, ROWS).await;
+        let mut socket = std::net::TcpStream::connect(node.url().replace("http://", "")).unwrap();
+        let head =
+            format!("DELETE {CASE} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {key}\r\n\r\n");
+        socket.write_all(head.as_bytes()).unwrap();
+        gauge(&client, "freshet_requests_in_flight").await;
+        drop(socket);
+        let log = records(&std::fs::read_to_string(node.log()).unwrap());
+        !having(&log, unanswered.clone()).is_empty()
+    })
+    .await;
+}

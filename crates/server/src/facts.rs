@@ -1,0 +1,133 @@
+//! What a record needs to know of a request's body and its answer. Only an owner parses those, so this
+//! travels back to the router with the reply.
+
+use std::sync::Arc;
+
+use freshet_api::{self as api, Returned};
+use freshet_governor::Stages;
+use freshet_model::request::{WriteRequest, format_datetime};
+use freshet_model::{CopyRequest, MetadataUpdate, Name, QueryOutcome, WriteOutcome};
+use serde::{Deserialize, Serialize};
+
+/// A record lists at most this many ids, which is as many as one query can return.
+const MAX_IDS: usize = 10_000;
+
+/// It is empty if the request was refused before it was parsed, or if an earlier build answered it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Facts {
+    #[serde(rename = "s", skip_serializing_if = "Option::is_none")]
+    pub(crate) search: Option<Search>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) details: Option<Box<Details>>,
+}
+
+/// A query's stages, the bytes that it searched, what it returned, and the commit stamp of the last write
+/// that it saw. The fields have no names, since those would travel with every reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Search(pub Stages, pub u64, pub Returned, pub i64);
+
+/// What a usual query does not have. A record shows these under the same names.
+/// None of them may hold a filter, an attribute's value or an error's text, which could quote a document.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Details {
+    /// Those of a query across namespaces.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) namespaces: Vec<Name>,
+    /// It asks to delete rows, or to drop an attribute.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) removes: bool,
+    /// What a copy is made from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) source: Option<Name>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    as_of: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    read_only: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retention_seconds: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    resets_retention: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pinned_replicas: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_upserted: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_patched: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_deleted: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) billable_logical_bytes_written: Option<u64>,
+    /// A JSON array, if the router asked for it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) ids: Option<Arc<str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ids_omitted: Option<usize>,
+}
+
+impl Facts {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.search.is_none() && self.details.is_none()
+    }
+
+    pub(crate) fn details(&mut self) -> &mut Details {
+        self.details.get_or_insert_default()
+    }
+
+    /// Those of one step of a query across namespaces.
+    pub(crate) fn of_step(stages: Stages) -> Self {
+        Self { search: Some(Search(stages, 0, Returned::default(), 0)), details: None }
+    }
+
+    /// The reply to a query, and its facts.
+    pub(crate) fn render_query(
+        outcome: &QueryOutcome,
+        (options, timing): (api::ReplyOptions, api::Timing),
+        lists_ids: bool,
+    ) -> (Vec<u8>, Self) {
+        let reply = api::QueryReply::new(outcome, options);
+        let returned = reply.returned();
+        let search =
+            Search(timing.stages, outcome.size.logical_bytes, returned, outcome.updated_at);
+        let mut facts = Self { search: Some(search), details: None };
+        if lists_ids {
+            facts.details().list_ids(reply.rows().map(|row| (row.namespace(), &row.document.id)));
+        }
+        (reply.render(timing), facts)
+    }
+}
+
+impl Details {
+    pub(crate) fn note_batch(&mut self, batch: &WriteRequest, lists_ids: bool) {
+        self.removes = batch.removes();
+        if lists_ids {
+            self.list_ids(batch.ids().map(|id| (None, id)));
+        }
+    }
+
+    pub(crate) fn note_copy(&mut self, copy: &CopyRequest) {
+        self.source = Some(copy.source.clone());
+        self.as_of = copy.as_of.map(|time| format_datetime(time).to_string());
+        self.read_only = copy.read_only;
+    }
+
+    pub(crate) fn note_update(&mut self, update: MetadataUpdate) {
+        self.read_only = update.read_only;
+        self.retention_seconds = update.retention.flatten().map(|it| it.as_secs());
+        self.resets_retention = update.retention == Some(None);
+        self.pinned_replicas = update.pinned_replicas;
+    }
+
+    pub(crate) fn note_outcome(&mut self, outcome: &WriteOutcome) {
+        [self.rows_upserted, self.rows_patched, self.rows_deleted] =
+            [&outcome.upserted, &outcome.patched, &outcome.deleted]
+                .map(|kind| kind.as_ref().map(|it| it.rows));
+        self.billable_logical_bytes_written = Some(outcome.logical_bytes);
+    }
+
+    fn list_ids<'a>(&mut self, mut ids: impl Iterator<Item = api::RowId<'a>>) {
+        self.ids = Some(api::render_ids(ids.by_ref().take(MAX_IDS)).into());
+        self.ids_omitted = Some(ids.count()).filter(|count| *count > 0);
+    }
+}

@@ -1,0 +1,259 @@
+//! One record for each request, made by the node that the client called, when the request ends.
+//!
+//! It serves the metrics, the process's log, the [`usage`] totals and the [audit log](audit_log),
+//! which also has the slow queries. It holds no key, and nothing from a body but names, ids and counts.
+
+mod audit_log;
+mod record;
+mod settings;
+mod sink;
+mod usage;
+
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use freshet_bucket::Bucket;
+use freshet_cluster::Cluster;
+use freshet_host::{Host, Instant};
+use http::HeaderMap;
+
+use self::audit_log::{AuditLog, Priority};
+pub(crate) use self::record::{REQUEST_ID, given_request_id};
+use self::record::{Record, UNANSWERED};
+pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
+use self::sink::Sink;
+use self::usage::{SAVE_INTERVAL, UsageTables};
+pub use self::usage::{UsageLine, UsageTotals};
+use crate::authorized::Authorized;
+use crate::endpoint::{Endpoint, Operation};
+use crate::facts::Facts;
+use crate::keys::Grant;
+use crate::meters::{self, Meter};
+use crate::reply::{Reply, Resend};
+
+/// An outage fails thousands of requests a second. One in each such interval is logged as a warning.
+const WARNING_INTERVAL_MS: u64 = 100;
+/// How long a stopping node waits for its last records to be saved.
+const LAST_SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Takes one node's records.
+pub(crate) struct Records {
+    host: Host,
+    pub(crate) queries: Meter,
+    pub(crate) writes: Meter,
+    next_warning_ms: AtomicU64,
+    usage: UsageTables,
+    /// Unset until the node is told where to keep them, which under simulation it never is.
+    kept: OnceLock<Kept>,
+}
+
+struct Kept {
+    settings: RecordSettings,
+    audit_log: AuditLog,
+    bucket: Bucket,
+    cluster: Cluster,
+}
+
+/// A client, as its request's head and its connection show it.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller<'a> {
+    pub(crate) headers: &'a HeaderMap,
+    pub(crate) address: Option<IpAddr>,
+}
+
+/// A request that is being served. If its client hangs up, it is recorded as this is dropped, since a
+/// change may be applied all the same.
+pub(crate) struct OpenRecord<'a> {
+    records: &'a Records,
+    caller: Caller<'a>,
+    authorized: &'a Authorized,
+    id: u64,
+    received: Instant,
+    is_closed: bool,
+}
+
+impl Records {
+    pub(crate) fn new(host: Host) -> Arc<Self> {
+        Arc::new(Self {
+            host,
+            queries: Meter::new(Operation::Query.label()),
+            writes: Meter::new(Operation::Write.label()),
+            next_warning_ms: AtomicU64::new(0),
+            usage: UsageTables::default(),
+            kept: OnceLock::new(),
+        })
+    }
+
+    /// Starts the audit log, and the saving of usage.
+    pub(crate) fn keep(
+        self: &Arc<Self>,
+        settings: RecordSettings,
+        bucket: Bucket,
+        cluster: Cluster,
+    ) {
+        let sink = Sink::new(self.host.clone(), bucket.clone(), settings.destination.clone());
+        let audit_log = AuditLog::new(self.host.clone(), settings.node.clone(), sink);
+        let is_first = self.kept.set(Kept { settings, audit_log, bucket, cluster }).is_ok();
+        assert!(is_first, "a node is told only once where to keep its records");
+        let this = self.clone();
+        self.host.detach(async move {
+            let kept = this.kept.get().expect("it has been set");
+            let save_usage = async {
+                loop {
+                    this.host.sleep(SAVE_INTERVAL).await;
+                    this.save_usage(kept).await;
+                }
+            };
+            futures::join!(kept.audit_log.run(), save_usage);
+        });
+    }
+
+    /// Saves what is left, before the node stops.
+    pub(crate) async fn flush(&self) {
+        let Some(kept) = self.kept.get() else { return };
+        let both = futures::future::join(kept.audit_log.flush(), self.save_usage(kept));
+        if self.host.timeout(LAST_SAVE_TIMEOUT, both).await.is_err() {
+            tracing::warn!("stopping before the last records of requests are saved");
+        }
+    }
+
+    async fn save_usage(&self, Kept { bucket, cluster, .. }: &Kept) {
+        // A process that is no member may have reached another cluster's bucket.
+        if cluster.view().me.is_some()
+            && let Err(error) = self.usage.save(&self.host, bucket).await
+        {
+            tracing::warn!(%error, "cannot save the usage totals");
+        }
+    }
+
+    pub(crate) fn open<'a>(
+        &'a self,
+        caller: Caller<'a>,
+        authorized: &'a Authorized,
+        (id, received): (u64, Instant),
+    ) -> OpenRecord<'a> {
+        OpenRecord { records: self, caller, authorized, id, received, is_closed: false }
+    }
+
+    /// Records a request that was turned away before it was served.
+    pub(crate) fn note_refusal(
+        &self,
+        Caller { headers, address }: Caller<'_>,
+        (grant, endpoint): (Option<&Grant>, Option<&Endpoint>),
+        status: u16,
+    ) {
+        let record = Record {
+            headers,
+            address,
+            id: None,
+            grant,
+            endpoint,
+            has_token: false,
+            status,
+            is_unsettled: false,
+            took: Duration::ZERO,
+            facts: Facts::default(),
+        };
+        self.file(record, self.host.now());
+    }
+
+    /// Adds `record` to the usage, and to the audit log if it belongs there.
+    fn file(&self, record: Record<'_>, now: Instant) {
+        let time = self.host.wall_time();
+        self.usage.count(&record, time);
+        let Some(Kept { settings, audit_log, .. }) = self.kept.get() else { return };
+        let is_slow = record.is_query() && settings.slow_query.is_some_and(|it| record.took >= it);
+        let priority = match record.level() {
+            level if level > settings.level && !is_slow => return,
+            _ if record.grant.is_none() || record.status == 401 => Priority::Stranger,
+            _ if record.is_denial() => Priority::Denial,
+            AuditLevel::Deletions => Priority::Deletion,
+            _ => Priority::Usual,
+        };
+        audit_log.append(&record.into_line(&settings.node, time, is_slow), priority, now);
+    }
+
+    /// Whether owners are to say which rows a request returned or named.
+    pub(crate) fn lists_ids(&self) -> bool {
+        self.kept.get().is_some_and(|kept| kept.settings.level == AuditLevel::Rows)
+    }
+
+    fn meter(&self, endpoint: &Endpoint, &Record { status, took, .. }: &Record<'_>, now: Instant) {
+        match endpoint {
+            Endpoint::Namespace(_, Operation::Query) => self.queries.record(status, took, now),
+            Endpoint::Namespace(_, Operation::Write) => self.writes.record(status, took, now),
+            _ => meters::record(endpoint.label(), status, took),
+        }
+    }
+
+    fn log(&self, record: &Record<'_>, body: &[u8], now: Instant) {
+        let Record { id: request, status, took, .. } = *record;
+        let client_request = given_request_id(record.headers).and_then(|id| id.to_str().ok());
+        let (key, operation) = (record.grant.map(|it| it.name.as_str()), record.operation());
+        let namespace = record.namespace().map(|name| name.as_str());
+        if status >= 500 && self.may_warn(now) {
+            let error = String::from_utf8_lossy(body);
+            tracing::warn!(request, client_request, key, operation, namespace, status, ?took, %error, "request failed");
+        } else {
+            tracing::debug!(
+                request,
+                client_request,
+                key,
+                operation,
+                namespace,
+                status,
+                ?took,
+                "request answered"
+            );
+        }
+    }
+
+    fn may_warn(&self, now: Instant) -> bool {
+        let now_ms = (now - Instant::default()).as_millis() as u64;
+        let claim = |next_ms| (now_ms >= next_ms).then_some(now_ms + WARNING_INTERVAL_MS);
+        self.next_warning_ms.fetch_update(Relaxed, Relaxed, claim).is_ok()
+    }
+}
+
+impl<'a> OpenRecord<'a> {
+    /// Records the request.
+    pub(crate) fn close(mut self, reply: &Reply, facts: Facts) {
+        self.is_closed = true;
+        let (records, now) = (self.records, self.records.host.now());
+        let record = Record {
+            status: reply.status,
+            is_unsettled: reply.status >= 500 && reply.resend == Resend::Unstated,
+            facts,
+            ..self.unanswered(now)
+        };
+        records.meter(&self.authorized.endpoint, &record, now);
+        records.log(&record, &reply.body, now);
+        records.file(record, now);
+    }
+
+    fn unanswered(&self, now: Instant) -> Record<'a> {
+        Record {
+            headers: self.caller.headers,
+            address: self.caller.address,
+            id: Some(self.id),
+            grant: Some(&self.authorized.grant),
+            endpoint: Some(&self.authorized.endpoint),
+            has_token: self.authorized.token.is_some(),
+            status: UNANSWERED,
+            is_unsettled: true,
+            took: now - self.received,
+            facts: Facts::default(),
+        }
+    }
+}
+
+impl Drop for OpenRecord<'_> {
+    fn drop(&mut self) {
+        if !self.is_closed {
+            let now = self.records.host.now();
+            self.records.file(self.unanswered(now), now);
+        }
+    }
+}

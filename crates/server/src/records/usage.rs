@@ -1,0 +1,189 @@
+//! Totals by key and namespace, which `freshet usage` adds up.
+//!
+//! Each process has one object for each hour in which it served anything, and rewrites it once a minute.
+//! An object for each minute would make a month's report read sixty times as many.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use freshet_api::Returned;
+use freshet_bucket::{Bucket, Swapped, Tag};
+use freshet_host::Host;
+use freshet_model::Name;
+use freshet_storage::paths;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex as AsyncMutex;
+
+use super::record::{Record, json_line};
+use super::sink::blocking;
+use crate::facts::Search;
+use crate::gzip;
+use crate::keys::KeyId;
+
+pub(super) const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+const HOUR_MS: i64 = 3_600_000;
+/// An object that has this many lines is closed, and another is begun for the same hour.
+const MAX_LINES: usize = 16_384;
+/// While the bucket takes none, this many closed objects are kept.
+const MAX_UNSAVED: usize = 8;
+
+/// What one key did with one namespace.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UsageLine {
+    /// The key's name.
+    pub key: String,
+    /// `None` on a node that needs no keys.
+    pub key_id: Option<String>,
+    /// `None` for requests that failed, or that are not to one namespace.
+    pub namespace: Option<Name>,
+    /// How much.
+    pub totals: UsageTotals,
+}
+
+/// The bytes are those that replies give under `billing`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UsageTotals {
+    requests: u64,
+    failed: u64,
+    queries: u64,
+    writes: u64,
+    // Each query counts its whole namespace, so a month of them can pass 64 bits.
+    bytes_queried: u128,
+    bytes_returned: u64,
+    bytes_written: u64,
+}
+
+impl UsageTotals {
+    fn of(record: &Record<'_>) -> Self {
+        let Search(_, queried, Returned(_, returned), _) = record.facts.search.unwrap_or_default();
+        let written =
+            record.facts.details.as_ref().and_then(|it| it.billable_logical_bytes_written);
+        if record.status >= 400 {
+            return Self { requests: 1, failed: 1, ..Self::default() };
+        }
+        Self {
+            requests: 1,
+            failed: 0,
+            queries: record.is_query().into(),
+            writes: written.is_some().into(),
+            bytes_queried: queried.into(),
+            bytes_returned: returned,
+            bytes_written: written.unwrap_or(0),
+        }
+    }
+
+    /// Adds `other` to these.
+    pub fn add(&mut self, other: Self) {
+        self.requests += other.requests;
+        self.failed += other.failed;
+        self.queries += other.queries;
+        self.writes += other.writes;
+        self.bytes_queried += other.bytes_queried;
+        self.bytes_returned += other.bytes_returned;
+        self.bytes_written += other.bytes_written;
+    }
+}
+
+/// The contents of one object.
+#[derive(Clone, Default)]
+struct Table {
+    /// When its hour began.
+    hour: i64,
+    /// Counts this process's tables.
+    number: u64,
+    lines: HashMap<(Option<KeyId>, Option<Name>), UsageLine, foldhash::fast::RandomState>,
+    requests: u64,
+}
+
+/// The last object that was sent to the bucket.
+#[derive(Default)]
+struct Saved {
+    /// Tells this process's objects from others'.
+    first_token: Option<u64>,
+    number: u64,
+    /// How many requests it is known to have counted.
+    requests: u64,
+    tag: Option<Tag>,
+    is_in_doubt: bool,
+}
+
+#[derive(Default)]
+pub(super) struct UsageTables {
+    /// Oldest first. Only the last still changes.
+    tables: Mutex<VecDeque<Table>>,
+    saved: AsyncMutex<Saved>,
+}
+
+impl UsageTables {
+    pub(super) fn count(&self, record: &Record<'_>, time: i64) {
+        let Some(grant) = record.grant else { return };
+        // Names that do not exist would fill the table.
+        let namespace = record.namespace().filter(|_| record.status == 200);
+        let (hour, totals) = (time - time.rem_euclid(HOUR_MS), UsageTotals::of(record));
+        let mut tables = self.tables.lock();
+        if tables.back().is_none_or(|it| it.hour != hour || it.lines.len() >= MAX_LINES) {
+            let number = tables.back().map_or(0, |it| it.number + 1);
+            if tables.len() > MAX_UNSAVED {
+                tables.pop_front();
+            }
+            tables.push_back(Table { hour, number, ..Table::default() });
+        }
+        let table = tables.back_mut().expect("there is one now");
+        let line = table.lines.entry((grant.id, namespace.cloned())).or_insert_with(|| UsageLine {
+            key: grant.name.clone(),
+            key_id: grant.id.map(|id| id.to_string()),
+            namespace: namespace.cloned(),
+            totals: UsageTotals::default(),
+        });
+        line.totals.add(totals);
+        table.requests += 1;
+    }
+
+    /// Saves all that was counted before the call.
+    pub(super) async fn save(&self, host: &Host, bucket: &Bucket) -> io::Result<()> {
+        let mut saved = self.saved.lock().await;
+        for _ in 0..=MAX_UNSAVED {
+            let (unsaved, number, is_closed) = {
+                let tables = self.tables.lock();
+                let Some(oldest) = tables.front() else { break };
+                let is_saved = (oldest.number, oldest.requests) == (saved.number, saved.requests);
+                ((!is_saved).then(|| oldest.clone()), oldest.number, tables.len() > 1)
+            };
+            if let Some(table) = unsaved {
+                saved.replace(host, bucket, table).await?;
+            }
+            if !is_closed {
+                break;
+            }
+            let _freed_after_the_lock = self.tables.lock().pop_front_if(|it| it.number == number);
+        }
+        Ok(())
+    }
+}
+
+impl Saved {
+    /// It swaps the object, since a plain PUT that lands late would undo later counts.
+    async fn replace(&mut self, host: &Host, bucket: &Bucket, table: Table) -> io::Result<()> {
+        let first_token = *self.first_token.get_or_insert_with(|| host.random());
+        let Table { hour, number, lines, requests } = table;
+        let key = paths::records(paths::USAGE, hour, first_token.wrapping_add(number));
+        if number != self.number {
+            *self = Self { first_token: self.first_token, number, ..Self::default() };
+        }
+        let text = move || Vec::from_iter(lines.values().flat_map(json_line));
+        let body = blocking(move || gzip::deflate(&text())).await?;
+        if std::mem::replace(&mut self.is_in_doubt, true) {
+            self.tag = bucket.get(&key).await.map_err(io::Error::other)?.map(|it| it.tag);
+        }
+        match bucket.swap(&key, self.tag.as_ref(), body.into()).await {
+            Swapped::Saved(tag) => self.tag = Some(tag),
+            Swapped::NotSaved => return Err(io::Error::other("an earlier attempt landed late")),
+            Swapped::Unknown(error) => return Err(io::Error::other(error)),
+        }
+        (self.requests, self.is_in_doubt) = (requests, false);
+        Ok(())
+    }
+}
