@@ -34,7 +34,7 @@ impl RecordRef {
     }
 
     /// Where the record's payload lies in the block's.
-    pub(crate) fn bytes(self) -> Range<usize> {
+    pub fn bytes(self) -> Range<usize> {
         let start = (self.record.offset - self.block.offset) as usize;
         start..start + self.record.payload_bytes as usize
     }

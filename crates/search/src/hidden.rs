@@ -40,7 +40,7 @@ impl Checkpoint {
     /// What it says of the segment named `object`, unless that does not fit its `rows`.
     pub(crate) fn get(&self, object: ObjectId, rows: u32) -> Option<&Hidden> {
         let (_, hidden) = self.0.iter().find(|(covered, _)| *covered == object)?;
-        (rows - hidden.live_among(0..rows) == hidden.count).then_some(hidden)
+        hidden.fits(rows).then_some(hidden)
     }
 }
 
@@ -78,17 +78,36 @@ impl Hidden {
     }
 
     pub(crate) fn hide(&mut self, row: u32) {
-        if self.contains(row) {
-            return;
+        if !self.contains(row) {
+            bitmap::set(self.page_mut(row), row % PAGE_ROWS);
+            self.count += 1;
         }
+    }
+
+    /// Hides `row` if it is live, and the reverse.
+    pub(crate) fn flip(&mut self, row: u32) {
+        self.count = if self.contains(row) { self.count - 1 } else { self.count + 1 };
+        bitmap::flip_each(self.page_mut(row), &[row % PAGE_ROWS]);
+    }
+
+    /// Whether all that it hides are among `rows` rows.
+    pub(crate) fn fits(&self, rows: u32) -> bool {
+        rows - self.live_among(0..rows) == self.count
+    }
+
+    /// Whether one is an unchanged clone of the other.
+    pub(crate) fn is_shared_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.pages, &other.pages)
+    }
+
+    fn page_mut(&mut self, row: u32) -> &mut [u64] {
         let index = (row / PAGE_ROWS) as usize;
         let pages = Arc::make_mut(&mut self.pages);
         if pages.len() <= index {
             pages.resize(index + 1, None);
         }
         let page = pages[index].get_or_insert_with(|| Arc::new([0; PAGE_WORDS]));
-        bitmap::set(Arc::make_mut(page).as_mut_slice(), row % PAGE_ROWS);
-        self.count += 1;
+        Arc::make_mut(page).as_mut_slice()
     }
 
     /// Overwrites `words` with the live ones among `rows` rows, from `first_word` on.

@@ -16,6 +16,7 @@
 mod bitmap;
 mod blocks;
 mod corpus;
+mod delta;
 mod dictionary;
 mod doubt;
 mod filter;
@@ -38,6 +39,7 @@ use std::ops::Range;
 
 pub use freshet_vector::Rotation;
 
+pub use delta::Delta;
 pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
 pub use hidden::{Checkpoint, Hidden};

@@ -4,7 +4,7 @@
 //! tombstone with its id. So each id has at most one live row, and queries never compare ids to
 //! find it. Hidden rows are derived from ids. A [`Checkpoint`] only saves doing that again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use freshet_model::{Field, Id, Schema, Size, Vector, VectorId};
 use crate::corpus::Corpus;
 use crate::key::Key;
 use crate::segment::Split;
-use crate::segment::{IdLookups, LiveSegment, Lookup, Segment};
+use crate::segment::{IdLookups, LiveSegment, Lookup, Segment, SegmentInfo};
 use crate::tail::{Chunk, Tail};
 use crate::{Checkpoint, Hidden, Round, bitmap};
 
@@ -80,6 +80,26 @@ impl Snapshot {
     /// The same documents, under a schema that has grown from its own.
     pub fn with_schema(&self, schema: Arc<Schema>) -> Self {
         Self::new(schema, self.0.segments.clone(), self.0.tail.clone())
+    }
+
+    pub(crate) fn of_segments(schema: Arc<Schema>, segments: Vec<LiveSegment>) -> Self {
+        Self::new(schema, segments, Tail::default())
+    }
+
+    /// Deals its documents out to parts, which can only be searched. There is one for each key that
+    /// `key_of` gives a segment. The first has the other segments, and the tail.
+    pub fn divide<K: Ord>(
+        &self,
+        mut key_of: impl FnMut(&SegmentInfo) -> Option<K>,
+    ) -> (Self, Vec<(K, Self)>) {
+        let (mut rest, mut by_key) = (Vec::new(), BTreeMap::<K, Vec<_>>::new());
+        for live in &self.0.segments {
+            let key = key_of(live.segment.info());
+            key.map_or(&mut rest, |key| by_key.entry(key).or_default()).push(live.clone());
+        }
+        let part = |(key, segments)| (key, Self::of_segments(self.0.schema.clone(), segments));
+        let rest = Self::new(self.0.schema.clone(), rest, self.0.tail.clone());
+        (rest, by_key.into_iter().map(part).collect())
     }
 
     /// The same documents, as a part of `corpus`.

@@ -5,6 +5,7 @@ mod cold;
 mod compaction;
 mod cursor;
 mod damage;
+mod divided;
 mod dropped_vectors;
 mod following;
 mod generate;

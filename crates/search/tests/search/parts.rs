@@ -25,7 +25,7 @@ pub struct Parts {
 }
 
 /// As it arrives at another node.
-fn sent<T: Serialize + DeserializeOwned>(value: T) -> T {
+pub fn sent<T: Serialize + DeserializeOwned>(value: T) -> T {
     let mut bytes = Vec::new();
     encoding::write(&value, &[], &mut bytes);
     encoding::read(&bytes, &[]).unwrap()
@@ -163,7 +163,7 @@ fn scores_that_differ_only_beyond_the_digits_shown_keep_their_order() {
     }
 }
 
-fn nearest(
+pub fn nearest(
     vector: &Vector,
     exact: bool,
     after: Option<&Row>,

@@ -9,8 +9,8 @@ use freshet_cluster::{Incarnation, Wire};
 use freshet_governor::Reservation;
 use freshet_model::request::{AggregateRequest, JointSchema, OutputRequest, QueryRequest};
 use freshet_model::{
-    Aggregated, Answer, Computed, Document, Error, Id, NAMESPACE, Name, Output, Projection, Query,
-    QueryOutcome, Row, ScalarType, Schema, Size, Vectors,
+    Aggregated, Answer, Computed, Error, Id, NAMESPACE, Name, Query, QueryOutcome, Row, ScalarType,
+    Schema, Size,
 };
 use freshet_namespace::{Found, Task};
 use freshet_search::{Hit, Merged, Partial, Statistics};
@@ -182,7 +182,7 @@ impl Merging {
         let mut winners = BTreeMap::new();
         for (index, (partial, query)) in self.partials.drain(..).zip(queries).enumerate() {
             let merged = self.memory.cover(|| partial.finish(query, schema))?.map_err(unusable)?;
-            if let (Merged::Hits(hits), true) = (&merged, has_attributes(query)) {
+            if let (Merged::Hits(hits), true) = (&merged, Hit::lacks_attributes(query)) {
                 for hit in hits {
                     let positions = winners.entry(hit.part as usize);
                     positions.or_insert_with(|| vec![Vec::new(); queries.len()])[index]
@@ -199,16 +199,13 @@ impl Merging {
         let (schema, queries) = self.bound.take().expect("the schemas have been joined");
         let (label, mut answers) = (Arc::<str>::from(NAMESPACE), Vec::new());
         for (index, (merged, query)) in self.merged.drain(..).zip(&queries).enumerate() {
-            let row = |Hit { id, distance, part, .. }| {
-                let mut row = if has_attributes(query) {
-                    let fetched = self.rows.remove(&(index, part as usize, id));
-                    fetched.ok_or_else(|| unusable("it lacks a row that it had ranked"))?
-                } else {
-                    Row::new(Document { id, vectors: Vectors::NONE, attributes: Vec::new() }, None)
-                };
-                let name = Computed::Namespace(self.names[part as usize].clone());
+            let row = |hit: Hit| {
+                let part = hit.part as usize;
+                let row = hit.into_row(query, |id| self.rows.remove(&(index, part, id)));
+                let mut row = row.ok_or_else(|| unusable("it lacks a row that it had ranked"))?;
+                let name = Computed::Namespace(self.names[part].clone());
                 row.computed.insert(0, (label.clone(), name));
-                Ok(Row { distance, ..row })
+                Ok(row)
             };
             answers.push(match merged {
                 Merged::Hits(hits) => {
@@ -230,11 +227,6 @@ impl Merging {
         let updated_at = parts.map(|part| part.updated_at).max().unwrap_or(0);
         Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, updated_at })
     }
-}
-
-/// Whether `query` returns more of a row than its hit has.
-fn has_attributes(query: &Query) -> bool {
-    matches!(&query.output, Output::Rows { projection, .. } if *projection != Projection::default())
 }
 
 /// The answers over no namespace at all, where there is no schema to check `request` against.

@@ -4,7 +4,9 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
 use freshet_governor::spend;
-use freshet_model::{Id, Measure, Ranking, Scalar};
+use freshet_model::{
+    Document, Id, Measure, Output, Projection, Query, Ranking, Row, Scalar, Vectors,
+};
 use serde::{Deserialize, Serialize};
 
 const MERGED_HIT_NANOS: u64 = 50;
@@ -44,6 +46,21 @@ impl SortKey {
 }
 
 impl Hit {
+    /// Whether `query` returns more of a row than its hit has.
+    pub fn lacks_attributes(query: &Query) -> bool {
+        matches!(&query.output, Output::Rows { projection, .. } if *projection != Projection::default())
+    }
+
+    /// Its row in the answer to `query`. `None` if that needs attributes, and none were `fetched`.
+    pub fn into_row(self, query: &Query, fetched: impl FnOnce(Id) -> Option<Row>) -> Option<Row> {
+        let Self { id, distance, .. } = self;
+        if Self::lacks_attributes(query) {
+            return Some(Row { distance, ..fetched(id)? });
+        }
+        let bare = Row::new(Document { id, vectors: Vectors::NONE, attributes: Vec::new() }, None);
+        Some(Row { distance, ..bare })
+    }
+
     fn compare(&self, other: &Self) -> Ordering {
         (&self.keys, &self.id, self.part).cmp(&(&other.keys, &other.id, other.part))
     }

@@ -14,7 +14,7 @@ mod search;
 mod statistics;
 
 use freshet_format::{Damaged, packed};
-use freshet_model::{Answer, Output, Query, Schema};
+use freshet_model::{Answer, Id, Output, Query, Schema};
 use serde::{Deserialize, Serialize};
 
 pub use self::hits::Hit;
@@ -53,6 +53,16 @@ impl Partial {
             }
             Output::Groups(it) => self.totals.merge(other.totals, &it.aggregates, it.limit, schema),
         }
+    }
+
+    /// Makes it the answer of one part, which has this `number` among others. For each position that a
+    /// hit now has, it gives the part that the hit came from, and its id.
+    pub fn renumber(&mut self, number: u32) -> Vec<(u32, Id)> {
+        let renumber = |(hit, position): (&mut Hit, u32)| {
+            hit.position = position;
+            (std::mem::replace(&mut hit.part, number), hit.id.clone())
+        };
+        self.hits.0.iter_mut().zip(0..).map(renumber).collect()
     }
 
     /// Ends the merging.

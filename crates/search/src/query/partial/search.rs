@@ -169,6 +169,15 @@ impl Shortlist {
             return Search::rereading(snapshot, ranking, run, projection);
         }
         let ids = positions.iter().filter_map(|position| self.ids.get(*position as usize));
+        Self::fetch_by_id(snapshot, ids, projection)
+    }
+
+    /// The same for the rows with these `ids`, which needs no earlier search.
+    pub fn fetch_by_id<'a>(
+        snapshot: Snapshot,
+        ids: impl Iterator<Item = &'a Id>,
+        projection: Projection,
+    ) -> Search {
         let mut ids = Vec::from_iter(ids.map(|id| id.0.clone()));
         ids.sort_unstable();
         let ranking = Ranking::Field { field: Field::Id, descending: false };

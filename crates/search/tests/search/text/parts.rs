@@ -3,6 +3,7 @@
 use freshet_model::{Computation, Field, Output, Ranking};
 
 use super::{GROUP, TEXTS, World};
+use crate::divided::Holders;
 use crate::parts::Parts;
 
 #[test]
@@ -44,4 +45,23 @@ fn several_threads_find_the_same_scores_and_the_same_ties() {
             assert!(crate::threads::check(&world.table, &query) >= 6);
         }
     }
+}
+
+#[test]
+fn holders_of_a_divided_snapshot_score_as_one_node_does() {
+    let mut returned = 0;
+    for (seed, ids) in (0..6).zip([150, 3000].into_iter().cycle()) {
+        let (mut world, mut holders) = (World::indexed(seed, ids), Holders::new(seed));
+        for round in 0..8 {
+            if round % 2 == 0 {
+                world.table.fold_all();
+            }
+            world.write([ids as usize / 3, 10][round % 2]);
+            for _ in 0..10 {
+                let (query, ..) = world.query();
+                returned += holders.check(&world.table, &query);
+            }
+        }
+    }
+    assert!(returned > 1_000);
 }

@@ -1,0 +1,140 @@
+//! Answers from one snapshot that is divided among holders, against those of the whole snapshot.
+
+use std::collections::BTreeMap;
+
+use freshet_model::{Answer, Output, Query, ScalarType, Vector};
+use freshet_search::{
+    Counting, Delta, Merged, PartSearch, Partial, Seat, Shortlist, Snapshot, Statistics,
+};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::generate::Generator;
+use crate::operations::step;
+use crate::parts::{nearest, sent};
+use crate::shaping;
+use crate::table::Table;
+
+/// For each holder, every part that it has been told of: as the replica has it, and as the holder does.
+pub struct Holders {
+    told: BTreeMap<u128, Vec<(Snapshot, Snapshot)>>,
+    random: StdRng,
+    /// How many parts have been described as a difference from another, with no new segment.
+    pub differences: usize,
+}
+
+impl Holders {
+    pub fn new(seed: u64) -> Self {
+        Self { told: BTreeMap::new(), random: StdRng::seed_from_u64(seed), differences: 0 }
+    }
+
+    /// Most segments stay with their holders, each of which learns its part from any that it had before.
+    fn divide(&mut self, table: &Table, snapshot: &Snapshot) -> Vec<Snapshot> {
+        let (own, others) = snapshot.divide(|info| {
+            let has_moved = self.random.random_bool(0.1);
+            Some((info.contents.0 + u128::from(has_moved)) % 4).filter(|holder| *holder != 0)
+        });
+        let mut parts = vec![own];
+        for (holder, part) in others {
+            let told = self.told.entry(holder).or_default();
+            let base = told[told.len().saturating_sub(12)..].choose(&mut self.random);
+            let delta = sent(Delta::between(base.map(|it| &it.0), &part));
+            let opened = Vec::from_iter(delta.new_segments().map(|it| table.objects.open(it)));
+            self.differences += usize::from(opened.is_empty());
+            let held = delta.apply(base.map(|it| &it.1), &opened).unwrap();
+            parts.push(held.clone());
+            told.push((part, held));
+        }
+        parts
+    }
+
+    /// Takes every step as a replica would.
+    pub fn query(&mut self, table: &Table, snapshot: &Snapshot, query: &Query) -> Answer {
+        let (queries, schema) = (std::slice::from_ref(query), snapshot.schema());
+        let (mut parts, mut statistics) = (self.divide(table, snapshot), Statistics::default());
+        for part in &parts {
+            let mut counting = Counting::new(part.clone(), queries);
+            statistics.merge(&sent(table.objects.read(|reader| counting.run(reader))));
+        }
+        let mut all = Partial::default();
+        for (part, number) in parts.iter_mut().zip(0..) {
+            *part = statistics.apply(part, queries).unwrap();
+            let mut search = PartSearch::new(
+                part.clone(),
+                query.clone(),
+                Seat { number, follows_cursor: false },
+            );
+            all.merge(sent(table.objects.read(|reader| search.run(reader)).0), query, schema);
+        }
+        let origins = all.renumber(0);
+        let (hits, projection) = match (all.finish(query, schema).unwrap(), &query.output) {
+            (Merged::Hits(hits), Output::Rows { projection, .. }) => (hits, projection),
+            (Merged::Answer(answer), _) => return answer,
+            _ => panic!("hits for an aggregate"),
+        };
+        let rows = hits.into_iter().map(|hit| {
+            let (part, id) = &origins[hit.position as usize];
+            let mut search = Shortlist::fetch_by_id(
+                parts[*part as usize].clone(),
+                [id].into_iter(),
+                projection.clone(),
+            );
+            let mut rows = table.objects.read(|reader| search.run(reader)).into_rows();
+            hit.into_row(query, |_| rows.pop()).unwrap()
+        });
+        Answer::Rows(rows.collect())
+    }
+
+    /// Gives how many rows the answer has.
+    pub fn check(&mut self, table: &Table, query: &Query) -> usize {
+        let answer = self.query(table, &table.snapshot, query);
+        assert!(answer == table.query(query), "{query:?}\n{answer:?}\n{:?}", table.query(query));
+        answer.rows().len()
+    }
+}
+
+#[test]
+fn holders_give_the_answer_of_one_node_while_rows_change_and_segments_merge_and_move() {
+    let (mut returned, mut differences) = (0, 0);
+    for (seed, ids) in (0..24).zip([12, 100, 600, 3000].into_iter().cycle()) {
+        let (mut generator, mut table) = shaping::start(seed, ids);
+        let (mut holders, mut merging) = (Holders::new(seed), None);
+        for _ in 0..25 {
+            let (earlier, slow) = (table.snapshot.clone(), shaping::query(&mut generator));
+            let expected = table.query(&slow);
+            step(&mut table, &mut generator, &mut merging);
+            for _ in 0..5 {
+                returned += holders.check(&table, &shaping::query(&mut generator));
+            }
+            // A query that later ones have overtaken still sees the rows that they do not.
+            assert!(holders.query(&table, &earlier, &slow) == expected, "{slow:?}");
+        }
+        differences += holders.differences;
+    }
+    assert!(returned > 5_000 && differences > 1_000, "{returned} {differences}");
+}
+
+#[test]
+fn approximate_searches_keep_their_recall() {
+    let mut generator = Generator::new(3, ScalarType::Uint, Some(48), 16_000);
+    let (mut table, mut holders) = (Table::new(generator.schema.clone()), Holders::new(3));
+    let mut documents = generator.changes(16_000, 0.0).0;
+    let mut noise = || Vector((0..48).map(|_| generator.random.random::<f32>()).collect());
+    // Each batch overwrites a part of the one before.
+    for batch in (0..4)
+        .map(|it| it * documents.len() / 5..(it + 2) * documents.len() / 5)
+        .collect::<Vec<_>>()
+    {
+        documents[batch.clone()].iter_mut().for_each(|it| it.vectors = noise().into());
+        table.write(documents[batch].into(), Vec::new());
+        table.fold_all();
+    }
+    let mut found = 0;
+    for vector in (0..20).map(|_| noise()) {
+        let exact = table.query(&nearest(&vector, true, None, 0, 30));
+        let answer = holders.query(&table, &table.snapshot, &nearest(&vector, false, None, 0, 30));
+        found += answer.rows().iter().filter(|row| exact.rows().contains(row)).count();
+    }
+    assert!(found as f64 >= 0.99 * 600.0, "{found}");
+}
