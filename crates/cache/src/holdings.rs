@@ -21,6 +21,7 @@ use crate::plan::{Heat, Level, Place};
 use crate::report::{Residency, State};
 use crate::space::Reservation;
 use crate::tiers::Keys;
+use crate::whereabouts::Placed;
 
 /// Older keys of a segment are needed only by queries that began before it was replaced.
 const MAX_KEYS: usize = 4;
@@ -46,6 +47,7 @@ pub(crate) struct CachedSegment {
     /// Empty for a segment that is known only by its files.
     pub keys: Keys,
     pub is_listed: bool,
+    pub placed: Placed,
     holders: Vec<Holder>,
     /// Until then it is too likely to be merged away to be worth writing to disk.
     pub young_until: Instant,
@@ -121,7 +123,7 @@ impl Holdings {
     }
 
     pub(crate) fn listed(&self) -> impl Iterator<Item = &CachedSegment> {
-        self.segments.values().filter(|segment| segment.is_listed)
+        self.segments.values().filter(|segment| segment.is_wanted())
     }
 
     /// Whether this process has the namespace open in any way.
@@ -160,13 +162,7 @@ impl Holdings {
     }
 
     pub(crate) fn residency(&self) -> Residency {
-        let slowest = |part| self.listed().map(|segment| segment.part(part).tier()).max();
-        let state = match Part::ALL.map(|part| slowest(part).unwrap_or(Tier::Memory)) {
-            [Tier::Bucket, ..] => State::Cold,
-            [.., Tier::Bucket] => State::Index,
-            [Tier::Memory, Tier::Memory, Tier::Memory] => State::Memory,
-            _ => State::Disk,
-        };
+        let state = self.listed().map(CachedSegment::state).min().unwrap_or(State::Memory);
         let sum = |counts: fn(&CachedPart) -> bool| {
             Part::ALL.map(|part| self.bytes(part, counts)).into_iter().fold(0, u64::saturating_add)
         };
@@ -203,6 +199,20 @@ impl CachedSegment {
 
     pub(crate) fn is_held(&self) -> bool {
         self.holders.iter().any(|holder| holder.strong_count() > 0)
+    }
+
+    /// Whether it belongs in whichever tiers its namespace has a place in.
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.placed.is_wanted(self.is_listed)
+    }
+
+    pub(crate) fn state(&self) -> State {
+        match Part::ALL.map(|part| self.part(part).tier()) {
+            [Tier::Bucket, ..] => State::Cold,
+            [.., Tier::Bucket] => State::Index,
+            [Tier::Memory, Tier::Memory, Tier::Memory] => State::Memory,
+            _ => State::Disk,
+        }
     }
 
     pub(crate) fn is_live(&self) -> bool {

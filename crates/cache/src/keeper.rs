@@ -148,8 +148,10 @@ fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
 
 /// Takes out of each tier what has no place there.
 pub(crate) fn evict(tiers: &Tiers, holdings: &mut Holdings) {
-    let (memory, disk) = (holdings.memory.level, holdings.disk.level);
+    let levels = (holdings.memory.level, holdings.disk.level);
     for segment in holdings.segments.values_mut() {
+        let has_left = segment.placed.has_left(|| tiers.host.now());
+        let (memory, disk) = if has_left { Default::default() } else { levels };
         for part in Part::ALL {
             let cached = segment.part_mut(part);
             if let Some(file) = cached.file.take_if(|_| !disk.includes(part)) {
@@ -180,7 +182,9 @@ pub(crate) fn start_fills(
     let (tiers, now) = (&*entry.tiers, entry.tiers.host.now());
     let mut holdings = entry.holdings_mut();
     let mut fillings = Vec::new();
-    let is_chosen = |id, it: &CachedSegment| only.map_or(it.is_listed, |only| only == id);
+    let is_chosen = |id, it: &CachedSegment| {
+        only.map_or(it.is_wanted(), |only| only == id && it.placed.is_wanted(true))
+    };
     for part in Part::ALL {
         let wanted = Wanted::of(&holdings, part, occasion);
         // Indexing waits for a new segment, whose fill would otherwise be overtaken for ever.

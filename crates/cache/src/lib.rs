@@ -36,6 +36,7 @@ mod splitter;
 mod tiers;
 mod usage;
 mod view;
+mod whereabouts;
 
 pub use cache::Cache;
 pub use disk::{Disk, NewFile};
@@ -47,3 +48,4 @@ pub use namespace::NamespaceCache;
 pub use part::{FileName, Part, SegmentRef};
 pub use read::{Accepted, Read};
 pub use report::{Load, Residency, State, TierLoad};
+pub use whereabouts::Whereabouts;

@@ -1,11 +1,12 @@
 //! The cache as one namespace sees it. It makes no difference whether this node owns the namespace.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use freshet_format::{BlockRef, ObjectId, Reader, RecordRef};
+use freshet_format::{Block, BlockKey, BlockRef, ObjectId, Reader, RecordRef};
 use futures::future::try_join_all;
 
 use crate::entry::Entry;
@@ -15,7 +16,8 @@ use crate::holdings::Holder;
 use crate::keeper::{Occasion, evict, start_fills};
 use crate::part::{Part, SegmentRef, length};
 use crate::plan::{Level, Rent};
-use crate::report::Residency;
+use crate::report::{Residency, State};
+use crate::whereabouts::Whereabouts;
 
 /// How long a new segment is kept off the disk if there is memory for it. Under steady writes most
 /// are merged away sooner. It is also what a crash can cost the disk cache.
@@ -56,6 +58,47 @@ impl NamespaceCache {
             holdings.segments.iter_mut().for_each(|(id, it)| it.is_listed &= listed.contains(id));
             holdings.confirmed_at = Some(self.0.tiers.host.now());
         }
+    }
+
+    /// Says where each segment of a spread namespace belongs, and [holds](Self::hold) them all.
+    pub fn set_whereabouts(&self, segments: &[(SegmentRef, Whereabouts)], holder: &Holder) {
+        let (now, mut holdings) = (self.0.tiers.host.now(), self.0.holdings_mut());
+        let named = BTreeSet::from_iter(segments.iter().map(|(segment, _)| segment.id));
+        for (_, gone) in holdings.segments.iter_mut().filter(|(id, _)| !named.contains(id)) {
+            // Without a replica here, nothing else would ever take it off the list.
+            gone.is_listed &= gone.is_held();
+            if gone.placed.whereabouts == Whereabouts::Here {
+                gone.placed.set(Whereabouts::WithReplicas, now);
+            }
+        }
+        for (segment, whereabouts) in segments {
+            let cached = holdings.describe(segment);
+            cached.hold(holder.clone());
+            cached.placed.set(*whereabouts, now);
+        }
+    }
+
+    /// Ends that. What belonged here stays, like the segments of any namespace that has been closed.
+    pub fn forget_whereabouts(&self) {
+        for segment in self.0.holdings_mut().segments.values_mut() {
+            segment.is_listed |= std::mem::take(&mut segment.placed).is_wanted(false);
+        }
+    }
+
+    /// Where the segment with these contents is.
+    pub fn state_of(&self, segment: ObjectId) -> State {
+        self.0.holdings().segments.get(&segment).map_or(State::Cold, |it| it.state())
+    }
+
+    /// Its heat, if queries or a hint have lately paid for at least half of what belongs here.
+    pub fn heat_if_in_demand(&self) -> Option<f64> {
+        let residency = self.residency();
+        Some(residency.heat).filter(|heat| 2.0 * heat > Rent::price(residency.bytes()) as f64)
+    }
+
+    /// Offers the block cache some blocks that another node's cache has supplied.
+    pub fn keep_blocks(&self, blocks: &[(BlockKey, Block)]) {
+        self.0.admit(blocks);
     }
 
     /// Keeps a segment readable through this cache for as long as `holder` lives, listed or not.

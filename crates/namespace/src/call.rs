@@ -1,8 +1,10 @@
 //! One attempt at a request.
 
+use bytes::Bytes;
 use freshet_cluster::Ticket;
 use freshet_host::Instant;
 use freshet_model::Name;
+use serde::{Deserialize, Serialize};
 
 use crate::receipts::presence::Presence;
 
@@ -23,4 +25,16 @@ pub struct Call {
     pub held_bytes: u64,
     /// What is known of a change's client, if its router can probe the connection.
     pub presence: Option<Presence>,
+    /// Empty unless it is a query.
+    pub text: QueryText,
+}
+
+/// A query as its client sent it, which is how it is passed to the holders of a spread namespace.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct QueryText {
+    /// Its JSON.
+    #[serde(skip)]
+    pub body: Bytes,
+    /// Whether that is compressed.
+    pub gzipped: bool,
 }

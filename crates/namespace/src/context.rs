@@ -20,6 +20,8 @@ use crate::receipts::inherited::InheritedReceipts;
 use crate::receipts::presence::ClockReading;
 use crate::receipts::recent_changes::RecentChanges;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
+use crate::spread::Spreads;
+use crate::spread::layout::Capacity;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.
 const SETTLE_LIMIT: Duration = Duration::from_secs(120);
@@ -48,6 +50,7 @@ pub struct Context {
     pub memory: Governor,
     /// The segments that queries are still reading.
     pub(crate) holds: Holds,
+    pub(crate) spreads: Spreads,
     /// Tells this process from every other. Unlike its incarnation, it outlasts an eviction.
     pub process_id: u64,
     /// When this process began.
@@ -94,6 +97,7 @@ impl Context {
             settings,
             memory,
             holds: Holds::default(),
+            spreads: Spreads::default(),
             pins,
             id_pins,
             audit_budget: Budget::default(),
@@ -110,6 +114,11 @@ impl Context {
     /// Notes a change with neither a key nor a retry count, just before it gets a final answer.
     pub fn note_answer(&self, fingerprint: u32) {
         self.recent_changes.remember(fingerprint, self.host.now());
+    }
+
+    /// How much of one namespace this node can serve warm.
+    pub(crate) fn capacity(&self) -> Capacity {
+        Capacity::of(self.cache.load(), self.settings.part_limit_bytes)
     }
 
     /// The sum of the namespaces' backlogs.

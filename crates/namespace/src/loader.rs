@@ -15,6 +15,7 @@ use freshet_storage::paths;
 use crate::context::Context;
 use crate::failure::fetch_failed;
 use crate::pins::{Charge, MAX_UNCHARGED_BYTES};
+use crate::spread::blocks::{Holders, Missing};
 
 /// Every round fetches something new, so only a scan of terabytes could come near this.
 const MAX_ROUNDS: usize = 1 << 20;
@@ -64,6 +65,8 @@ pub(crate) struct Loader<'a> {
     name: &'a Name,
     cache: NamespaceCache,
     task: Task,
+    /// Whether it turns to the holders of a spread namespace before the bucket.
+    asks_holders: bool,
     /// Covers what it pins, if it is for a write.
     memory: Option<Arc<Reservation>>,
     /// Blocks and records that were not in memory.
@@ -74,8 +77,12 @@ pub(crate) struct Loader<'a> {
 
 impl<'a> Loader<'a> {
     pub fn new(context: &'a Context, name: &'a Name) -> Self {
-        let cache = context.cache.namespace(name);
-        Self { context, name, cache, task: Task::Other, memory: None, fetched: 0, from_bucket: 0 }
+        Self { task: Task::Other, ..Self::for_query(context, name, context.cache.namespace(name)) }
+    }
+
+    /// The same loader, reading only this node's caches and the bucket.
+    pub fn without_holders(self) -> Self {
+        Self { asks_holders: false, ..self }
     }
 
     /// A loader for looking up the ids that change a snapshot, and their progress. That cannot be refused,
@@ -92,7 +99,16 @@ impl<'a> Loader<'a> {
 
     /// A loader that waits its turn for much memory, since nothing else bounds what queries take.
     pub fn for_query(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
-        Self { context, name, cache, task: Task::Query, memory: None, fetched: 0, from_bucket: 0 }
+        Self {
+            context,
+            name,
+            cache,
+            task: Task::Query,
+            asks_holders: true,
+            memory: None,
+            fetched: 0,
+            from_bucket: 0,
+        }
     }
 
     /// The same for a query that is about to be run again, for which it keeps the rows that it reads.
@@ -102,7 +118,7 @@ impl<'a> Loader<'a> {
 
     /// The same for an audit, which fails rather than read the bucket.
     pub fn for_audit(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
-        Self { task: Task::Audit, ..Self::for_query(context, name, cache) }
+        Self { task: Task::Audit, ..Self::for_query(context, name, cache).without_holders() }
     }
 
     /// Roughly the share of the blocks needed so far that did not have to come from the bucket.
@@ -234,6 +250,8 @@ impl<'a> Loader<'a> {
             }
             self.cover(excess, listed_bytes, reader.pinned_bytes() + wanted_bytes)?;
         }
+        let Missing { blocks, records } =
+            self.ask_holders(&mut reader, Missing { blocks, records }).await;
         let cache = self.cache.clone();
         match self.task {
             Task::DryRun => self.fetch_round(&mut reader, cache.dry_run(&blocks, &records)).await?,
@@ -252,6 +270,19 @@ impl<'a> Loader<'a> {
             }
         }
         Ok(reader)
+    }
+
+    /// Pins what other nodes supply of a spread namespace, and gives the rest.
+    async fn ask_holders(&mut self, reader: &mut Reader, missing: Missing) -> Missing {
+        let Self { context: Context { host, cluster, spreads, .. }, name, .. } = *self;
+        let Some(layout) = spreads.layout(name).filter(|_| self.asks_holders) else {
+            return missing;
+        };
+        let holders = Holders { host, cluster, name, layout: &layout };
+        let (found, missing) = Box::pin(holders.read(&self.cache, missing)).await;
+        self.fetched += found.len();
+        reader.pin(found);
+        missing
     }
 
     /// Makes `excess` cover a query's lists of what it lacks, and what it pins beyond what its turn allows.

@@ -36,6 +36,9 @@ pub struct Settings {
     pub drain_limit: Duration,
     /// A namespace that gets this many requests a second has a follower.
     pub steady_requests_per_second: f64,
+    /// The node counts on holding at most this much of any one namespace, or less if its caches are smaller.
+    /// A namespace that nears that is spread over other nodes.
+    pub part_limit_bytes: u64,
     /// How many searches the node can run at once.
     pub search_threads: usize,
     /// The least time between one namespace's log PUTs.
@@ -69,6 +72,7 @@ impl Default for Settings {
             max_open_namespaces: 8192,
             drain_limit: Duration::from_secs(90),
             steady_requests_per_second: 10.0,
+            part_limit_bytes: u64::MAX,
             search_threads: 1,
             commit_interval: Duration::from_millis(45),
             checkpoint_lookups: 100_000,

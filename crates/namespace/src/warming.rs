@@ -52,9 +52,11 @@ pub(crate) async fn load_built(
         (context.cache.namespace(name), segment_ref(name, &info), Arc::new(()));
     cache.hold(&segment, Arc::<()>::downgrade(&loading));
     cache.prepare(&segment).await.map_err(fetch_failed)?;
-    Loader::new(context, name)
-        .open(&[info], Purpose::Query, |mut opened, _| Ok(opened.remove(0)))
-        .await
+    // Of one that another node searches, only the ids are needed here.
+    let holder = context.spreads.layout(name).and_then(|layout| layout.holder(info.contents));
+    let is_elsewhere = holder.is_some_and(|holder| Some(holder) != context.cluster.view().me);
+    let purpose = if is_elsewhere { Purpose::Write } else { Purpose::Query };
+    Loader::new(context, name).open(&[info], purpose, |mut opened, _| Ok(opened.remove(0))).await
 }
 
 /// For how long a node may keep a segment that it does not know any head to name.

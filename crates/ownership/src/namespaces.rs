@@ -15,7 +15,8 @@ use freshet_model::{
     PinningStatus, PurgeChange, PurgeStatus, QueryOutcome, Recall, Schema, Size, WriteOutcome,
 };
 use freshet_namespace::{
-    Call, Context, Failure, FirstBinding, Identity, Part, Settings, no_longer_owner,
+    Call, Context, Failure, FirstBinding, Identity, Part, PartStatus, Settings, answer_cache_call,
+    is_cache_call, no_longer_owner,
 };
 use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, unavailable};
@@ -63,6 +64,9 @@ pub struct Status {
     /// What this node's audits have shown of each vector attribute.
     #[serde(default)]
     pub recall: Vec<MeasuredRecall>,
+    /// Which nodes search its segments, if it is spread.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<PartStatus>,
 }
 
 /// The namespaces that this node owns. Cheap to clone.
@@ -474,6 +478,7 @@ impl Namespaces {
                 followers: owned.replica_set().map_or_else(Vec::new, |set| set.followers.clone()),
                 pinned_replicas: owned.owner.tenure().pinned_replicas(),
                 recall: owned.owner.replica().measured_recall(),
+                parts: owned.owner.parts(),
             })
         };
         self.registry.all_serving().into_iter().filter_map(status).collect()
@@ -481,6 +486,9 @@ impl Namespaces {
 
     /// Answers a `Service::Namespace` call.
     pub async fn handle(&self, body: Bytes) -> Bytes {
+        if is_cache_call(&body) {
+            return Box::pin(answer_cache_call(&self.registry.context, body)).await;
+        }
         let reply = match envelope::decode(&body) {
             Ok(message) => Box::pin(self.reply_to(message)).await,
             Err(error) => Err(unavailable(error)),

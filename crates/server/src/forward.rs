@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Failure, Probes};
+use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,38 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    /// The query that `call` is a task of.
+    pub(crate) fn behind(call: &PartCall) -> Self {
+        Self {
+            id: 0,
+            name: call.name.clone(),
+            operation: Operation::Query,
+            tenant: call.tenant,
+            grant: None,
+            idempotency_key: None,
+            is_key_random: false,
+            was_deferred: false,
+            is_token_old: false,
+            retry_count: None,
+            may_be_copied: false,
+            probes: None,
+            step: None,
+            lists_ids: false,
+            gzipped: call.text.gzipped,
+            accepts_gzip: false,
+            body: call.text.body.clone(),
+        }
+    }
+
+    pub(crate) fn query_text(&self) -> QueryText {
+        match self.operation {
+            Operation::Query | Operation::Part => {
+                QueryText { body: self.body.clone(), gzipped: self.gzipped }
+            }
+            _ => QueryText::default(),
+        }
+    }
+
     pub(crate) fn may_delete(&self) -> bool {
         self.grant.as_ref().is_none_or(|grant| !grant.no_delete)
     }

@@ -127,10 +127,15 @@ fn describe_member(view: &View, member: &Member, load: Option<&Load>) -> Value {
 
 fn describe_namespace(owner: &Member, status: &Status, view: &View) -> Value {
     let followers = status.followers.iter().filter_map(|node| Some(&view.member(*node)?.name));
+    let parts = status.parts.iter().map(|part| {
+        let node = view.member(part.holder).map(|member| &member.name);
+        json!({"node": node, "segments": part.segments, "bytes": part.bytes, "state": part.state})
+    });
     json!({
         "name": status.name,
         "owner": owner.name,
         "followers": followers.collect::<Vec<_>>(),
+        "parts": parts.collect::<Vec<_>>(),
         "pinned_replicas": status.pinned_replicas,
         "epoch": status.epoch,
         "segments": status.segments,

@@ -53,6 +53,13 @@ const NAMESPACE_COLUMNS: &[Column] = &[
     ("RECALL", |line| lowest_recall(&line["recall"])),
 ];
 
+const PART_COLUMNS: &[Column] = &[
+    ("HOLDER", |line| text(&line["node"])),
+    ("SEGMENTS", |line| count(&line["segments"])),
+    ("SIZE", |line| size(&line["bytes"])),
+    ("CACHED", |line| text(&line["state"])),
+];
+
 /// Prints the status. It is an error if some node is not ready, or is lost and not fenced.
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.connection.run(async |remote| {
@@ -88,6 +95,10 @@ fn render(status: &Value, most_namespaces: usize) -> String {
     });
     if !namespaces.is_empty() {
         parts.push(table(NAMESPACE_COLUMNS, &namespaces));
+    }
+    for line in namespaces.iter().filter(|line| !lines(&line["parts"]).is_empty()) {
+        let holders = table(PART_COLUMNS, &lines(&line["parts"]));
+        parts.push(format!("{} is spread over these nodes:\n{holders}", text(&line["name"])));
     }
     let open: u64 = nodes.iter().filter_map(|node| node["load"]["open_namespaces"].as_u64()).sum();
     parts.push(format!("{} of {open} open namespaces shown.\n", namespaces.len()));

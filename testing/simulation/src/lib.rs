@@ -25,6 +25,9 @@ pub mod world;
 
 pub use aftermath::{dead_cache_files, purge_deadline};
 pub use plan::Plan;
-pub use seeds::{FIRST_SEED_ACROSS, Failure, LONG_FAULTS_PERIOD, Summary, run_seed, run_seeds};
+pub use seeds::{
+    FIRST_SEED_ACROSS, FIRST_SPREADING, Failure, LONG_FAULTS_PERIOD, SPREADING_PERIOD, Summary,
+    run_seed, run_seeds,
+};
 pub use tally::{Counters, Tally, unreached_marks};
 pub use wire::BALLAST_ID;

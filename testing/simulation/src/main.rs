@@ -7,7 +7,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use freshet_simulation::{
-    Failure, LONG_FAULTS_PERIOD, Summary, Tally, planted, run_seeds, unreached_marks,
+    FIRST_SPREADING, Failure, LONG_FAULTS_PERIOD, SPREADING_PERIOD, Summary, Tally, planted,
+    run_seeds, unreached_marks,
 };
 use tracing_subscriber::fmt::format::Writer;
 
@@ -35,6 +36,9 @@ struct Arguments {
     /// Run only the seeds that have long faults, which are one in twenty.
     #[arg(long, conflicts_with = "hunt")]
     long_faults: bool,
+    /// Run only the seeds whose namespaces are spread over several nodes, which are one in five.
+    #[arg(long, conflicts_with_all = ["hunt", "long_faults"])]
+    spread: bool,
     /// Fail unless the seeds, between them, reach every rare step and outcome.
     #[arg(long)]
     require_marks: bool,
@@ -47,8 +51,18 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, seeds, threads, failures, log, long_faults, require_marks, plant, hunt } =
-        Arguments::parse();
+    let Arguments {
+        first,
+        seeds,
+        threads,
+        failures,
+        log,
+        long_faults,
+        spread,
+        require_marks,
+        plant,
+        hunt,
+    } = Arguments::parse();
     if let Some(filter) = log {
         let timer: fn(&mut Writer) -> _ = |writer| {
             static START: std::sync::OnceLock<tokio::time::Instant> = std::sync::OnceLock::new();
@@ -70,8 +84,9 @@ fn main() -> ExitCode {
     let (began, mut total) = (std::time::Instant::now(), Tally::new());
     let (mut passed, mut failed) = (0, 0);
     let period = if long_faults { LONG_FAULTS_PERIOD } else { 1 };
-    let chosen = (first..).filter(move |seed| seed.is_multiple_of(period)).take(seeds as usize);
-    for outcome in run_seeds(chosen, threads) {
+    let chosen = (first..).filter(move |seed| seed.is_multiple_of(period));
+    let chosen = chosen.filter(move |seed| !spread || seed % SPREADING_PERIOD == FIRST_SPREADING);
+    for outcome in run_seeds(chosen.take(seeds as usize), threads) {
         match outcome {
             Ok(Summary { tally, .. }) => {
                 tally

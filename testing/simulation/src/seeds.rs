@@ -9,6 +9,7 @@ use freshet_host::planting;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
+use crate::plan::spread;
 use crate::tally::{Counters, Tally};
 use crate::workload::Workload;
 use crate::world::{self, Weather};
@@ -28,6 +29,10 @@ const FIRST_FAILED_TAKEOVERS: u64 = 110;
 /// One seed in so many begins with the newest feature off.
 const UPGRADES_PERIOD: u64 = 8;
 const FIRST_UPGRADE: u64 = 7;
+/// In one seed of so many, namespaces are spread over several nodes.
+pub const SPREADING_PERIOD: u64 = 5;
+/// The first of those seeds.
+pub const FIRST_SPREADING: u64 = 3;
 
 /// A run that passed.
 #[derive(Debug, PartialEq, Eq)]
@@ -54,6 +59,8 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     let outcome = world::run(seed, async |world| {
         let plan =
             Plan { has_queries_across: seed >= FIRST_SEED_ACROSS, ..Plan::draw(&world.dice) };
+        let is_spread = seed % SPREADING_PERIOD == FIRST_SPREADING;
+        let plan = if is_spread { spread(plan, &world.dice) } else { plan };
         tracing::info!(?plan, "drawn");
         let is_upgraded = seed % UPGRADES_PERIOD == FIRST_UPGRADE;
         let plan = if is_upgraded { plan.without_undoing() } else { plan };

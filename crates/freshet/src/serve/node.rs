@@ -80,6 +80,9 @@ pub struct NodeArguments {
     #[arg(default_value_t = Settings::default().max_open_namespaces)]
     #[arg(value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     max_open_namespaces: usize,
+    /// Spread a namespace over other nodes before it reaches this size, even if the caches could hold it.
+    #[arg(long, env = "FRESHET_PART_LIMIT", value_name = "BYTES", value_parser = units::bytes)]
+    part_limit: Option<u64>,
     /// This node's share of the namespaces, relative to the others'. With 0 it only routes.
     #[arg(long, env = "FRESHET_WEIGHT", default_value_t = 100)]
     weight: u32,
@@ -213,6 +216,7 @@ impl NodeArguments {
             idle_release: self.idle_release,
             drain_limit: self.drain_limit,
             max_open_namespaces: self.max_open_namespaces,
+            part_limit_bytes: self.part_limit.unwrap_or(usual.part_limit_bytes),
             search_threads: self.member.threads(),
             ..usual
         }

@@ -17,7 +17,9 @@ use freshet_search::{Doubt, Widened};
 use freshet_storage::errors::unavailable;
 
 use super::probe::{InDoubt, Probe};
+use crate::call::Call;
 use crate::failure::Failure;
+use crate::parts::divided;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Live, State};
 
@@ -28,10 +30,13 @@ const MAX_POSSIBLE_STATES: usize = 12;
 pub(super) async fn answer(
     replica: &Arc<Replica>,
     probe: &Probe,
-    deadline: Instant,
+    call: &Call,
     request: &QueryRequest,
 ) -> Result<QueryOutcome, Failure> {
-    let (context, name) = (replica.context(), replica.name());
+    if replica.is_spread() && probe.in_doubt.is_empty() {
+        return divided::query(replica, probe, call, request, false).await;
+    }
+    let (context, name, deadline) = (replica.context(), replica.name(), call.deadline);
     let look = |state: &State| (state.documents.clone(), state.end);
     // The state may have moved on since the probe began, but only by what is confirmed.
     let (documents, end) = probe.read(replica, deadline, look).await?;

@@ -49,6 +49,7 @@ use crate::call::Call;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::feed::Applied;
+use crate::parts::divided;
 use crate::replica::{Freshness, Replica};
 use crate::state::State;
 
@@ -202,16 +203,15 @@ impl Follower {
         call: &Call,
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
-        let deadline = call.deadline;
         self.replica().usage().note_request();
         let (proof, answer) = match self.prove_once(call).await {
             Ok(Proof::Confirmed(applied)) => {
                 let freshness = CatchUp { follower: self, applied };
-                ("owner", self.replica().query(&freshness, deadline, request, false).await)
+                ("owner", divided::query(self.replica(), &freshness, call, request, false).await)
             }
             Ok(Proof::Probed(probe)) => {
                 *self.last_probed.lock() = self.replica().context().host.now();
-                ("probe", Box::pin(doubt::answer(self.replica(), &probe, deadline, request)).await)
+                ("probe", Box::pin(doubt::answer(self.replica(), &probe, call, request)).await)
             }
             Err(error) => ("none", Err(error.into())),
         };

@@ -19,6 +19,7 @@ mod query;
 pub(crate) mod renewals;
 pub(crate) mod retention;
 pub(crate) mod saved_receipts;
+mod spreader;
 pub(crate) mod tenure;
 pub(crate) mod write;
 
@@ -59,6 +60,7 @@ use crate::owner::write::{FirstBinding, Writer};
 use crate::receipts::descriptions::described;
 use crate::receipts::identity::Identity;
 use crate::replica::{Replica, measure_recall};
+use crate::spread::layout::PartStatus;
 use crate::state::{Documents, State};
 
 /// A namespace that this node may answer for and change.
@@ -123,7 +125,18 @@ impl Owner {
 
     /// A fresh snapshot, for a query across namespaces.
     pub async fn part(&self, call: &Call) -> Result<part::Part, Failure> {
-        part::Part::new(&self.tenure, call.deadline).await
+        part::Part::new(&self.tenure, call).await
+    }
+
+    /// Spreads the namespace over other nodes if it has outgrown this one. Call it now and then.
+    pub fn spread_if_large(&self) {
+        self.tenure.spreader.start_if_needed();
+    }
+
+    /// Where its parts are, if it is spread.
+    pub fn parts(&self) -> Vec<PartStatus> {
+        let layout = self.tenure.context.spreads.layout(&self.tenure.name);
+        layout.map_or_else(Vec::new, |layout| layout.parts(self.tenure.incarnation))
     }
 
     /// Answers a follower's question exactly as it would a query.

@@ -12,6 +12,7 @@ use freshet_storage::head::Aspect;
 use crate::call::Call;
 use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
+use crate::parts::divided;
 use crate::replica::{Freshness, Replica};
 use crate::state::State;
 
@@ -27,7 +28,7 @@ pub(super) async fn answer(
         return Err(NoProof::TimedOut.into());
     }
     let unproved = Unproved { tenure, has_read: AtomicBool::new(false) };
-    let outcome = tenure.replica.query(&unproved, call.deadline, request, was_cold).await;
+    let outcome = divided::query(&tenure.replica, &unproved, call, request, was_cold).await;
     if unproved.has_read.into_inner() {
         // A search may outlast the deadline, which limits only the waiting.
         let searched = host.now();

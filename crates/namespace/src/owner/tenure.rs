@@ -39,6 +39,7 @@ use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
 use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
 use crate::owner::renewals::Renewals;
+use crate::owner::spreader::Spreader;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State, TailEntry};
 
@@ -70,6 +71,7 @@ pub struct Tenure {
     pub(crate) floor: Arc<FloorKeeper>,
     pub(crate) fence: Fence,
     pub(crate) renewals: Renewals,
+    pub(super) spreader: Spreader,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     end: EndSignal,
@@ -109,7 +111,9 @@ impl Tenure {
         state.tail.iter().for_each(|entry| log_ends.note(entry.position.next()));
         let unloaded = saved.head.unloaded.filter(|it| it.epoch.next() == saved.head.epoch);
         let (floor, signal) = (Arc::new(floor), EndSignal::new(replica.clone()));
+        let incarnation = saved.head.owner.expect("a claimed head has an owner");
         Self {
+            spreader: Spreader::new(replica.clone(), incarnation, saved.head.epoch.0),
             fence: Fence::new(replica.clone(), &saved.head, floor.clone(), signal.clone()),
             floor,
             log_ends,
@@ -117,7 +121,7 @@ impl Tenure {
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
             name: replica.name().clone(),
-            incarnation: saved.head.owner.expect("a claimed head has an owner"),
+            incarnation,
             epoch: saved.head.epoch,
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),

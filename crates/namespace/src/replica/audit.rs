@@ -88,6 +88,23 @@ pub(super) fn consider(
     host.detach(Share::new(payer, "").scope(audit));
 }
 
+/// The same for a spread namespace, of which this node's `part` stands for the whole.
+pub(crate) fn consider_part(
+    replica: &Arc<Replica>,
+    part: &Snapshot,
+    asked: &Subquery,
+    query: &Query,
+) {
+    if let Some(attribute) = query.approximated().filter(|&it| part.schema().vector(it).is_some()) {
+        consider(
+            replica,
+            part,
+            asked,
+            Served { attribute, class: class_of(query), is_approximate: true },
+        );
+    }
+}
+
 /// The class of a query that ranks by `ANN`.
 pub(super) fn class_of(query: &Query) -> QueryClass {
     let rows = match query.output {

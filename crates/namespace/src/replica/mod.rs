@@ -30,6 +30,7 @@ use freshet_storage::head::Head;
 use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
+pub(crate) use self::audit::consider_part;
 pub use self::query::Freshness;
 pub(crate) use self::query::{bind, lane_for, plan};
 pub(crate) use self::recall::measure_recall;
@@ -103,6 +104,11 @@ impl Replica {
         self.cache.residency()
     }
 
+    /// Whether its segments are cached and searched by their holders, and not by each replica.
+    pub fn is_spread(&self) -> bool {
+        self.context.spreads.layout(&self.name).is_some()
+    }
+
     /// What it shares with the node's other namespaces.
     pub fn context(&self) -> &Arc<Context> {
         &self.context
@@ -118,7 +124,7 @@ impl Replica {
     }
 
     /// How much it is being used.
-    pub fn usage(&self) -> &Usage {
+    pub fn usage(&self) -> &Arc<Usage> {
         &self.usage
     }
 

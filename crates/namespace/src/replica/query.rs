@@ -110,6 +110,9 @@ impl Replica {
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
     /// away, so the state need not be fresh.
     pub async fn dry_run(&self, request: &QueryRequest) -> Result<(), Error> {
+        if self.is_spread() {
+            return Ok(());
+        }
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
         let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
         for query in bind(&self.context, request, &snapshot).await? {

@@ -15,6 +15,7 @@ use freshet_cache::Load;
 use freshet_cluster::{Incarnation, Role, View};
 use freshet_host::Instant;
 use freshet_model::Error;
+use freshet_namespace::is_handing_parts_over;
 
 use self::survey::{Surveyed, survey};
 use crate::controller::handover::hand_over;
@@ -102,11 +103,13 @@ fn followed_tail_limit(registry: &Registry) -> u64 {
 pub(crate) async fn drain(registry: &Registry) {
     let host = &registry.context.host;
     registry.begin_stopping();
-    let deadline = host.now() + registry.context.settings.drain_limit;
-    let mut last_progress = host.now();
+    let began = host.now();
+    let deadline = began + registry.context.settings.drain_limit;
+    let mut last_progress = began;
     let mut fewest = usize::MAX;
     while host.now() < deadline.min(last_progress + MAX_DRAIN_STALL) {
-        let is_needed = registry.followed.read().is_any_needed(host.now());
+        let is_needed = registry.followed.read().is_any_needed(host.now())
+            || is_handing_parts_over(&registry.context, began);
         if registry.count() == 0 && !is_needed {
             return;
         }
@@ -211,6 +214,7 @@ impl Tick {
     fn place(&mut self, namespace: &Surveyed) {
         let Surveyed { owned, record, residency, .. } = namespace;
         owned.owner.replica().drop_abandoned_searches();
+        owned.owner.spread_if_large();
         if record.is_pinned {
             owned.owner.replica().keep_warm(0.0);
         }

@@ -142,6 +142,7 @@ function showNamespaces() {
     ["Name", ({ name }) => element("button", { className: "quiet", onclick: () => browse(name) }, name)],
     ["Owner", (line) => line.owner],
     ["Followers", (line) => (line.followers.join(", ") || NONE) + (line.pinned_replicas ? ` (pinned to ${line.pinned_replicas})` : "")],
+    ["Parts", (line) => line.parts?.map((part) => `${part.node ?? "lost"}: ${size(part.bytes)} (${part.state})`).join(", ") || NONE],
     ["Rows", (line) => count(line.rows), "number"],
     ["Size", sized, "number"],
     ["Segments", (line) => count(line.segments), "number"],

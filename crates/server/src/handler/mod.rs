@@ -1,6 +1,7 @@
 //! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
 mod held;
+pub(crate) mod holder;
 mod part;
 pub(crate) mod running;
 
@@ -116,6 +117,7 @@ impl Owner {
             may_claim: attempt.may_claim,
             held_bytes: 0,
             presence: None,
+            text: request.query_text(),
         };
         let share = Share::new(request.tenant, request.name.as_str());
         let mut work = Work { request, call, attempt, began, as_follower, share };

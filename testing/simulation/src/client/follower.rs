@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_api as api;
 use freshet_host::Host;
 use freshet_model::{Error, Name};
-use freshet_namespace::{Call, Failure};
+use freshet_namespace::{Call, Failure, QueryText};
 use freshet_server::Node;
 use futures::FutureExt;
 use serde_json::Value;
@@ -71,6 +71,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
         held_bytes: 0,
         ticket: None,
         presence: None,
+        text: QueryText { body: body.to_string().into(), gzipped: false },
     };
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
         Ok(outcome) => {

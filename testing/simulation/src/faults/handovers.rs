@@ -106,6 +106,7 @@ impl Strike {
                 held_bytes: 0,
                 ticket: None,
                 presence: None,
+                text: Default::default(),
             };
             let _ = node.namespaces().metadata(&call).await;
         });

@@ -5,6 +5,7 @@
 //! Most seeds also have a theme or two, each of which gathers what one family of races needs.
 
 mod setup;
+mod spreading;
 mod themes;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use freshet_format::Feature;
 use freshet_namespace::Settings;
 
 pub(crate) use self::setup::Setup;
+pub(crate) use self::spreading::spread;
 use crate::faults::Fault;
 use crate::reference::Shape;
 use crate::workload::Action;

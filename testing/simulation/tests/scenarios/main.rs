@@ -27,6 +27,7 @@ mod long_queries;
 mod lookups;
 mod moves;
 mod other_stores;
+mod parts;
 mod pools;
 mod purging;
 mod read_only;

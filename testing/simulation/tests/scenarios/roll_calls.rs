@@ -175,6 +175,7 @@ fn an_owner_that_has_not_heard_of_its_handovers_swap_stops_once_its_successor_se
             held_bytes: 0,
             ticket: None,
             presence: None,
+            text: Default::default(),
         };
         assert!(host.spawn(async move { node.namespaces().metadata(&call).await.is_ok() }).await);
         succeed(client, successor, remove(1)).await;
@@ -226,6 +227,7 @@ fn a_query_that_is_restarted_waits_for_no_second_proof() {
                     name: Name::new(NAME).unwrap(),
                     arrived: host.now(),
                     presence: None,
+                    text: Default::default(),
                     ticket: Some(node.cluster().draw_ticket()),
                     deadline: host.now() + CALM_PATIENCE,
                     may_claim: false,
@@ -266,6 +268,7 @@ fn a_followers_query_that_is_restarted_asks_no_second_question_but_a_later_query
                         name: name.clone(),
                         arrived,
                         presence: None,
+                        text: Default::default(),
                         ticket: None,
                         deadline: began + CALM_PATIENCE,
                         may_claim: false,

@@ -55,8 +55,12 @@ pub(crate) async fn build(
 ) -> Result<Product, JobError> {
     let (built, output) = run_job(tenure, collector, &tenure.name, work, run_on).await?;
     let Some(info) = built else { return Ok(Product { segment: None, output }) };
-    tenure.feed.announce(&info);
-    let segment = load_built(&tenure.context, &tenure.name, info).await?;
+    // Followers hear of it only once they know whether it is theirs to cache.
+    let load = async {
+        tenure.feed.announce(&info);
+        load_built(&tenure.context, &tenure.name, info.clone()).await
+    };
+    let segment = tenure.spreader.place(&info, load).await?;
     Ok(Product { segment: Some(segment), output })
 }
 

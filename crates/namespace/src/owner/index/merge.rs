@@ -40,7 +40,8 @@ fn limit_for_rows(limit_bytes: u64, opening_bytes: u64) -> u64 {
 /// The most memory that one job of a merge may take, so that any of the cluster's indexers can run it.
 pub(crate) fn merge_limit_bytes(tenure: &Tenure) -> u64 {
     let memory_bytes = tenure.context.cluster.view().indexer_memory_bytes();
-    freshet_storage::indexer::merge_limit_bytes(memory_bytes.unwrap_or(u64::MAX))
+    let limit_bytes = freshet_storage::indexer::merge_limit_bytes(memory_bytes.unwrap_or(u64::MAX));
+    limit_bytes.min(tenure.spreader.merge_limit_bytes())
 }
 
 /// Whether every member has this build's text indexes. Until then, outdated ones are left alone: an

@@ -1,0 +1,181 @@
+//! A holder's end: it caches what the layout gives it, and searches whatever a call describes.
+//!
+//! It keeps a segment only while layouts that name it keep coming. Once they stop, what it has cached is like
+//! any closed namespace's, which is [checked against the head](crate::warming::audit_cache). Either way,
+//! purged and deleted rows leave its caches.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_cache::{State, Whereabouts};
+use freshet_cluster::{Ack, Wire};
+use freshet_host::Instant;
+use freshet_model::request::QueryRequest;
+use freshet_model::{Error, Name};
+use freshet_search::{Purpose, Snapshot};
+use freshet_storage::errors::unavailable;
+use parking_lot::Mutex;
+
+use super::work::Site;
+use crate::context::Context;
+use crate::loader::{Loader, segment_ref};
+use crate::replica::bind;
+use crate::spread::layout::{Layout, Placement};
+use crate::spread::messages::{CacheCall, Described, PartCall, PartReply, Report};
+use crate::spread::{Spread, blocks};
+use crate::task::Task;
+use crate::warming::audit_interval;
+
+/// A layout outlasts a change of owner, unless purges are to be prompter than that.
+const MAX_LAYOUT_AGE: Duration = Duration::from_secs(30);
+const MIN_LAYOUT_AGE: Duration = Duration::from_secs(3);
+/// Within this time an owner has seen that a holder is stopping, and has told it what will move.
+const TIME_TO_BE_NOTICED: Duration = Duration::from_secs(2);
+
+/// Whether `body` is for [`answer_cache_call`].
+pub fn is_cache_call(body: &[u8]) -> bool {
+    body.starts_with(CacheCall::PREFIX)
+}
+
+/// Answers a call about what this node caches of a spread namespace.
+pub async fn answer_cache_call(context: &Arc<Context>, body: Bytes) -> Bytes {
+    match CacheCall::decode(&body) {
+        Ok(CacheCall::Layout(name, layout)) => adopt(context, &name, layout).encode(),
+        Ok(CacheCall::Prepare(name, contents)) => {
+            let layout = context.spreads.layout(&name);
+            if let Some(Placement { info, .. }) = layout.as_ref().and_then(|it| it.get(contents)) {
+                // A failure leaves it cold, which its next report shows.
+                let _ = context.cache.namespace(&name).prepare(&segment_ref(&name, info)).await;
+            }
+            Ack.encode()
+        }
+        Ok(CacheCall::Read(name, pieces)) => {
+            blocks::supply(&context.cache.namespace(&name), pieces)
+                .await
+                .unwrap_or_default()
+                .encode()
+        }
+        Err(_) => Ack.encode(),
+    }
+}
+
+/// Goes by `layout` from now on, unless a later one has come.
+pub(crate) fn adopt(context: &Arc<Context>, name: &Name, layout: Arc<Layout>) -> Report {
+    let ((spread, is_new), cache) =
+        (context.spreads.get_or_insert(name), context.cache.namespace(name));
+    let view = context.cluster.view();
+    let whereabouts = |it: &Placement| match it.holder {
+        Some(_) if view.me.is_none() || ![it.holder, it.next].contains(&view.me) => {
+            Whereabouts::Elsewhere
+        }
+        // Beside the segments that it is to replace, a new one might not fit.
+        Some(_) if it.is_published => Whereabouts::Here,
+        _ => Whereabouts::WithReplicas,
+    };
+    let segments = layout.segments.iter().map(|it| (segment_ref(name, &it.info), whereabouts(it)));
+    let segments = Vec::from_iter(segments);
+
+    let mut current = spread.layout.lock();
+    if layout.serial > current.0.serial {
+        let (before, _) = std::mem::replace(&mut *current, (layout.clone(), context.host.now()));
+        cache.set_whereabouts(&segments, &(Arc::<Layout>::downgrade(&layout) as _));
+        drop(current);
+        layout.heat.inspect(|heat| cache.keep_warm(*heat));
+        // A version keeps its segments in the caches. It outlasts them by one layout, as a base for the next.
+        let is_live =
+            |id| [&before, &layout].iter().any(|it| it.get(id).is_some_and(|it| it.is_published));
+        let is_recent =
+            |part: &Snapshot| part.segments().all(|(it, _)| is_live(it.info().contents));
+        spread.received.lock().retain(is_recent);
+        spread.sent.lock().retain(is_recent);
+        spread.sent.lock().retain_holders(|holder| view.member(holder).is_some());
+    }
+    if is_new {
+        context.host.detach(expire(Arc::downgrade(context), name.clone(), spread.clone()));
+    }
+    let cached = segments.iter().map(|(it, _)| (it.id, cache.state_of(it.id)));
+    let cached = cached.filter(|(_, state)| *state > State::Cold).collect();
+    Report { capacity: context.capacity(), cached }
+}
+
+/// Forgets the namespace once no layout has come for a while.
+async fn expire(context: Weak<Context>, name: Name, spread: Arc<Spread>) {
+    while let Some(context) = context.upgrade() {
+        let age = audit_interval(&context.settings).clamp(MIN_LAYOUT_AGE, MAX_LAYOUT_AGE);
+        let due = {
+            let mut current = spread.layout.lock();
+            if current.1 + age <= context.host.now() {
+                // A layout that is being adopted at this moment must not be left with nothing to end it.
+                current.0 = Arc::new(Layout { serial: (u32::MAX, u64::MAX), ..Layout::default() });
+                context.cache.namespace(&name).forget_whereabouts();
+                return context.spreads.remove(&name);
+            }
+            current.1 + age
+        };
+        let sleep = context.host.sleep_until(due);
+        drop(context);
+        sleep.await;
+    }
+}
+
+/// Whether a node that has been stopping `since` then should stay, because its segments are being moved.
+pub fn is_handing_parts_over(context: &Context, since: Instant) -> bool {
+    let (now, Some(me)) = (context.host.now(), context.cluster.view().me) else { return false };
+    context.spreads.all().iter().any(|spread| {
+        let (layout, heard) = spread.layout.lock().clone();
+        let may_move = |it: &Placement| it.next.is_some() || heard < since + TIME_TO_BE_NOTICED;
+        now < heard + MIN_LAYOUT_AGE
+            && layout.segments.iter().any(|it| it.holder == Some(me) && may_move(it))
+    })
+}
+
+/// The segments that a [`PartCall`] describes, opened, with its task.
+pub struct HeldPart {
+    name: Name,
+    snapshot: Snapshot,
+    task: Task,
+}
+
+impl HeldPart {
+    /// Fails with the reply to send.
+    pub async fn open(context: &Context, call: PartCall) -> Result<Self, PartReply> {
+        let PartCall { name, part: Described { version, delta }, task, .. } = call;
+        let spread = context.spreads.get(&name).ok_or(PartReply::Failed)?;
+        let known = |number| spread.received.lock().get(number).ok_or(PartReply::UnknownVersion);
+        if let Ok(snapshot) = known(version) {
+            return Ok(Self { name, snapshot, task });
+        }
+        let (base, delta) = delta.ok_or(PartReply::UnknownVersion)?;
+        let base = base.map(known).transpose()?;
+        let (mut opened, mut unopened) = (Vec::new(), Vec::new());
+        for info in delta.new_segments() {
+            match spread.received.lock().opened(info) {
+                Some(segment) => opened.push(segment),
+                None => unopened.push(info.clone()),
+            }
+        }
+        if !unopened.is_empty() {
+            let mut loader = Loader::new(context, &name).without_holders();
+            opened.extend(loader.open(&unopened, Purpose::Write, |opened, _| Ok(opened)).await?);
+        }
+        let snapshot = delta.apply(base.as_ref(), &opened).map_err(unavailable)?;
+        spread.received.lock().insert(version, snapshot.clone());
+        Ok(Self { name, snapshot, task })
+    }
+
+    /// Does the task for `request`, which is parsed from the call's text.
+    pub async fn run(&self, context: &Context, request: &QueryRequest) -> Result<PartReply, Error> {
+        let Self { name, snapshot, task } = self;
+        // The replica has bound it, so a failure is only a difference between two builds.
+        let queries = bind(context, request, snapshot).await.map_err(unavailable)?;
+        let cache = context.cache.namespace(name);
+        if matches!(task, Task::CountOrSearch(_)) {
+            cache.note_query();
+        }
+        let site = Site { context, name, cache: &cache, usage: &Arc::default() };
+        let (found, ratio) =
+            site.perform(snapshot.clone(), &Mutex::default(), queries, task).await?;
+        Ok(PartReply::Found(found, ratio))
+    }
+}

@@ -1,0 +1,123 @@
+//! Which node holds each segment of a spread namespace, and how much a node can hold.
+
+use std::collections::BTreeMap;
+
+use freshet_cache::{Load, State};
+use freshet_cluster::Incarnation;
+use freshet_format::ObjectId;
+use freshet_host::Instant;
+use freshet_search::SegmentInfo;
+use serde::{Deserialize, Serialize};
+
+/// However small the caches, less than this is read from the bucket about as quickly as from peers.
+const MIN_CAPACITY_BYTES: u64 = 64 << 20;
+/// However large they are, a busy node takes too long to search more rows than this.
+const CAPACITY_ROWS: u64 = 32_000_000;
+
+/// The owner's plan for one namespace.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    /// The owner's epoch, and its count of layouts. A node keeps the greatest.
+    pub serial: (u32, u64),
+    /// The heat by which holders' caches are to rank it, if it is in use.
+    pub heat: Option<f64>,
+    /// In the order of their contents' ids.
+    pub segments: Vec<Placement>,
+}
+
+/// One segment's place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Placement {
+    pub info: SegmentInfo,
+    /// If not, it has just been built.
+    pub is_published: bool,
+    /// `None` for a small one, which each replica caches and searches itself.
+    pub holder: Option<Incarnation>,
+    /// How much of it the holder last said that it had.
+    pub state: State,
+    /// A node that is caching it, so as to become its holder.
+    pub next: Option<Incarnation>,
+    /// When this owner first saw that move.
+    #[serde(skip)]
+    pub moving_since: Option<Instant>,
+}
+
+/// One node's part of a spread namespace, for operators.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartStatus {
+    /// The node.
+    pub holder: Incarnation,
+    /// How many segments it searches.
+    pub segments: usize,
+    /// Their size.
+    pub bytes: u64,
+    /// Where the least cached of them is.
+    pub state: State,
+}
+
+impl Layout {
+    pub(crate) fn get(&self, contents: ObjectId) -> Option<&Placement> {
+        let place = self.segments.binary_search_by_key(&contents, |it| it.info.contents);
+        place.ok().map(|place| &self.segments[place])
+    }
+
+    pub(crate) fn holder(&self, contents: ObjectId) -> Option<Incarnation> {
+        self.get(contents)?.holder
+    }
+
+    pub(crate) fn has_holders(&self) -> bool {
+        self.segments.iter().any(|it| it.holder.is_some())
+    }
+
+    /// The small segments count as the `owner`'s.
+    pub(crate) fn parts(&self, owner: Incarnation) -> Vec<PartStatus> {
+        let mut parts = BTreeMap::new();
+        for placement in self.segments.iter().filter(|it| it.is_published) {
+            let holder = placement.holder.unwrap_or(owner);
+            let empty = PartStatus { holder, segments: 0, bytes: 0, state: State::Memory };
+            let part = parts.entry(holder).or_insert(empty);
+            part.segments += 1;
+            part.bytes += placement.info.bytes;
+            part.state = part.state.min(placement.state);
+        }
+        parts.into_values().collect()
+    }
+}
+
+impl Placement {
+    pub(crate) fn new(info: SegmentInfo, is_published: bool) -> Self {
+        Self {
+            info,
+            is_published,
+            holder: None,
+            state: State::Cold,
+            next: None,
+            moving_since: None,
+        }
+    }
+}
+
+/// The most of one namespace that a node can serve warm.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Capacity {
+    /// Indexes must be in memory.
+    pub index_bytes: u64,
+    /// Rows may be on its disk.
+    pub bytes: u64,
+}
+
+impl Capacity {
+    /// That of caches with this `load`, or the operator's `limit_bytes` if that is less.
+    pub(crate) fn of(load: Load, limit_bytes: u64) -> Self {
+        let index_bytes = load.memory.capacity_bytes.max(MIN_CAPACITY_BYTES);
+        Self { index_bytes, bytes: load.disk.capacity_bytes.max(index_bytes).min(limit_bytes) }
+    }
+
+    /// The share of it that a segment takes, by whichever measure is tightest.
+    pub(crate) fn share(self, info: &SegmentInfo) -> f64 {
+        let of = |amount: u64, capacity: u64| amount as f64 / capacity.max(1) as f64;
+        of(info.bytes.saturating_sub(info.index_offset), self.index_bytes)
+            .max(of(info.bytes, self.bytes))
+            .max(of(info.rows.into(), CAPACITY_ROWS))
+    }
+}

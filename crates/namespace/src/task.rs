@@ -1,0 +1,48 @@
+//! The steps of a query whose answer is [merged](freshet_search::Partial) from several parts.
+
+use std::sync::Arc;
+
+use freshet_format::packed;
+use freshet_model::{Id, Row};
+use freshet_search::{Partial, Seat, Statistics};
+use serde::{Deserialize, Serialize};
+
+/// What a part is asked to do for each of a request's queries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// Count the keywords. If there are none, there is nothing to wait for, so search.
+    CountOrSearch(Vec<Seat>),
+    /// Search, with the statistics of all the parts.
+    Search(Vec<Seat>, Arc<Statistics>),
+    /// Read the rows at these positions of the last search.
+    Fetch(Vec<Vec<u32>>, Arc<Statistics>),
+    /// Read the rows with these ids.
+    Read(Vec<Vec<Id>>, Arc<Statistics>),
+}
+
+/// The result of a [`Task`].
+#[derive(Serialize, Deserialize)]
+pub enum Found {
+    /// The part has no rows, so nothing more need be asked of it.
+    Nothing,
+    /// The request does not fit the part's own schema. It may fit that of all the parts together.
+    NeedsSchema,
+    /// The counts of the keywords.
+    Statistics(Statistics),
+    /// One for each query.
+    Partials(Vec<Partial>),
+    /// Those of each query, in any order.
+    Rows(#[serde(with = "packed")] Vec<Vec<Row>>),
+}
+
+impl Found {
+    /// Roughly the memory that it takes.
+    pub(crate) fn resident_bytes(&self) -> u64 {
+        let of_row = |row: &Row| row.document.resident_bytes().max(row.logical_bytes());
+        match self {
+            Self::Partials(partials) => partials.iter().map(Partial::resident_bytes).sum(),
+            Self::Rows(rows) => rows.iter().flatten().map(of_row).sum(),
+            Self::Nothing | Self::NeedsSchema | Self::Statistics(_) => 0,
+        }
+    }
+}
