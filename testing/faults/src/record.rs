@@ -63,6 +63,10 @@ pub enum Event {
     },
     /// A node has counted this many more merges that it split into shares.
     SplitMerges(usize),
+    /// A node has sent so many more tasks to the holders of spread namespaces.
+    HolderTasks(usize),
+    /// It has done so many of those itself, because the holder failed or was slow.
+    LostHolderTasks(usize),
 }
 
 /// A way in which a query involves a node other than the owner.

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use crate::clocks::Clocks;
 use crate::faults::Injector;
 use crate::load;
-use crate::record::{Event, Setup};
+use crate::record::{Event, Record, Setup};
 use crate::request::BACKLOG_LIMIT;
 use crate::session::Session;
 
@@ -24,6 +24,8 @@ const LATE_WINDOW_MS: u64 = 3000;
 /// so that the disk is read.
 const NODE_FLAGS: &str = "--grace 2000 --purge-within 20000 --idle-release 3000 \
     --cache-memory 16MiB --cache-disk 256MiB --threads 4";
+/// Less than any corpus.
+const SPREAD_FLAGS: &str = "--part-limit 1MiB";
 /// Too little memory to merge the largest corpus in one job.
 const INDEXER_FLAGS: &str = "--threads 2 --memory 24MiB";
 
@@ -38,6 +40,9 @@ pub struct Arguments {
     /// How many sponsors each node takes. Unless it is 0, the lease then defaults to 0
     #[arg(long, env = "FRESHET_SPONSORS", default_value_t = 0)]
     sponsors: usize,
+    /// Have the nodes hold so little of one namespace that each corpus is spread over all of them
+    #[arg(long)]
+    spread: bool,
     /// How many nodes to start
     #[arg(long, default_value_t = 4)]
     nodes: usize,
@@ -95,18 +100,25 @@ pub async fn run(arguments: Arguments) -> Result<PathBuf> {
             session.note(Event::Crash(format!("{}: {line}", process.name())));
         }
     }
+    if arguments.spread {
+        let is_spread = |(_, event): &(_, Event)| matches!(event, Event::HolderTasks(_));
+        ensure!(Record::read(&path)?.events.iter().any(is_spread), "no namespace was spread");
+    }
     Ok(path)
 }
 
 fn options(arguments: &Arguments, lease_ms: u64, data: PathBuf) -> Result<Options> {
     let words = |flags: &str| flags.split_whitespace().map(str::to_owned).collect();
     let lease = format!("--lease {lease_ms}ms");
+    let spread = if arguments.spread { SPREAD_FLAGS } else { "" };
     Ok(Options {
         nodes: arguments.nodes,
         indexers: arguments.indexers,
         latency: Latency::REFERENCE,
         environment: vec![("FRESHET_SPONSORS".into(), arguments.sponsors.to_string())],
-        node_flags: words(&format!("{NODE_FLAGS} --backlog-limit {BACKLOG_LIMIT} {lease}")),
+        node_flags: words(&format!(
+            "{NODE_FLAGS} --backlog-limit {BACKLOG_LIMIT} {lease} {spread}"
+        )),
         indexer_flags: words(&format!("{INDEXER_FLAGS} {lease}")),
         ..Options::new(arguments.freshet.clone().map_or_else(build_freshet, Ok)?, data)
     })

@@ -16,6 +16,7 @@ mod recall;
 mod replicas;
 pub mod scorecard;
 mod skew;
+mod spread;
 
 use anyhow::{Result, bail};
 
@@ -88,6 +89,10 @@ pub enum Scenario {
     ManyNamespaces,
     /// One node with a namespace of 1, 10 and then 100 million rows, queried during ingestion.
     LargeNamespace,
+    /// Six nodes with one namespace of four times the caches of each. They should not read the bucket.
+    BeyondOneNode,
+    /// Six nodes with one namespace of 100 million rows: 200 filtered queries a second during ingestion.
+    HundredMillion,
     /// 64 nodes, of which a quarter are killed at once.
     ManyNodes,
     /// One key abuses a small node in a dozen ways, while a bystander searches and writes.
@@ -131,6 +136,8 @@ impl Scenario {
             Self::SlowLink => links::PLAN,
             Self::ManyNamespaces => cold::many_namespaces_plan(),
             Self::LargeNamespace => large::plan(),
+            Self::BeyondOneNode => spread::beyond_one_node_plan(),
+            Self::HundredMillion => spread::hundred_million_plan(),
             Self::ManyNodes => faults::many_nodes_plan(),
         }
     }
@@ -141,6 +148,8 @@ impl Scenario {
                 ingestion::steady(session).await
             }
             Self::LargeNamespace => large::growth(session).await,
+            Self::BeyondOneNode => spread::beyond_one_node(session).await,
+            Self::HundredMillion => spread::hundred_million(session).await,
             Self::BeyondMemory => caches::beyond_memory::play(session).await,
             Self::Matters => caches::matters::play(session).await,
             Self::Turnover => caches::turnover::play(session).await,

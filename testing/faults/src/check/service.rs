@@ -91,6 +91,12 @@ pub fn check_progress(record: &Record, report: &mut Report) {
             }
             Event::Spread { kind: Spreading::Probed, queries } => report.count(PROBED, *queries),
             Event::Spread { kind: Spreading::Hedged, queries } => report.count(HEDGED, *queries),
+            Event::HolderTasks(tasks) => {
+                report.count("tasks sent to holders of spread namespaces", *tasks)
+            }
+            Event::LostHolderTasks(tasks) => {
+                report.count("tasks done in place of a lost holder", *tasks)
+            }
             Event::SplitMerges(merges) => report.count(SPLIT_MERGES, *merges),
         }
     }

@@ -83,6 +83,12 @@ impl Counters {
                     session.note(Event::Spread { kind, queries });
                 }
             }
+            if let Some(tasks) = growth(&["freshet_spread_calls_total"]) {
+                session.note(Event::HolderTasks(tasks));
+            }
+            if let Some(tasks) = growth(&["freshet_spread_fallbacks_total{"]) {
+                session.note(Event::LostHolderTasks(tasks));
+            }
             if let Some(merges) = growth(SPLIT_MERGES) {
                 session.note(Event::SplitMerges(merges));
             }
