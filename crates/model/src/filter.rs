@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_governor::{Scratch, spend};
 
-use crate::text::{Fragmenting, Fuzzy, Pattern, TokenTest};
+use crate::text::{Fragmenting, Fuzzy, Pattern, Required, TokenTest};
 use crate::{AttributeId, Document, Field, Scalar};
 
 /// Roughly what it takes to test one value.
@@ -58,6 +58,16 @@ pub enum ValueTest {
 }
 
 impl ValueTest {
+    /// The trigrams that a value needs to pass, if any are known.
+    pub fn required(&self) -> Option<&Required> {
+        let required = match self {
+            Self::Pattern(pattern) => pattern.required(),
+            Self::Fuzzy(fuzzy) => fuzzy.required(),
+            _ => return None,
+        };
+        (*required != Required::NOTHING).then_some(required)
+    }
+
     /// Whether a value with these `elements` passes.
     pub fn matches(&self, elements: &[Scalar]) -> bool {
         spend(elements.len() as u64 * TEST_NANOS);

@@ -105,6 +105,10 @@ impl<'a> Cell<'a> {
         self.elements().map(text).collect()
     }
 
+    pub fn stored_bytes(self) -> usize {
+        self.elements.len()
+    }
+
     /// The one element of a cell that is not an array.
     pub fn scalar(self) -> Result<Element<'a>, Damaged> {
         match take(self.elements)? {

@@ -25,8 +25,10 @@ pub(super) struct Automaton {
     nfa: NFA,
     /// `None` if even a few of its states would not fit the cache.
     dfa: Option<DFA>,
-    /// A match takes it out and puts it back, so one that is interrupted leaves nothing half-changed.
-    transitions: Mutex<Option<Box<Transitions>>>,
+    /// One for each thread that has matched at once. A match takes one out and puts it back, so one
+    /// that is interrupted leaves nothing half-changed.
+    #[allow(clippy::vec_box, reason = "each is moved twice for every text")]
+    transitions: Mutex<Vec<Box<Transitions>>>,
 }
 
 #[derive(Debug)]
@@ -47,18 +49,18 @@ impl Automaton {
     pub fn new(nfa: NFA) -> Self {
         let config = DFA::config().unicode_word_boundary(true).cache_capacity(MAX_CACHE_BYTES);
         let dfa = DFA::builder().configure(config).build_from_nfa(nfa.clone()).ok();
-        Self { nfa, dfa, transitions: Mutex::new(None) }
+        Self { nfa, dfa, transitions: Mutex::default() }
     }
 
     /// Whether any part of `text` matches.
     pub fn matches(&self, text: &[u8]) -> bool {
         let Some(dfa) = &self.dfa else { return self.simulate(text) };
-        let slot = || self.transitions.lock().expect("nothing panics under this lock");
-        let remembered = slot().take();
+        let spares = || self.transitions.lock().expect("nothing panics under this lock");
+        let remembered = spares().pop();
         let mut transitions = remembered
             .unwrap_or_else(|| Box::new(Transitions { cache: dfa.create_cache(), held_bytes: 0 }));
         let verdict = self.follow(dfa, &mut transitions, text);
-        *slot() = Some(transitions);
+        spares().push(transitions);
         verdict.unwrap_or_else(|| self.simulate(text))
     }
 
@@ -162,7 +164,7 @@ mod tests {
         let texts = letters.map(|one| letters.map(|two| letters.map(|it| [one, two, it].concat())));
         for pattern in parts.map(|one| parts.map(|two| [one, two].concat())).as_flattened() {
             let library = regex::bytes::Regex::new(pattern).unwrap();
-            let automaton = Automaton::new(compile(pattern).unwrap());
+            let automaton = Automaton::new(compile(pattern).unwrap().0);
             for text in texts.as_flattened().as_flattened() {
                 let (bytes, expected) = (text.as_bytes(), library.is_match(text.as_bytes()));
                 assert_eq!(automaton.matches(bytes), expected, "{pattern:?} in {text:?}");
@@ -177,7 +179,7 @@ mod tests {
             |at: u32| if (at.wrapping_pow(5) % 1009).is_multiple_of(2) { 'a' } else { 'b' };
         let text = String::from_iter(['é'].into_iter().chain((0..20_000).map(letter)));
         for pattern in ["a[ab]{4000}c", r"a[ab]{4000}\bc"] {
-            let (automaton, checks) = (Automaton::new(compile(pattern).unwrap()), Cell::new(0));
+            let (automaton, checks) = (Automaton::new(compile(pattern).unwrap().0), Cell::new(0));
             let must_stop = || checks.replace(checks.get() + 1) == 20;
             assert_eq!(supervise(must_stop, || automaton.matches(text.as_bytes())), None);
             assert!(!automaton.matches(b"abc"));

@@ -11,6 +11,8 @@ use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
 use regex_syntax::ast::{self, Ast, ClassPerlKind, ClassSetBinaryOp, ClassSetItem, Flag, Flags};
 use regex_syntax::hir::translate::TranslatorBuilder;
 
+use super::Required;
+
 /// The memory that one compiled pattern may take. Compiling that much takes a few milliseconds.
 pub(super) const MAX_COMPILED_BYTES: usize = 1 << 20;
 /// The code points whose case one pattern may have to fold, which takes about a tenth of a second.
@@ -26,8 +28,8 @@ const FOLDED_CODE_POINT_NANOS: u64 = 4;
 const NAMED_CLASS_NANOS: u64 = 20_000;
 const NAMED_CLASS_BYTES: u64 = 16 << 10;
 
-/// The automaton, or else what is wrong with `regex`.
-pub(super) fn compile(regex: &str) -> Result<NFA, String> {
+/// The automaton and what its matches have in common, or else what is wrong with `regex`.
+pub(super) fn compile(regex: &str) -> Result<(NFA, Required), String> {
     spend(COMPILING_NANOS);
     let parsed = ast::parse::Parser::new().parse(regex).map_err(|it| it.kind().to_string())?;
     let Ok(weight) = ast::visit(&parsed, Weight::default());
@@ -50,7 +52,7 @@ pub(super) fn compile(regex: &str) -> Result<NFA, String> {
             None => error.to_string(),
         })?;
     hold(nfa.memory_usage() as u64);
-    Ok(nfa)
+    Ok((nfa, Required::by(&translated)))
 }
 
 /// What a pattern's classes cost to compile, at most.

@@ -22,6 +22,7 @@ mod query;
 mod recent;
 mod sigmas;
 mod tokens;
+mod trigrams;
 mod words;
 
 pub use self::analysis::{Analysis, Tokenizer};
@@ -37,6 +38,7 @@ pub use self::phrase::{Phrase, Place, Step};
 pub use self::proximity::{MAX_OPERANDS, Proximity};
 pub(crate) use self::query::{Ends, QueryText};
 pub use self::tokens::{Position, Role, Spans, Token};
+pub use self::trigrams::{Required, Trigram, trigrams};
 
 #[cfg(test)]
 mod tests;

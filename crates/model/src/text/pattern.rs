@@ -9,6 +9,7 @@ use std::sync::Arc;
 use freshet_governor::{Scratch, spend};
 use globset::GlobBuilder;
 
+use super::Required;
 use super::automaton::{Automaton, MAX_CACHE_BYTES};
 use super::compiling::{MAX_COMPILED_BYTES, compile};
 
@@ -17,6 +18,7 @@ use super::compiling::{MAX_COMPILED_BYTES, compile};
 pub struct Pattern {
     regex: Arc<str>,
     automaton: Arc<Automaton>,
+    required: Required,
 }
 
 impl PartialEq for Pattern {
@@ -40,7 +42,13 @@ impl Pattern {
 
     /// One that may match anywhere in a string, or else what is wrong with it.
     pub fn regex(regex: &str) -> Result<Self, String> {
-        Ok(Self { regex: regex.into(), automaton: Arc::new(Automaton::new(compile(regex)?)) })
+        let (nfa, required) = compile(regex)?;
+        Ok(Self { regex: regex.into(), automaton: Arc::new(Automaton::new(nfa)), required })
+    }
+
+    /// What every text has that matches.
+    pub fn required(&self) -> &Required {
+        &self.required
     }
 
     /// Whether `text` matches.
@@ -76,13 +84,21 @@ pub struct Fuzzy {
     characters: Vec<char>,
     max_edits: usize,
     case_sensitive: bool,
+    required: Required,
 }
 
 impl Fuzzy {
     /// An edit adds, removes or replaces one character.
     pub fn new(text: &str, max_edits: usize, case_sensitive: bool) -> Self {
-        let characters = text.chars().map(|it| fold(it, case_sensitive)).collect();
-        Self { characters, max_edits, case_sensitive }
+        let characters = Vec::from_iter(text.chars().map(|it| fold(it, case_sensitive)));
+        let known = |it: &char| (case_sensitive || has_one_trigram_form(*it)).then_some(*it);
+        let required = Required::run(characters.iter().map(known), max_edits);
+        Self { characters, max_edits, case_sensitive, required }
+    }
+
+    /// What every text has that matches.
+    pub fn required(&self) -> &Required {
+        &self.required
     }
 
     /// Whether `text` has such a substring.
@@ -154,7 +170,12 @@ impl Fuzzy {
     }
 }
 
-fn fold(character: char, case_sensitive: bool) -> char {
+/// Whether all characters that [`fold`] to this one make the same trigrams.
+pub(super) fn has_one_trigram_form(folded: char) -> bool {
+    folded.is_ascii() || !folded.is_lowercase()
+}
+
+pub(super) fn fold(character: char, case_sensitive: bool) -> char {
     if case_sensitive || character.is_ascii() {
         return if case_sensitive { character } else { character.to_ascii_lowercase() };
     }

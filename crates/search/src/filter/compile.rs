@@ -4,11 +4,12 @@
 //! stands a guess in for it, so that one round fetches all and the search can predict its own.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_governor::Scratch;
-use freshet_model::AttributeId;
 use freshet_model::text::TokenTest;
+use freshet_model::{AttributeId, Field, ValueTest};
 use smallvec::SmallVec;
 
 use super::indexed::IndexedRows;
@@ -25,7 +26,7 @@ use crate::segment::{Access, Segment};
 
 /// Reading a stored bitmap costs about as much as the postings of one row in this many.
 const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;
-/// The share of rows that a token filter is taken to match until its lists have come.
+/// The share of rows that a token filter or a pattern is taken to match until its blocks have come.
 const GUESSED_TOKEN_SHARE: f64 = 0.05;
 /// Each part of a combination may hold a bitmap, so longer ones are evaluated as they are compiled.
 const MAX_PARTS: usize = 8;
@@ -74,19 +75,28 @@ impl<'a> Compiler<'a> {
                 self.unanswered = !self.unanswered;
                 Ok(plan.not())
             }
-            Predicate::Value(field, test) => {
-                if let Some(matched) = self.patterns.matched(*field, test) {
-                    return Ok(Plan::marked(matched.to_vec(), self.rows));
-                }
-                let is_null = matches!(self.segment.access(*field), Access::Null);
-                Ok(Plan::constant(self.unanswered && !is_null))
-            }
+            Predicate::Value(field, test) => self.value(*field, test),
             Predicate::Test(test) => match self.segment.access(test.field) {
                 Access::Column(column) => self.test(column, test),
                 Access::Null => Ok(Plan::constant(test.null)),
                 Access::Rows => Ok(Plan::constant(self.unanswered)),
             },
             Predicate::Tokens(attribute, test) => self.tokens(*attribute, test),
+        }
+    }
+
+    fn value(&mut self, field: Field, test: &Arc<ValueTest>) -> Result<Plan, Damaged> {
+        if let Some(matched) = self.patterns.matched(field, test) {
+            return Ok(Plan::marked(matched.to_vec(), self.rows));
+        }
+        if !self.unanswered || matches!(self.segment.access(field), Access::Null) {
+            return Ok(Plan::constant(false));
+        }
+        let (signatures, blocks) = (&self.segment.indexes().signatures, self.blocks);
+        let sought = field.attribute().zip(test.required());
+        match sought.and_then(|(id, required)| signatures.candidates(id, required, blocks)) {
+            Some(candidates) => self.marked(candidates),
+            None => Ok(Plan::constant(true)),
         }
     }
 
@@ -99,8 +109,12 @@ impl<'a> Compiler<'a> {
                 None => return Ok(Plan::constant(self.unanswered && segment.holds(attribute))),
             },
         };
-        Ok(match self.fetched(matched)? {
-            Some(matched) => Plan::marked(matched, self.rows),
+        self.marked(matched)
+    }
+
+    fn marked(&mut self, rows: Result<Vec<u64>, ReadError>) -> Result<Plan, Damaged> {
+        Ok(match self.fetched(rows)? {
+            Some(rows) => Plan::marked(rows, self.rows),
             None => guess(GUESSED_TOKEN_SHARE),
         })
     }

@@ -1,5 +1,5 @@
-//! The kinds of index: columns for filters and orderings, vectors for nearest neighbours, and texts
-//! for keywords.
+//! The kinds of index: columns for filters and orderings, vectors for nearest neighbours, texts
+//! for keywords, and signatures for patterns.
 //!
 //! Each kind has a folder with its builder, its reader and its form in the tail, and implements
 //! [`Kind`]. This file is the only list of the kinds. Segments and the tail handle them all as one,
@@ -10,6 +10,7 @@
 
 pub(crate) mod column;
 mod kind;
+mod signatures;
 pub(crate) mod text;
 pub(crate) mod vector;
 
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::column::Columns;
 pub(crate) use self::kind::{Benefit, Builder, Kind, NewRows, Origin, Prefetch, Source, cover};
+use self::signatures::Signatures;
 use self::text::Texts;
 use self::vector::VectorIndexes;
 
@@ -38,6 +40,7 @@ pub(crate) enum Layout {
     TextsWithReadings(<Texts as Kind>::Layout),
     /// In the place of `Vectors`, if a dropped vector comes before another.
     VectorsWithGaps(<VectorIndexes as Kind>::Layout),
+    Signatures(<Signatures as Kind>::Layout),
 }
 
 /// All of a segment's indexes.
@@ -45,6 +48,7 @@ pub(crate) struct Indexes {
     pub columns: Columns,
     pub vectors: VectorIndexes,
     pub texts: Texts,
+    pub signatures: Signatures,
 }
 
 /// What a merge reads of all a segment's indexes.
@@ -60,6 +64,7 @@ pub(crate) struct Builders<'a> {
     /// This one also chooses the order of the rows.
     pub vectors: <VectorIndexes as Kind>::Builder<'a>,
     texts: <Texts as Kind>::Builder<'a>,
+    signatures: <Signatures as Kind>::Builder<'a>,
 }
 
 /// All the indexes of one log entry.
@@ -83,6 +88,7 @@ impl Kind for Indexes {
             columns: Columns::builder(rows, &narrow(sources, |inputs| &inputs.columns))?,
             vectors: VectorIndexes::builder(rows, &narrow(sources, |inputs| &inputs.vectors))?,
             texts: Texts::builder(rows, &narrow(sources, |inputs| &inputs.texts))?,
+            signatures: Signatures::builder(rows, &[])?,
         })
     }
 
@@ -92,12 +98,14 @@ impl Kind for Indexes {
         table: &Arc<RowTable>,
     ) -> Result<Self, Damaged> {
         let ((mut columns, mut vectors), mut texts) = (Default::default(), Vec::new());
+        let mut signatures = Vec::new();
         for layout in layouts.0 {
             match layout {
                 Layout::Columns(layout) => columns = layout,
                 Layout::Vectors(layout) => vectors = layout.into_iter().map(Some).collect(),
                 Layout::VectorsWithGaps(layout) => vectors = layout,
                 Layout::Texts(layout) | Layout::TextsWithReadings(layout) => texts.extend(layout),
+                Layout::Signatures(layout) => signatures = layout,
             }
         }
         texts.sort_by_key(|(attribute, _)| *attribute);
@@ -105,12 +113,13 @@ impl Kind for Indexes {
             columns: Columns::open(columns, object, table)?,
             vectors: VectorIndexes::open(vectors, object, table)?,
             texts: Texts::open(texts, object, table)?,
+            signatures: Signatures::open(signatures, object, table)?,
         })
     }
 
     fn blocks(&self) -> Vec<BlockRef> {
-        let Self { columns, vectors, texts } = self;
-        [vectors.blocks(), columns.blocks(), texts.blocks()].concat()
+        let Self { columns, vectors, texts, signatures } = self;
+        [vectors.blocks(), columns.blocks(), texts.blocks(), signatures.blocks()].concat()
     }
 
     fn load(&self, schema: &Schema, rows: &[u32], reader: &Reader) -> Result<Inputs, ReadError> {
@@ -122,14 +131,18 @@ impl Kind for Indexes {
     }
 
     fn merge_bytes(&self, rows: u32) -> u64 {
-        let Self { columns, vectors, texts } = self;
-        columns.merge_bytes(rows) + vectors.merge_bytes(rows) + texts.merge_bytes(rows)
+        let Self { columns, vectors, texts, signatures } = self;
+        columns.merge_bytes(rows)
+            + vectors.merge_bytes(rows)
+            + texts.merge_bytes(rows)
+            + signatures.merge_bytes(rows)
     }
 
     fn check(&self, reader: &Reader) -> Result<(), ReadError> {
-        let Self { columns, vectors, texts } = self;
+        let Self { columns, vectors, texts, signatures } = self;
         columns.check(reader)?;
         texts.check(reader)?;
+        signatures.check(reader)?;
         vectors.check(reader)
     }
 
@@ -146,10 +159,11 @@ impl Builder for Builders<'_> {
     type Layout = Kinds<Layout>;
 
     fn write_front(&mut self, writer: &mut BlockWriter) {
-        let Self { columns, vectors, texts } = self;
+        let Self { columns, vectors, texts, signatures } = self;
         columns.write_front(writer);
         vectors.write_front(writer);
         texts.write_front(writer);
+        signatures.write_front(writer);
     }
 
     fn finish(
@@ -158,7 +172,7 @@ impl Builder for Builders<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Kinds<Layout>, Damaged> {
-        let Self { columns, vectors, texts } = self;
+        let Self { columns, vectors, texts, signatures } = self;
         let mut layouts = vec![
             Layout::Columns(columns.finish(row_numbers, writer, prefetches)?),
             match vectors.finish(row_numbers, writer, prefetches)? {
@@ -171,6 +185,8 @@ impl Builder for Builders<'_> {
             texts.into_iter().partition(|(_, it)| it.has_readings);
         layouts.extend((!texts.is_empty()).then_some(Layout::Texts(texts)));
         layouts.extend((!newer.is_empty()).then_some(Layout::TextsWithReadings(newer)));
+        let signatures = signatures.finish(row_numbers, writer, prefetches)?;
+        layouts.extend((!signatures.is_empty()).then_some(Layout::Signatures(signatures)));
         Ok(Kinds(layouts))
     }
 }

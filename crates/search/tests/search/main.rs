@@ -17,6 +17,7 @@ mod oracle;
 mod paging;
 mod parts;
 mod shaping;
+mod signatures;
 mod splitting;
 mod stored_format;
 mod table;
