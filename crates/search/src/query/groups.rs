@@ -10,8 +10,9 @@ use freshet_governor::{Helpers, hold, spend};
 use freshet_model::{Aggregate, Answer, Field, Grouping, Schema, Term};
 
 use super::cells::{Need, RowValues, SegmentCells};
+use super::facets::Facets;
 use super::parallel;
-use super::scope::{Scope, type_of_field};
+use super::scope::{Scope, SegmentScope, type_of_field};
 use super::total::Total;
 use super::totals::{Totals, answer_of};
 use crate::Snapshot;
@@ -23,7 +24,22 @@ const OPERATION_NANOS: u64 = 30;
 
 pub(super) struct Groups {
     grouping: Grouping,
-    segments: Vec<SegmentCells>,
+    segments: Vec<Gathered>,
+}
+
+/// What is read of one segment.
+enum Gathered {
+    Cells(SegmentCells),
+    Facets(Box<Facets>),
+}
+
+impl Gathered {
+    fn read(&mut self, scope: &mut SegmentScope<'_>) -> Result<(), ReadError> {
+        match self {
+            Self::Cells(cells) => cells.read(scope),
+            Self::Facets(facets) => facets.read(scope),
+        }
+    }
 }
 
 impl Groups {
@@ -32,7 +48,10 @@ impl Groups {
         let mut needs = BTreeMap::from_iter(counted.map(|field| (field, Need::Presence)));
         let read = grouping.terms().flat_map(Term::fields);
         needs.extend(read.map(|field| (field, Need::values_of(field, snapshot.schema()))));
-        let segments = snapshot.live_segments().iter().map(|_| SegmentCells::new(&needs));
+        let segments = snapshot.live_segments().iter().map(|_| match Facets::new(&grouping) {
+            Some(facets) => Gathered::Facets(facets.into()),
+            None => Gathered::Cells(SegmentCells::new(&needs)),
+        });
         Self { segments: segments.collect(), grouping }
     }
 
@@ -80,23 +99,31 @@ impl Groups {
         let tail = scope.snapshot.tail();
         let in_tail = tail.select(scope.filter.as_ref())?;
         let (grouping, schema) = (&self.grouping, scope.snapshot.schema());
+        let (mut segments, mut others) = (Vec::new(), Vec::new());
+        for gathered in self.segments.drain(..) {
+            match gathered {
+                Gathered::Cells(cells) => segments.push(cells),
+                Gathered::Facets(facets) => others.push(facets.into_totals(schema)),
+            }
+        }
         let table_of = |segments| Table::of_segments(grouping, schema, segments);
         let selected = scope.selections.iter().zip(scope.snapshot.live_segments());
         let nanos = || {
             selected.flat_map(|(it, live)| it.estimate(live)).map(u64::from).sum::<u64>()
                 * GROUP_NANOS
         };
-        let (mut table, others) = match Helpers::ask(self.segments.len(), nanos) {
+        let mut table = match Helpers::ask(segments.len(), nanos) {
             Some(helpers) => {
                 let each =
-                    helpers.map(self.segments.chunks(1), |it| table_of(it).map(Table::into_totals));
-                (Table::new(grouping, schema), each.into_iter().collect::<Result<_, _>>()?)
+                    helpers.map(segments.chunks(1), |it| table_of(it).map(Table::into_totals));
+                others = each.into_iter().collect::<Result<_, _>>()?;
+                Table::new(grouping, schema)
             }
-            None => (table_of(&self.segments)?, Vec::new()),
+            None => table_of(&segments)?,
         };
         in_tail.documents(tail).try_for_each(|document| table.add(&document))?;
         let answer = finish(table, others)?;
-        self.segments.drain(..).for_each(SegmentCells::discard);
+        segments.into_iter().for_each(SegmentCells::discard);
         Ok(answer)
     }
 }

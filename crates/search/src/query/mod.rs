@@ -4,9 +4,11 @@
 //! does not grow with the number of segments.
 
 mod aggregate;
+mod best_first;
 mod cells;
 mod computed;
 mod cursor;
+mod facets;
 mod forks;
 mod groups;
 mod highlight;
@@ -34,6 +36,7 @@ use freshet_model::{
 };
 
 use self::aggregate::Aggregates;
+use self::best_first::BestFirst;
 use self::computed::Computing;
 use self::cursor::Resuming;
 use self::groups::Groups;
@@ -102,6 +105,28 @@ impl Search {
 
     /// Plans `query`.
     pub fn new(snapshot: Snapshot, query: Query) -> Self {
+        match query {
+            Query {
+                filter: Some(filter),
+                output: Output::Rows { ranking, offset, limit, projection },
+            } if projection.computed.is_empty()
+                && limit > 0
+                && BestFirst::suits(&ranking, &filter, &snapshot) =>
+            {
+                let page = ResultPage { offset, limit, projection, ..ResultPage::default() };
+                let work = Self::stage(&snapshot, Staged::best_first(ranking, filter, page));
+                Self::of(work, snapshot, None)
+            }
+            query => Self::filtering_first(snapshot, query),
+        }
+    }
+
+    fn of(work: Work, snapshot: Snapshot, filter: Option<Filter>) -> Self {
+        Self { scope: Scope::new(snapshot, filter), work, is_approximate: false, has_begun: false }
+    }
+
+    /// Plans `query` so that all the rows which pass its filter are found before any is ranked.
+    fn filtering_first(snapshot: Snapshot, query: Query) -> Self {
         let (schema, segments) = (snapshot.schema(), snapshot.live_segments().len());
         // Work that makes searches of its own takes the filter for those.
         let mut filter = query.filter;
@@ -156,7 +181,7 @@ impl Search {
                 }
             }
         };
-        Self { scope: Scope::new(snapshot, filter), work, is_approximate: false, has_begun: false }
+        Self::of(work, snapshot, filter)
     }
 
     /// Reads the `rows` of the page that `reading` has read, this time with `projection`.
@@ -173,12 +198,17 @@ impl Search {
             let search = Self::rereading(snapshot.clone(), reading, rows, projection);
             Work::Computing(Box::new((computing, search, None)))
         };
-        Self { scope: Scope::new(snapshot, None), work, is_approximate: false, has_begun: false }
+        Self::of(work, snapshot, None)
     }
 
     fn stage(snapshot: &Snapshot, staged: Staged) -> Work {
-        let first = Self::new(snapshot.clone(), staged.query());
+        let first = Self::next_stage(snapshot, &staged);
         Work::Staged(Box::new((staged, first)))
+    }
+
+    fn next_stage(snapshot: &Snapshot, staged: &Staged) -> Self {
+        let plan = if staged.is_best_first() { Self::filtering_first } else { Self::new };
+        plan(snapshot.clone(), staged.query())
     }
 
     /// Whether a search that has run may have missed a nearer row.
@@ -370,7 +400,7 @@ impl Search {
             if reader.pinned_bytes() > reader.window(Window::MAX_BYTES) {
                 reader.unpin_all();
             }
-            *search = Self::new(scope.snapshot.clone(), staged.query());
+            *search = Self::next_stage(&scope.snapshot, staged);
         }
     }
 

@@ -1,5 +1,5 @@
-//! Rankings that are put together from simpler queries on the same snapshot: several sort keys, and
-//! a limit on the rows that have the same values.
+//! Rankings that are put together from simpler queries on the same snapshot: several sort keys,
+//! a limit on the rows that have the same values, and a filter that is tried on the best rows first.
 //!
 //! Each decides, from the rows that one query returned, what to ask next. So they work under every
 //! kind of ranking and index, and know nothing of segments.
@@ -11,6 +11,7 @@ use freshet_governor::release;
 use freshet_model::request::limits::MAX_QUERY_ROWS;
 use freshet_model::{Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
 
+use super::best_first::{BestFirst, among};
 use super::rows::{ResultPage, sort_by_distance};
 
 /// A limit on groups first asks for this many times the rows that it needs, and at least the least.
@@ -34,6 +35,7 @@ enum Rule {
     /// The keys that are left. The rows still sought tie on all before them.
     SortKeys(Vec<(Field, bool)>),
     PerGroup(PerGroup),
+    BestFirst(BestFirst),
     /// The page's rows are known, and their attributes are still to be read.
     Fill,
 }
@@ -72,9 +74,18 @@ impl Staged {
         Self::new(fields, Rule::PerGroup(rule), filter, page)
     }
 
+    pub fn best_first(ranking: Ranking, filter: Filter, page: ResultPage) -> Self {
+        Self::new(Vec::new(), Rule::BestFirst(BestFirst::new(ranking, filter)), None, page)
+    }
+
+    /// Whether it tries the best rows first, so that its queries need not.
+    pub fn is_best_first(&self) -> bool {
+        matches!(self.rule, Rule::BestFirst(_))
+    }
+
     fn new(fields: Vec<Field>, rule: Rule, filter: Option<Filter>, page: ResultPage) -> Self {
-        // A limit on groups may pass over thousands of rows for each that it keeps.
-        let is_thinned = matches!(rule, Rule::PerGroup(_));
+        // These may pass over thousands of rows for each that it keeps.
+        let is_thinned = matches!(rule, Rule::PerGroup(_) | Rule::BestFirst(_));
         let mut projection =
             if is_thinned { Projection::default() } else { page.projection.clone() };
         projection.widen(fields);
@@ -89,6 +100,7 @@ impl Staged {
                 (Ranking::Field { field, descending }, self.page.end() - self.rows.len())
             }
             Rule::PerGroup(rule) => (rule.ranking.clone(), rule.asked),
+            Rule::BestFirst(rule) => return rule.query(self.page.end() - self.rows.len()),
             Rule::Fill => (Ranking::Field { field: Field::Id, descending: false }, self.rows.len()),
         };
         let filter = (!self.filters.is_empty()).then(|| Filter::And(self.filters.clone()));
@@ -100,29 +112,34 @@ impl Staged {
     pub fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
         let needed = self.page.end() - self.rows.len();
         let found_bytes = resident_bytes(&found);
-        let (rows, narrowing) = match &mut self.rule {
-            Rule::SortKeys(keys) => sort(keys, found, needed),
-            Rule::PerGroup(rule) => rule.thin(found, needed),
+        let mut narrow = |(rows, narrowing): (Vec<Row>, Option<Filter>)| {
+            let are_last = narrowing.is_none();
+            self.filters.extend(narrowing);
+            (rows, are_last)
+        };
+        let (rows, are_last) = match &mut self.rule {
+            Rule::SortKeys(keys) => narrow(sort(keys, found, needed)),
+            Rule::PerGroup(rule) => narrow(rule.thin(found, needed)),
+            Rule::BestFirst(rule) => rule.absorb(found, self.rows.len(), &mut self.page),
             Rule::Fill => return Some(self.fill(found)),
         };
-        release(found_bytes - resident_bytes(&rows));
+        release(found_bytes.saturating_sub(resident_bytes(&rows)));
         self.rows.extend(rows);
-        if let Some(narrowing) = narrowing {
-            self.filters.push(narrowing);
+        if !are_last {
             return None;
         }
         let mut rows = self.rows.split_off(self.page.offset.min(self.rows.len()));
-        if matches!(&self.rule, Rule::PerGroup(rule) if is_approximate(&rule.ranking))
+        if let Rule::PerGroup(PerGroup { ranking, .. }) | Rule::BestFirst(BestFirst { ranking, .. }) =
+            &self.rule
+            && is_approximate(ranking)
             && !self.page.is_partial
         {
             // A later search may have found a nearer row than an earlier one did.
             sort_by_distance(&mut rows);
         }
         if !rows.is_empty() && self.lacks_some_of_the_page() {
-            let mut ids = Vec::from_iter(rows.iter().map(|row| row.document.id.0.clone()));
-            ids.sort_unstable();
-            (self.filters, self.projection) =
-                (vec![Filter::In(Field::Id, ids)], self.page.projection.clone());
+            self.filters = vec![among(rows.iter().map(|row| &row.document.id))];
+            self.projection = self.page.projection.clone();
             (self.rows, self.rule) = (rows, Rule::Fill);
             return None;
         }

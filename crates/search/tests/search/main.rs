@@ -1,6 +1,7 @@
 //! The crate's public interface, compared with a plain map and brute force.
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
+mod best_first;
 mod cold;
 mod compaction;
 mod cursor;

@@ -60,7 +60,7 @@ impl PartSearch {
                 projection.widen(fields.iter().copied());
             }
         }
-        let mut search = Search::new(snapshot, query);
+        let mut search = Search::filtering_first(snapshot, query);
         let page = match &mut search.work {
             Work::Nearest(_, page) => Some(page),
             Work::Staged(work) => Some(&mut work.0.page),
