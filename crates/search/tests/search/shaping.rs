@@ -149,8 +149,8 @@ fn a_test_of_values_reads_only_the_rows_that_indexes_leave_open() {
     let few = Filter::In(Field::Id, (10..20).map(Scalar::Uint).collect());
     let narrowed = Filter::And(vec![glob.clone(), few]);
     let bytes = |filter: Filter| {
-        let query = rows(Some(filter), Ranking::Field { field: Field::Id, descending: false }, 10);
-        table.query_from(Arc::default(), &query).1.bytes
+        let output = Output::Aggregates(vec![("n".into(), Aggregate::Count)]);
+        table.query_from(Arc::default(), &Query { filter: Some(filter), output }).1.bytes
     };
     let whole = bytes(glob);
     assert!(bytes(narrowed.clone()) * 3 < whole && bytes(Filter::Not(narrowed.into())) * 3 < whole);
