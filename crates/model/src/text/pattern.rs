@@ -13,6 +13,9 @@ use super::Required;
 use super::automaton::{Automaton, MAX_CACHE_BYTES};
 use super::compiling::{MAX_COMPILED_BYTES, compile};
 
+/// No copy in lower case is made of a longer text.
+const MAX_FOLDED_BYTES: usize = 64 << 10;
+
 /// A compiled glob or regular expression.
 #[derive(Clone, Debug)]
 pub struct Pattern {
@@ -82,6 +85,8 @@ fn by_characters(regex: &str) -> String {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Fuzzy {
     characters: Vec<char>,
+    /// The same in one more piece than there may be edits, so that one of them stays whole.
+    pieces: Vec<String>,
     max_edits: usize,
     case_sensitive: bool,
     required: Required,
@@ -93,7 +98,9 @@ impl Fuzzy {
         let characters = Vec::from_iter(text.chars().map(|it| fold(it, case_sensitive)));
         let known = |it: &char| (case_sensitive || has_one_trigram_form(*it)).then_some(*it);
         let required = Required::run(characters.iter().map(known), max_edits);
-        Self { characters, max_edits, case_sensitive, required }
+        let cut = |piece| piece * characters.len() / (max_edits + 1);
+        let pieces = (0..=max_edits).map(|it| characters[cut(it)..cut(it + 1)].iter().collect());
+        Self { pieces: pieces.collect(), characters, max_edits, case_sensitive, required }
     }
 
     /// What every text has that matches.
@@ -103,7 +110,18 @@ impl Fuzzy {
 
     /// Whether `text` has such a substring.
     pub fn matches(&self, text: &str) -> bool {
-        self.search(text, |_, _| ControlFlow::Break(())).is_break()
+        self.has_a_piece(text) && self.search(text, |_, _| ControlFlow::Break(())).is_break()
+    }
+
+    /// This rules most texts out, many times faster than a search.
+    fn has_a_piece(&self, text: &str) -> bool {
+        let is_in = |text: &str| self.pieces.iter().any(|piece| text.contains(piece));
+        spend(text.len() as u64);
+        if self.case_sensitive {
+            return is_in(text);
+        }
+        text.len() > MAX_FOLDED_BYTES
+            || is_in(&String::from_iter(text.chars().map(|it| fold(it, false))))
     }
 
     /// The bytes of each such substring, without white space around it. Of those that overlap, it
