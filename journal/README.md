@@ -73,6 +73,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Percentiles and distinct values](percentiles.md)
 - [Partial answers, and one query over many namespaces](partial-answers.md)
 - [Expressions, groups and patterns over many rows](expressions.md)
+- [Timing every feature: an index for patterns, and the best rows first](every-feature.md)
 - [Dropping a vector, and editing arrays](dropping-a-vector.md)
 - [A request that would lose part of itself is refused](nothing-lost.md)
 - [Kinds of index, and several vectors](index-kinds.md)
