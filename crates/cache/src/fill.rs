@@ -138,6 +138,7 @@ impl Job {
     }
 
     async fn enter(&self, queue: &Queue, ticket: Ticket, cost: Cost) -> Permit {
+        self.keep_pace(cost.bytes).await;
         if !self.arrival.is_awaited() {
             tokio::select! {
                 biased;
@@ -146,6 +147,18 @@ impl Job {
             }
         }
         queue.enter(Priority::AwaitedFill, ticket, cost).await
+    }
+
+    /// Holds a piece back while the namespace is only a standby copy here.
+    async fn keep_pace(&self, bytes: u64) {
+        let Tiers { host, disk, standby_pace, .. } = &*self.entry.tiers;
+        let is_standby = || self.entry.holdings().standby.is_some();
+        while is_standby()
+            && self.is_wanted()
+            && let Err(turn) = standby_pace.take(bytes, disk.space.capacity_bytes(), host.now())
+        {
+            host.sleep_until(turn).await;
+        }
     }
 
     /// Whether the rest is worth its cost. The segment may have died, or its namespace been evicted.

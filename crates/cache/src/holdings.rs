@@ -20,6 +20,7 @@ use crate::part::{FileName, Part, SegmentRef, length};
 use crate::plan::{Heat, Level, Place};
 use crate::report::{Residency, State};
 use crate::space::Reservation;
+use crate::standby::Standby;
 use crate::tiers::Keys;
 use crate::whereabouts::Placed;
 
@@ -38,6 +39,8 @@ pub(crate) struct Holdings {
     pub memory: Place,
     pub disk: Place,
     pub heat: Heat,
+    /// Set while it is kept for another node's sake.
+    pub standby: Option<Standby>,
     /// When its list of segments was last known to be right. `None` if it comes from an old disk.
     pub confirmed_at: Option<Instant>,
 }
@@ -122,6 +125,12 @@ impl Holdings {
         cached
     }
 
+    /// Makes these the listed segments.
+    pub(crate) fn list(&mut self, segments: &[SegmentRef]) {
+        self.segments.values_mut().for_each(|segment| segment.is_listed = false);
+        segments.iter().for_each(|segment| self.describe(segment).is_listed = true);
+    }
+
     pub(crate) fn listed(&self) -> impl Iterator<Item = &CachedSegment> {
         self.segments.values().filter(|segment| segment.is_wanted())
     }
@@ -154,6 +163,11 @@ impl Holdings {
             rent.queries = rent.queries.saturating_add(queries);
             rent.writes = rent.writes.saturating_add(writes);
         }
+    }
+
+    /// Counts as many queries as it lacks of this `heat`.
+    pub(crate) fn raise_heat(&mut self, heat: f64) {
+        self.note_uses((heat - self.heat.0).round() as u64, 0);
     }
 
     /// Whether either tier is to hold the part.

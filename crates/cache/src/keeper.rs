@@ -18,11 +18,14 @@ use crate::part::Part;
 use crate::plan::{Candidate, Heat, Level, Place, Rent, allot, usable_bytes};
 use crate::report::{Load, State, TierLoad};
 use crate::space::Space;
+use crate::standby::Standby;
 use crate::tiers::Tiers;
 
 /// The fills that a pass may leave under way from each tier, for each kind of part. Each has a task,
 /// and may have a file open. Which of them goes first is for the [queues](freshet_bucket::queue) to say.
 const MAX_FILLS: u64 = 128;
+/// Those of standby copies are slow on purpose, and so have turns of their own.
+const MAX_STANDBY_FILLS: u64 = 16;
 /// A few seconds of reading. The queries of a namespace that lacks more do not wait for it.
 const MAX_SOON_BYTES: u64 = 2 << 30;
 
@@ -34,6 +37,7 @@ pub(crate) struct Keeper {
     tiers: Arc<Tiers>,
     last_pass: Instant,
     turns: Turns,
+    standby_turns: Turns,
 }
 
 /// By the tier that a fill reads from and by its part, so that nothing waits for a slower kind.
@@ -52,8 +56,9 @@ pub(crate) enum Occasion<'a> {
 
 impl Keeper {
     pub(crate) fn new(tiers: Arc<Tiers>) -> Self {
-        let turns = [(); 3].map(|()| Part::ALL.map(|_| Space::new(MAX_FILLS)));
-        Self { last_pass: tiers.host.now(), tiers, turns }
+        let [turns, standby_turns] = [MAX_FILLS, MAX_STANDBY_FILLS]
+            .map(|most| [(); 3].map(|()| Part::ALL.map(|_| Space::new(most))));
+        Self { last_pass: tiers.host.now(), tiers, turns, standby_turns }
     }
 
     /// One pass over all the entries. The disk is planned only once its old files are known.
@@ -61,7 +66,7 @@ impl Keeper {
         let (tiers, now) = (&*self.tiers, self.tiers.host.now());
         let decay = Heat::decay(now - std::mem::replace(&mut self.last_pass, now));
         let (for_memory, for_disk): (Vec<_>, Vec<_>) =
-            entries.iter().map(|entry| survey(entry, decay)).unzip();
+            entries.iter().map(|entry| survey(entry, decay, now)).unzip();
         let memory_levels = allot(tiers.memory.resident.capacity_bytes(), &for_memory);
         let disk_levels = is_disk_known.then(|| {
             tiers.disk.update_capacity();
@@ -70,6 +75,7 @@ impl Keeper {
 
         let mut states = BTreeMap::from(State::ALL.map(|state| (state, 0_u32)));
         let mut load = idle_load(tiers);
+        let (mut standby_bytes, mut wanted_standby_bytes) = (0, 0);
         for (index, entry) in entries.iter().enumerate() {
             let mut holdings = entry.holdings_mut();
             assign(&mut holdings.memory, for_memory[index].place.level, memory_levels[index]);
@@ -77,6 +83,12 @@ impl Keeper {
                 assign(&mut holdings.disk, for_disk[index].place.level, levels[index]);
             }
             evict(tiers, &mut holdings);
+            if let Some(standby) = holdings.standby {
+                for part in Part::ALL.into_iter().filter(|part| standby.level.includes(*part)) {
+                    standby_bytes += holdings.bytes(part, |it| it.file.is_some());
+                    wanted_standby_bytes += holdings.bytes(part, |_| true);
+                }
+            }
             if holdings.is_held() {
                 holdings.confirmed_at = Some(now);
                 let residency = holdings.residency();
@@ -91,9 +103,12 @@ impl Keeper {
 
         let mut busiest_first: Vec<_> = entries.iter().zip(&for_disk).collect();
         busiest_first.sort_by(|(_, a), (_, b)| b.value(Part::Rows).total_cmp(&a.value(Part::Rows)));
-        for (entry, _) in busiest_first {
-            start_fills(entry, Occasion::Background(&self.turns), None);
+        for (entry, candidate) in busiest_first {
+            let turns = if candidate.standby.is_some() { &self.standby_turns } else { &self.turns };
+            start_fills(entry, Occasion::Background(turns), None);
         }
+        gauge!("freshet_cache_standby_bytes").set(standby_bytes as f64);
+        gauge!("freshet_cache_standby_demand_bytes").set(wanted_standby_bytes as f64);
         report(tiers, load, &states);
         load
     }
@@ -101,7 +116,7 @@ impl Keeper {
 
 /// Frees a namespace's dead segments, brings its heat up to date, and describes it for the plans
 /// of memory and of the disk.
-fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
+fn survey(entry: &Entry, decay: f64, now: Instant) -> (Candidate, Candidate) {
     let mut dead = Vec::new();
     let mut holdings = entry.holdings_mut();
     // A busy namespace that has moved to another node must soon make way for those that stayed.
@@ -110,8 +125,10 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     let has_left = holdings.heat.0 > expected_heat && !holdings.is_held();
     holdings.heat.0 *= if has_left { decay.powi(DEPARTED_COOLING) } else { decay };
     holdings.note_uses(entry.new_queries.swap(0, Ordering::Relaxed), 0);
+    holdings.standby.take_if(|it| now >= it.until);
     // Of a closed namespace with no part cached, only blocks are left, which nothing would confirm.
-    if holdings.heat.is_idle() && !holdings.is_held() && !holdings.has_parts() {
+    let is_wanted = !holdings.heat.is_idle() || holdings.standby.is_some() || holdings.is_held();
+    if !is_wanted && !holdings.has_parts() {
         holdings.segments.values_mut().for_each(|segment| segment.is_listed = false);
     }
     dead.extend(holdings.segments.extract_if(.., |_, it| !it.is_live() && !it.is_filling()));
@@ -119,8 +136,11 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
         holdings.memory.rent = Rent::default();
         holdings.disk.rent = Rent::default();
     }
-    let candidate = |place| Candidate { place, heat: holdings.heat, bytes };
-    let candidates = (candidate(holdings.memory), candidate(holdings.disk));
+    let candidate = |place| Candidate { place, heat: holdings.heat, bytes, standby: None };
+    let mut candidates = (candidate(holdings.memory), candidate(holdings.disk));
+    if let Some(Standby { level, heat, .. }) = holdings.standby {
+        (candidates.1.standby, candidates.1.heat) = (Some(level), heat);
+    }
     for (_, segment) in &dead {
         let files = Part::ALL.into_iter().filter_map(|part| segment.part(part).file.as_ref());
         files.for_each(|file| entry.tiers.disk.remove(&file.name));
@@ -238,11 +258,13 @@ impl Wanted {
             Occasion::Requested => true,
             Occasion::Closing => false,
         };
+        let is_standby = matches!(occasion, Occasion::Background(_))
+            && holdings.standby.is_some_and(|it| it.level.includes(part));
         Self {
             in_memory: holdings.memory.level.includes(part),
             on_disk: holdings.disk.level.includes(part),
             is_memory_paid: is_paid(holdings.memory),
-            is_disk_paid: is_paid(holdings.disk),
+            is_disk_paid: is_paid(holdings.disk) || is_standby,
             may_read_disk: !matches!(occasion, Occasion::Closing),
         }
     }

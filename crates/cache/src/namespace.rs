@@ -15,8 +15,9 @@ use crate::fetched::{FetchError, Fetched};
 use crate::holdings::Holder;
 use crate::keeper::{Occasion, evict, start_fills};
 use crate::part::{Part, SegmentRef, length};
-use crate::plan::{Level, Rent};
+use crate::plan::{Heat, Level, Rent};
 use crate::report::{Residency, State};
+use crate::standby::{STANDBY_KEPT_FOR, Standby};
 use crate::whereabouts::Whereabouts;
 
 /// How long a new segment is kept off the disk if there is memory for it. Under steady writes most
@@ -45,9 +46,30 @@ impl NamespaceCache {
     /// Says which segments the namespace now has. Any others leave the cache once nothing holds them.
     pub fn set_segments(&self, segments: &[SegmentRef]) {
         let mut holdings = self.0.holdings_mut();
-        holdings.segments.values_mut().for_each(|segment| segment.is_listed = false);
-        segments.iter().for_each(|segment| holdings.describe(segment).is_listed = true);
+        holdings.list(segments);
         holdings.confirmed_at = Some(self.0.tiers.host.now());
+        // It is being opened here, so the queries that its owner had are about to come.
+        if let Some(standby) = holdings.standby.take() {
+            holdings.raise_heat(standby.heat.0);
+        }
+    }
+
+    /// As [`Self::set_segments`], on the word of a node that holds this much of the namespace. While
+    /// it is in use `there`, the same parts are kept on disk here, in room that is spare. It does
+    /// nothing if the namespace is open here.
+    pub fn stand_by(&self, segments: &[SegmentRef], there: &Residency) {
+        let (now, mut holdings) = (self.0.tiers.host.now(), self.0.holdings_mut());
+        if holdings.is_held() {
+            return;
+        }
+        holdings.list(segments);
+        // That node may have been replaced, so its word does not put off the next look at the head.
+        if !holdings.has_parts() {
+            holdings.confirmed_at = Some(now);
+        }
+        let level = if there.state >= State::Disk { Level::Everything } else { Level::Index };
+        let standby = Standby { level, heat: Heat(there.heat), until: now + STANDBY_KEPT_FOR };
+        holdings.standby = there.is_in_use().then_some(standby);
     }
 
     /// Drops the segments that a head no longer lists, and learns of no new ones. It does nothing if
@@ -63,6 +85,7 @@ impl NamespaceCache {
     /// Says where each segment of a spread namespace belongs, and [holds](Self::hold) them all.
     pub fn set_whereabouts(&self, segments: &[(SegmentRef, Whereabouts)], holder: &Holder) {
         let (now, mut holdings) = (self.0.tiers.host.now(), self.0.holdings_mut());
+        holdings.standby = None;
         let named = BTreeSet::from_iter(segments.iter().map(|(segment, _)| segment.id));
         for (_, gone) in holdings.segments.iter_mut().filter(|(id, _)| !named.contains(id)) {
             // Without a replica here, nothing else would ever take it off the list.
@@ -154,8 +177,7 @@ impl NamespaceCache {
     pub fn keep_warm(&self, heat: f64) {
         let mut holdings = self.0.holdings_mut();
         let least = heat.max(Rent::price(holdings.residency().bytes()) as f64);
-        let lacking = (least - holdings.heat.0).round() as u64;
-        holdings.note_uses(lacking, 0);
+        holdings.raise_heat(least);
     }
 
     /// For a waiting request: the blocks and records, from memory, disk or the bucket, in one

@@ -119,23 +119,45 @@ pub(crate) struct Candidate {
     pub heat: Heat,
     /// The size of each part.
     pub bytes: [u64; Part::ALL.len()],
+    /// For a standby copy, how much of it is wanted. Its heat is then its owner's.
+    pub standby: Option<Level>,
+}
+
+/// Every claim of one class is met before any of the next.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    InUse,
+    Standby,
+    Idle,
 }
 
 impl Candidate {
+    fn class(&self) -> Class {
+        match self.standby {
+            Some(_) => Class::Standby,
+            None if self.heat.is_idle() => Class::Idle,
+            None => Class::InUse,
+        }
+    }
+
     fn bytes(&self, part: Part) -> u64 {
         self.bytes[part as usize]
+    }
+
+    fn bytes_up_to(&self, part: Part) -> u64 {
+        self.bytes[..=part as usize].iter().copied().fold(0, u64::saturating_add)
     }
 
     /// What keeping the part is worth for each byte. Never more than for a part that comes before it.
     pub(crate) fn value(&self, part: Part) -> f64 {
         let weight = if part == Part::Index { INDEX_WEIGHT } else { 1.0 };
-        let bytes = self.bytes[..=part as usize].iter().copied().fold(0, u64::saturating_add);
         let bonus = if self.place.level.includes(part) { INCUMBENT_WEIGHT } else { 1.0 };
-        self.heat.0 * weight * bonus / bytes.max(1) as f64
+        self.heat.0 * weight * bonus / self.bytes_up_to(part).max(1) as f64
     }
 
     fn may_have(&self, part: Part) -> bool {
-        let is_paid = self.place.rent.pays_for(part, self.bytes(part));
+        let is_paid = self.place.rent.pays_for(part, self.bytes(part))
+            || self.standby.is_some_and(|level| level.includes(part));
         self.has(part) && (self.place.level.includes(part) || is_paid)
     }
 
@@ -152,9 +174,10 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
         claims.extend(parts.map(|part| (candidate.value(part), part, index)));
     }
     claims.sort_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
+    claims.sort_by_key(|(_, _, index)| candidates[*index].class());
 
     let (mut levels, mut used_bytes) = (vec![Level::Nothing; candidates.len()], 0_u64);
-    let mut has_rows = false;
+    let (mut has_rows, mut largest_in_use) = (false, 0);
     for (_, part, index) in claims {
         let candidate = &candidates[index];
         let share = if candidate.place.level.includes(part) { KEEP_SHARE } else { ADMIT_SHARE };
@@ -163,7 +186,14 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
         let with_it = used_bytes.saturating_add(candidate.bytes(part));
         let mut earlier = Part::ALL[..part as usize].iter().filter(|&&it| candidate.has(it));
         let has_earlier = earlier.all(|&it| levels[index].includes(it));
-        if has_earlier && with_it as f64 <= capacity_bytes as f64 * share {
+        // Standby copies leave room for any one namespace in use to be rewritten whole.
+        let spare_bytes = if candidate.class() == Class::Standby { largest_in_use } else { 0 };
+        let fits = with_it as f64 <= capacity_bytes as f64 * share
+            && with_it.saturating_add(spare_bytes) <= capacity_bytes;
+        if has_earlier && fits {
+            if candidate.class() == Class::InUse {
+                largest_in_use = largest_in_use.max(candidate.bytes_up_to(part));
+            }
             (levels[index], used_bytes) = (Level::of(part), with_it);
             has_rows |= part == Part::Rows;
         }
@@ -186,7 +216,7 @@ mod tests {
     /// A namespace of 1 GiB of rows, which has paid for them.
     fn busy(heat: f64, level: Level) -> Candidate {
         let place = Place { level, rent: Rent { queries: 1000, writes: 0 } };
-        Candidate { place, heat: Heat(heat), bytes: [GIB / 20, 0, GIB] }
+        Candidate { place, heat: Heat(heat), bytes: [GIB / 20, 0, GIB], standby: None }
     }
 
     #[test]
@@ -236,6 +266,16 @@ mod tests {
         };
         assert_eq!([after(0, 0), after(1, 0), after(0, 99)], [Nothing, Index, Index]);
         assert_eq!([after(16, 0), after(17, 0)], [Index, Everything]);
+    }
+
+    #[test]
+    fn a_standby_copy_takes_the_room_of_idle_namespaces_and_none_that_one_in_use_may_need() {
+        let standby = |level| Candidate { standby: Some(Everything), ..busy(1e6, level) };
+        assert_eq!(allot(2 * GIB, &[busy(0.0, Everything), standby(Nothing)]), [Index, Everything]);
+        let contest = |bytes| allot(bytes, &[busy(0.01, Nothing), standby(Everything)]);
+        assert_eq!(contest(2 * GIB), [Everything, Nothing]);
+        assert_eq!(contest(3 * GIB), [Everything, Index]);
+        assert_eq!(contest(4 * GIB), [Everything, Everything]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use crate::fetched::FetchError;
 use crate::memory::Memory;
 use crate::part::length;
 use crate::patience::Lines;
+use crate::standby::Pace;
 
 const MIB: u64 = 1 << 20;
 
@@ -40,6 +41,7 @@ pub(crate) struct Tiers {
     pub disk_queue: Queue,
     pub bucket_queue: Queue,
     pub lines: Lines,
+    pub standby_pace: Pace,
 }
 
 /// The parts of a memory limit, in bytes.
@@ -112,6 +114,7 @@ impl Tiers {
             disk_queue: shares.disk_queue(),
             bucket_queue: bucket.queue().clone(),
             lines: Lines::default(),
+            standby_pace: Pace::default(),
             bucket,
         }
     }

@@ -59,4 +59,4 @@ pub use settings::Settings;
 pub use spread::layout::PartStatus;
 pub use spread::messages::{PartCall, PartReply};
 pub use task::{Found, Task};
-pub use warming::audit_cache;
+pub use warming::{audit_cache, stand_by};

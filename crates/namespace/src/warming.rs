@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cache::NamespaceCache;
+use freshet_cache::{NamespaceCache, Residency};
 use freshet_model::{Error, Name};
 use freshet_search::{Purpose, Segment, SegmentInfo};
 use freshet_storage::head::SavedHead;
@@ -40,6 +40,12 @@ pub(crate) async fn prefetch(
     cache.set_segments(&Vec::from_iter(segments.iter().map(|info| segment_ref(name, info))));
     cache.expect_queries();
     context.cache.settle(&cache).await.map_err(fetch_failed)
+}
+
+/// Keeps a standby copy of a namespace, of which its owner holds this much: see [`NamespaceCache::stand_by`].
+pub fn stand_by(context: &Context, name: &Name, segments: &[SegmentInfo], there: &Residency) {
+    let segments = Vec::from_iter(segments.iter().map(|info| segment_ref(name, info)));
+    context.cache.namespace(name).stand_by(&segments, there);
 }
 
 /// Caches and opens a segment that has just been built, so that publishing it slows no query.

@@ -545,6 +545,7 @@ impl Namespaces {
             Message::StillWaiting(name, token) => {
                 handover::still_waiting(registry, &name, token).await?
             }
+            Message::StandBy(copies) => controller::standby::keep(registry, copies),
             Message::Measure => return larger_node::measure(registry),
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
             Message::Describe { name, may_claim, asker } => {

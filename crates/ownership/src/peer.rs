@@ -18,7 +18,7 @@ use freshet_storage::retention::copies::CopyId;
 use freshet_storage::retention::loan::Loan;
 use serde::{Deserialize, Serialize};
 
-use crate::placement::{Assignment, Orders, Reports};
+use crate::placement::{Assignment, Orders, Reports, StandbyCopy};
 
 /// The guessed owner, then the preferred node, then the true owner.
 const MAX_NODES_ASKED: usize = 3;
@@ -60,6 +60,8 @@ pub(crate) enum Message {
     StillWaiting(Name, u64),
     /// Keep these segments for as long as their borrower may need them.
     Lend { name: Name, may_claim: bool, segments: Vec<ObjectId>, loan: Loan },
+    /// Keep these on your disk if you have room, since you would take their namespaces over.
+    StandBy(Vec<StandbyCopy>),
 }
 
 #[derive(Serialize, Deserialize)]

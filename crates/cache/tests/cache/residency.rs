@@ -275,3 +275,23 @@ async fn warming_reads_no_more_than_it_can_keep() {
     segment.warm(&cache).await;
     assert_eq!(take(&machine.store.bytes_read), segment.bytes - segment.place.rows.end);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_copy_comes_slowly_and_stays_out_of_memory_until_its_namespace_is_opened() {
+    let machine = Machine::new(1024 * MIB);
+    let cache = machine.start(512 * MIB).await;
+    let segment = Segment::typical(&machine.store, "a", 1, 100).await;
+    let there = freshet_cache::Residency { state: State::Disk, heat: 50.0, ..Default::default() };
+    cache.namespace(&segment.namespace).stand_by(std::slice::from_ref(&segment.place), &there);
+    machine.wait(2500).await;
+    assert!(!segment.is_wholly_on_disk(&cache));
+    machine.wait(2500).await;
+    assert!(segment.is_wholly_on_disk(&cache));
+    assert_eq!((cache.resident_bytes(), cache.load().disk.demand_bytes), (0, 0));
+
+    take(&machine.store.gets);
+    segment.hold(&cache);
+    segment.open(&cache);
+    machine.wait(1000).await;
+    assert_eq!((segment.state(&cache), take(&machine.store.gets)), (State::Memory, 0));
+}

@@ -1,10 +1,11 @@
 //! The node's one loop for placement: it gathers facts, asks [`decide()`], and carries the actions out.
 //!
 //! Looking costs no request. A tick sends one message to each node that follows anything for this
-//! one, so a cluster with nothing busy, pinned or moving sends none.
+//! one, and one to each whose standby copies have changed. So a cluster with nothing in use, pinned or moving sends none.
 
 pub(crate) mod handover;
 pub(crate) mod larger_node;
+pub(crate) mod standby;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -161,6 +162,9 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
     namespaces.sort_by(|a, b| b.is_moving.cmp(&a.is_moving).then(order(a).total_cmp(&order(b))));
     for namespace in &namespaces {
         tick.place(namespace);
+    }
+    if tick.node == Node::Willing {
+        standby::tell_holders(registry, &tick.view, &namespaces, now);
     }
     for (node, (namespaces, orders)) in tick.orders {
         context.host.detach(send(registry.clone(), node, namespaces, orders));

@@ -16,9 +16,11 @@ mod demand;
 mod followed;
 mod messages;
 mod plan;
+mod standby;
 
 pub(crate) use self::decide::{Action, Condition, Facts, Node, Peer, Rank, Recency, decide};
 pub(crate) use self::followed::{Followed, Room};
 pub(crate) use self::messages::{Assignment, Duty, NodeLoad, Orders, Reports, Usage, density};
 pub use self::messages::{BUSY_SEARCH_DELAY, ReplicaSet};
 pub(crate) use self::plan::Plan;
+pub(crate) use self::standby::{StandbyCopy, Told, choose_holders};

@@ -8,7 +8,7 @@ use freshet_model::Name;
 use freshet_namespace::{Activity, Owner};
 use parking_lot::{Mutex, RwLock};
 
-use crate::placement::{Assignment, Duty, Plan, ReplicaSet, Usage};
+use crate::placement::{Assignment, Duty, Plan, ReplicaSet, Told, Usage};
 use crate::registry::incoming_copy::IncomingCopy;
 
 pub(crate) struct Owned {
@@ -34,6 +34,8 @@ pub(crate) struct Record {
     pub is_leaving: bool,
     /// Neither starts before this, because the last one failed.
     pub next_try: Instant,
+    /// What the holders of its standby copies know.
+    pub standby: Told,
     /// The visits by sweeps that are under way.
     visits: u32,
     is_receiving_copy: bool,

@@ -37,6 +37,7 @@ mod resends;
 mod roll_calls;
 mod same_bytes;
 mod spreading;
+mod standby_copies;
 mod thorough_purging;
 mod throttled_keys;
 mod traps;
