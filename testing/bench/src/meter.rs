@@ -18,6 +18,7 @@ const MEBIBYTE: f64 = (1 << 20) as f64;
 const AUDIT_METRIC: &str = "freshet_recall_audit_microseconds_total";
 const EVICTIONS_METRIC: &str = "freshet_evictions_total";
 const HEALTH_METRIC: &str = "freshet_health_changes_total";
+const CROSS_ZONE_METRIC: &str = "freshet_cross_zone_bytes_total";
 const SCRAPE_LIMIT: Duration = Duration::from_millis(250);
 
 /// Names of the figures that scenarios read back from a run. Freshness probes count as queries, and
@@ -50,8 +51,8 @@ struct ClusterReading {
     /// The nodes' requests for segments, which leaves out the indexers'.
     segments: Counts,
     device: Option<DeviceReads>,
-    /// Microseconds of audits, evictions and withdrawals.
-    counters: Option<[f64; 3]>,
+    /// Microseconds of audits, evictions, withdrawals, and bytes between zones.
+    counters: Option<[f64; 4]>,
 }
 
 /// What the nodes have asked of segments in the bucket. Only the GETs are filled in.
@@ -65,7 +66,7 @@ pub fn segment_reads(cluster: &LocalCluster, stats: &Stats) -> Counts {
 }
 
 /// The sums of the nodes' `counters`. `None` if a node is down or paused.
-async fn sum_counters<const N: usize>(
+pub async fn sum_counters<const N: usize>(
     cluster: &LocalCluster,
     counters: [&str; N],
 ) -> Option<[f64; N]> {
@@ -119,8 +120,11 @@ impl Reading {
                 emulator_seconds_waited: cluster.bucket().pid().and_then(cores::seconds_waited),
                 bucket,
                 hot_log_puts: cluster.traffic(&target.wire.name(0)).await?.of(KeyKind::Log).put,
-                counters: sum_counters(cluster, [AUDIT_METRIC, EVICTIONS_METRIC, HEALTH_METRIC])
-                    .await,
+                counters: sum_counters(
+                    cluster,
+                    [AUDIT_METRIC, EVICTIONS_METRIC, HEALTH_METRIC, CROSS_ZONE_METRIC],
+                )
+                .await,
             });
         }
         Ok(reading)
@@ -153,9 +157,12 @@ impl Reading {
             (cores(&now.nodes, &then.nodes), cores(&now.indexers, &then.indexers));
         run.note(NODE_CORES, nodes);
         let counters = now.counters.zip(then.counters).filter(|_| nodes.is_some());
-        let [audit_micros, evictions, withdrawals] =
-            [0, 1, 2].map(|index| counters.map(|(now, then)| now[index] - then[index]));
+        let [audit_micros, evictions, withdrawals, crossed] =
+            [0, 1, 2, 3].map(|index| counters.map(|(now, then)| now[index] - then[index]));
         run.note("of those, auditing recall", audit_micros.map(|micros| micros / 1e6 / seconds));
+        if let Some(bytes) = crossed.filter(|bytes| *bytes > 0.0) {
+            run.note("KB/s between zones", bytes / 1e3 / seconds);
+        }
         run.note(INDEXER_CORES, indexers);
         let answered = run.per_second(run.queries_in_time);
         run.note("queries/s per core", nodes.zip(indexers).map(|(a, b)| answered / (a + b)));

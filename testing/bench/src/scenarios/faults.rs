@@ -24,7 +24,7 @@ const LEAD_IN: Duration = Duration::from_secs(3);
 /// A load balancer stops sending to a node this long before it is stopped in good order.
 const DRAIN: Duration = Duration::from_secs(1);
 /// The pause after each node of a rolling restart is back.
-const ROLLING_PAUSE: Duration = Duration::from_secs(3);
+pub const ROLLING_PAUSE: Duration = Duration::from_secs(3);
 /// A second of a rolling restart counts as smooth below this.
 const SMOOTH_P99_MS: f64 = 30.0;
 const OUTAGE: Duration = Duration::from_secs(30);
@@ -40,7 +40,7 @@ const STEADY_QUERIES_PER_SECOND: f64 = 12.0;
 const WAITED_FOR_TAKEOVER: Micros = SECOND / 2;
 
 #[derive(Clone, Copy)]
-enum Fault {
+pub enum Fault {
     Kill,
     Pause,
     CutOffFromBucket,
@@ -66,22 +66,34 @@ pub async fn failover(session: &mut Session) -> Result<()> {
 
 /// A run for each way in which the hot namespace's owner can fail, under the plan's traffic.
 pub async fn fail_hot_owner_in_turn(session: &mut Session, target: &Arc<Target>) -> Result<()> {
-    let (cluster, target) = (session.cluster()?, target.clone());
-    let faults = [("kill", Fault::Kill), ("pause", Fault::Pause), ("cut", Fault::CutOffFromBucket)];
-    for (name, fault) in faults {
-        if !session.wants(name) {
-            continue;
-        }
-        let event = fail(&cluster, &target, fault, |node, owners| owners[0] == node.name());
-        describe(session.measure_during(name, &target, session.plan.traffic(), event).await?);
-        cluster.set_faults(&Faults::default()).await?;
-        for node in cluster.nodes() {
-            node.resume();
-            bring_back(&node, &target).await?;
-        }
-        Bulk::new(target.clone()).await_indexing().await?;
+    for run in [("kill", Fault::Kill), ("pause", Fault::Pause), ("cut", Fault::CutOffFromBucket)] {
+        let traffic = session.plan.traffic();
+        fail_and_mend(session, target, run, traffic, |node, owner| node == owner).await?;
     }
     Ok(())
+}
+
+/// The run `name`, if it is wanted, after which all is put right. `is_victim` is shown the name of each
+/// node, and that of the hot namespace's owner.
+pub async fn fail_and_mend(
+    session: &mut Session,
+    target: &Arc<Target>,
+    (name, fault): (&str, Fault),
+    streams: Vec<Stream>,
+    is_victim: impl Fn(&str, &str) -> bool,
+) -> Result<()> {
+    if !session.wants(name) {
+        return Ok(());
+    }
+    let cluster = session.cluster()?;
+    let event = fail(&cluster, target, fault, |node, owners| is_victim(node.name(), &owners[0]));
+    describe(session.measure_during(name, target, streams, event).await?);
+    cluster.set_faults(&Faults::default()).await?;
+    cluster.nodes().iter().for_each(|node| node.resume());
+    for node in cluster.nodes() {
+        bring_back(&node, target).await?;
+    }
+    Bulk::new(target.clone()).await_indexing().await
 }
 
 /// Kills the hot namespace's owner under `streams`, and adds the run to the report.
@@ -232,6 +244,7 @@ fn describe(Measured { run, seen, event: failure }: Measured<Failure>) {
     for (name, lost) in [("victim's queries", true), ("survivors' queries", false)] {
         let includes = |it: &Record| it.is_query() && via_survivor(it) && is_lost(it) == lost;
         run.series.push(Series::new(name, &seen, includes));
+        eprintln!("{name}, p99 ms of each second: {:.0?}", p99_ms_by_second(&seen, includes));
     }
     let missed = |it: &&Record| it.is_query() && via_survivor(it) && !it.is_answered();
     run.note("queries missed through survivors", seen.records.iter().filter(missed).count() as f64);

@@ -12,6 +12,7 @@ mod large;
 mod limits;
 mod links;
 mod overload;
+mod peak;
 mod recall;
 mod replicas;
 pub mod scorecard;
@@ -75,6 +76,12 @@ pub enum Scenario {
     ColdMix,
     /// The busiest node is killed, paused, and cut off from the bucket, under the headline load.
     Failover,
+    /// Six nodes of one core in three zones, at 70% of their capacity: a kill, a pause, a silent zone and a rolling restart.
+    Zones,
+    /// A node is killed whose namespaces have no followers, with data beyond memory.
+    Standby,
+    /// A namespace in light use suddenly gets the queries of several nodes.
+    Spike,
     /// A join, a graceful stop and a rolling restart under the headline load.
     Handover,
     /// One namespace gets more queries than a node can serve: how soon it spreads, and how far.
@@ -130,6 +137,9 @@ impl Scenario {
             }
             Self::ColdMix => Plan { query_rate: 40.0, ..headline },
             Self::Failover => Plan { seconds: 20.0, ..headline },
+            Self::Zones => peak::ZONES_PLAN,
+            Self::Standby => peak::STANDBY_PLAN,
+            Self::Spike => peak::SPIKE_PLAN,
             Self::Replicas => replicas::plan(),
             Self::Skew => skew::plan(),
             Self::Outage => Plan { seconds: 50.0, ..headline },
@@ -170,6 +180,9 @@ impl Scenario {
             Self::ColdMix => cold::after_a_crash(session).await,
             Self::Failover => faults::failover(session).await,
             Self::Handover => faults::handover(session).await,
+            Self::Zones => peak::zones(session).await,
+            Self::Standby => peak::standby(session).await,
+            Self::Spike => peak::spike(session).await,
             Self::Replicas => replicas::hot_namespace(session).await,
             Self::Skew => skew::one_busy_node(session).await,
             Self::Outage => faults::outage(session).await,
