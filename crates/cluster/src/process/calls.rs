@@ -254,9 +254,29 @@ async fn send(
         pending.end(Some(&error));
         return Err(CallError::NotDelivered(error.to_string()));
     }
+    let is_elsewhere = |me| view.member(me).is_some_and(|it: &Member| it.zone != member.zone);
+    let crosses_zones = member.zone.is_some() && view.me.is_some_and(is_elsewhere);
+    if crosses_zones {
+        count_across_zones(service, &body);
+    }
     let reply = shared.transport.call(member, &view.roster.secret, service, body).await;
+    if crosses_zones && let Ok(body) = &reply {
+        count_across_zones(service, body);
+    }
     pending.end(reply.as_ref().err());
     reply
+}
+
+/// Only callers count, so that the sum over all processes has each byte once.
+fn count_across_zones(service: Service, body: &Bytes) {
+    let purpose = match service {
+        Service::Cluster | Service::Echo => "membership",
+        Service::Forward => "requests",
+        Service::Namespace => "replicas",
+        Service::Job => "indexing",
+    };
+    metrics::counter!("freshet_cross_zone_bytes_total", "purpose" => purpose)
+        .increment(body.len() as u64);
 }
 
 /// Succeeds if `member` shows that it shares our store.

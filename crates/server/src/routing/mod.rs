@@ -18,6 +18,7 @@ mod routes;
 mod survivors;
 mod suspects;
 mod witness;
+mod zones;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -37,6 +38,7 @@ pub(crate) use self::progress::Arrival;
 use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::routes::{Route, Routes};
 use self::suspects::{Suspects, Verdict};
+use self::zones::Side;
 use crate::admission::Gate;
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
@@ -215,9 +217,14 @@ impl Router {
         let Self { owner: Owner { host, cluster, .. }, peers, .. } = self;
         let members = Vec::from_iter(route.set.nodes().filter(|node| view.member(*node).is_some()));
         let bad_links = &cluster.bad_links(&members);
+        let has_zone = view.me.is_some_and(|me| side_of(me, view).is_some());
+        let side = has_zone.then(|| route.sides.choose(host.random()));
+        let is_preferred = |node: &Incarnation| has_zone && side_of(*node, view) == side;
+        let preferred = &Vec::from_iter(members.iter().copied().filter(is_preferred));
         let here = || Here {
             node: view.me,
             bad_links,
+            preferred,
             search_delay: host.search_delay(),
             now: host.now(),
         };
@@ -280,7 +287,8 @@ impl Router {
         let target = Target { node, may_claim: false, known_replicas: Some(route.set.digest()) };
         match self.attempt(request, progress, target, view).await {
             Outcome::Replied(reply) => {
-                route.note_latency(host.now() - sent);
+                let side = side_of(node, view).filter(|_| reply.status == 200);
+                route.note_latency(host.now() - sent, side);
                 self.hear(&request.name, node, &reply);
                 // A follower of an earlier build sends this for a text index that the owner may have.
                 let is_owners_to_say = reply.status == 409 && node != route.set.owner;
@@ -541,4 +549,10 @@ impl Router {
             _ => {}
         }
     }
+}
+
+/// `None` if this node has no zone.
+fn side_of(node: Incarnation, view: &View) -> Option<Side> {
+    let zone = view.member(view.me?)?.zone.as_ref()?;
+    Some(if view.member(node)?.zone.as_ref() == Some(zone) { Side::Near } else { Side::Far })
 }

@@ -49,6 +49,8 @@ pub(super) struct Here<'a> {
     pub node: Option<Incarnation>,
     /// The replicas that it reaches only by a detour.
     pub bad_links: &'a [Incarnation],
+    /// The replicas on the better [side](super::zones) of its zone's border. Empty without zones.
+    pub preferred: &'a [Incarnation],
     pub search_delay: Duration,
     pub now: Instant,
 }
@@ -79,15 +81,23 @@ impl Peers {
         if let Some(node) = members.iter().copied().find(|node| self.take_trial(*node, here.now)) {
             return Some(Choice { node, is_trial: true });
         }
+        let preferred = here.preferred.iter().copied().filter(|node| self.is_free(*node, here));
+        let preferred = Vec::from_iter(preferred);
+        let members = if preferred.is_empty() { members } else { &preferred };
         // A follower has to ask the owner anyway, so one that is there for failures saves no hop.
         let favourites = match set.shares_load {
             true => [here.node, None],
             false => [Some(set.owner), here.node],
         };
         let mut favourites = favourites.into_iter().flatten().filter(|node| members.contains(node));
-        let favourite = favourites.find(|node| self.cost(*node, here) < BUSY_SEARCH_DELAY);
+        let favourite = favourites.find(|node| self.is_free(*node, here));
         let node = favourite.or_else(|| self.better_of_two(members, here, random))?;
         Some(Choice { node, is_trial: false })
+    }
+
+    /// Whether `node` would begin on a query at once.
+    fn is_free(&self, node: Incarnation, here: Here) -> bool {
+        self.cost(node, here) < BUSY_SEARCH_DELAY
     }
 
     /// The best of `members` other than `first`.
@@ -212,6 +222,7 @@ mod tests {
         Here {
             node: Some(node(token)),
             bad_links: &[],
+            preferred: &[],
             search_delay: Duration::ZERO,
             now: at(millisecond),
         }
@@ -254,6 +265,15 @@ mod tests {
         assert_eq!(kept_here(peers), 0);
         peers.note_no_reply(node(0), at(1), at(2));
         assert_eq!(kept_here(peers), 160);
+    }
+
+    #[test]
+    fn a_replica_in_the_routers_zone_gets_its_queries_unless_it_is_busy() {
+        let (peers, preferred) = (&mut Peers::default(), &[node(1)]);
+        assert_eq!(chosen(peers, 2, Here { preferred, ..here(9, 0) }), [1]);
+        assert_eq!(chosen(peers, 4, Here { preferred, ..here(9, 0) }), [1]);
+        peers.note_reply(node(1), BUSY, false, at(0));
+        assert_eq!(chosen(peers, 2, Here { preferred, ..here(9, 1) }), [0]);
     }
 
     #[test]

@@ -12,6 +12,8 @@ use freshet_ownership::ReplicaSet;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter};
 
+use super::zones::{Side, Sides};
+
 const MAX_NAMES: usize = 65_536;
 /// A query is hedged once it has taken this many times the usual, and never sooner than the least.
 const HEDGE_AFTER_USUAL_TIMES: u32 = 4;
@@ -24,6 +26,7 @@ pub(super) struct Routes(Cache<Name, Arc<Route>>);
 pub(super) struct Route {
     pub set: ReplicaSet,
     usual_micros: AtomicU64,
+    pub sides: Sides,
 }
 
 impl Default for Routes {
@@ -48,7 +51,10 @@ impl Routes {
 
     pub fn learn(&self, name: &Name, set: ReplicaSet) {
         let usual_micros = self.get(name).map_or(0, |old| old.usual_micros.load(Relaxed));
-        self.0.insert(name.clone(), Arc::new(Route { set, usual_micros: usual_micros.into() }));
+        self.0.insert(
+            name.clone(),
+            Arc::new(Route { set, usual_micros: usual_micros.into(), sides: Sides::default() }),
+        );
     }
 
     /// Followers outlast their owner, so they are kept.
@@ -79,8 +85,10 @@ impl Route {
     }
 
     /// Concurrent calls may lose a sample, which an average can afford.
-    pub fn note_latency(&self, latency: Duration) {
-        let sample = latency.min(self.hedge_delay()).as_micros() as u64;
+    pub fn note_latency(&self, latency: Duration, side: Option<Side>) {
+        let latency = latency.min(self.hedge_delay());
+        side.inspect(|side| self.sides.note_latency(*side, latency));
+        let sample = latency.as_micros() as u64;
         let usual = self.usual_micros.load(Relaxed);
         let sum = usual * (AVERAGED_QUERIES - 1) + sample;
         self.usual_micros.store(sum / AVERAGED_QUERIES, Relaxed);
