@@ -158,3 +158,26 @@ async fn a_stopping_node_waits_for_a_write_that_is_still_arriving() {
     let (status, _) = tokio::join!(upload, node.terminate());
     assert_eq!(status, Some(200));
 }
+
+/// The flood's connections wait in front, and each that gets a place keeps it for a second at least.
+#[tokio::test]
+async fn a_new_connection_with_a_key_overtakes_a_flood_of_strangers() {
+    let cluster = Cluster::start(1, &["--max-connections=8"]).await;
+    let url = &cluster.urls()[0];
+    let mut flood = Vec::new();
+    for opening in ["", "GET /"].repeat(300) {
+        let mut stranger = Raw::connect(url).await;
+        stranger.send(opening).await;
+        flood.push(stranger);
+    }
+    let mut tenant = Raw::connect(url).await;
+    tenant.send(head("GET /v1/namespaces", cluster.api_key(), 0, "")).await;
+    assert_eq!(tenant.status().await, Some(200));
+    let is_open = |raw: &&Raw| {
+        raw.0
+            .get_ref()
+            .try_read(&mut [0])
+            .is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    assert!(flood.iter().filter(is_open).count() > 100, "it waited until the flood was through");
+}

@@ -21,7 +21,7 @@ use crate::sender::Sender;
 /// balancers keep a connection, so that they never reuse one that is being closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The same, until a request has shown a good key.
-const STRANGER_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const STRANGER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Which connections are to close.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,25 +1,29 @@
 //! Accepts connections, knows how long each may have waited, and closes the port gracefully.
 //!
 //! A client cannot tell what became of a request that crosses the closing of its connection. So a full port
-//! leaves newcomers in the kernel's queue, and makes room by ending connections with their replies, which is
+//! leaves newcomers in its [lobby](super::lobby), and makes room by ending connections with their replies, which is
 //! safe. It closes silent ones only after some seconds, and spares those with a key in a flood of strangers.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_cluster::{Callee, Cluster, LastPause, Secret};
 use freshet_host::{Host, Instant, Task};
 use futures::FutureExt;
+use futures::future::{join, lazy};
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use super::connection;
 use super::connection_state::Sweep;
+use super::lobby::{Caller, Guest, Lobby};
 use super::peer::Called;
 use super::site::{Process, ServerSettings, Site};
 use crate::{IndexerNode, Node};
@@ -27,6 +31,11 @@ use crate::{IndexerNode, Node};
 const ACCEPT_BACKLOG: i32 = 8192;
 /// How often an idle port looks at its queue, and a full one for room.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often those in the lobby look for a place.
+const PLACE_POLL: Duration = Duration::from_millis(2);
+const MIN_LOBBY: usize = 128;
+/// So many connections take a network thread a few milliseconds to start.
+const STARTING_CROWD: usize = 8;
 /// Strangers are what fills a port if they have more than one in this many of its connections.
 const STRANGERS_ONE_IN: usize = 4;
 /// Those then make room once they have shown no key for this long. Any other connection does once it has
@@ -53,6 +62,34 @@ struct Port {
     site: Arc<Site>,
     places: Arc<Semaphore>,
     sweeps: watch::Sender<Sweep>,
+    /// The lobby leaves the other file descriptors to the bucket, the peers and the cache.
+    max_sockets: usize,
+    /// Most likely for lack of those, so that room is to be made though there are places.
+    has_failed_to_accept: AtomicBool,
+    /// Told when a place is taken.
+    filled: Notify,
+}
+
+/// Counts the connections that have a place and wait for a network thread. Each holds two clones.
+#[derive(Default)]
+struct Starting {
+    all: Arc<()>,
+    /// There is at most one entry for each key.
+    by_caller: BTreeMap<Caller, Arc<()>>,
+}
+
+impl Starting {
+    fn count(&mut self, caller: Caller) -> [Arc<()>; 2] {
+        [self.all.clone(), self.by_caller.entry(caller).or_default().clone()]
+    }
+
+    fn has_crowd(&self) -> bool {
+        Arc::strong_count(&self.all) > STARTING_CROWD
+    }
+
+    fn is_crowd(&self, caller: Caller) -> bool {
+        self.by_caller.get(&caller).is_some_and(|it| Arc::strong_count(it) > STARTING_CROWD)
+    }
 }
 
 /// Whose connections leave no room for another.
@@ -98,8 +135,13 @@ impl Server {
         };
         let places = Arc::new(Semaphore::new(settings.max_connections as usize));
         let site = Arc::new(Site::new(host.clone(), settings));
-        let port = Arc::new(Port { site, places, sweeps: watch::Sender::default() });
-        Ok(Self { address, accepting: host.spawn(port.clone().accept(listener)), port })
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let (max_sockets, (sweeps, has_failed_to_accept, filled)) =
+            ((descriptors / 4 * 3) as usize, Default::default());
+        let port =
+            Arc::new(Port { site, places, sweeps, max_sockets, has_failed_to_accept, filled });
+        let accepting = join(port.clone().accept(listener), port.clone().keep_room());
+        Ok(Self { address, accepting: host.spawn(accepting.map(drop)), port })
     }
 
     /// Where it listens.
@@ -180,44 +222,81 @@ impl Server {
 
 impl Port {
     async fn accept(self: Arc<Self>, mut listener: Listener) {
-        let mut crowding = None;
+        let (mut lobby, mut starting) = (Lobby::new(self.site.clone()), Starting::default());
         loop {
             self.sweep_after_pause();
-            let place = match self.take_place() {
-                Ok(place) => place,
-                Err(crowd) => {
-                    self.make_room(crowd, &mut crowding).await;
-                    continue;
-                }
+            while let Some((guest, caller, place)) = lobby.next(|it| self.take_place(it)) {
+                self.start(guest, caller, place, &mut starting);
+            }
+            let accepted = tokio::select! {
+                biased;
+                () = lobby.listen() => continue,
+                accepted = listener.next(self.site.host.now()) => accepted,
+                () = sleep(PLACE_POLL), if lobby.has_lines() => continue,
             };
-            match listener.next(self.site.host.now()).await {
+            match accepted {
                 Ok(Some(socket)) => {
-                    let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
-                    let opened = listener.found_empty;
-                    let serve = connection::serve(site, socket, opened, sweeps, place);
-                    self.site.settings.threads.spawn_client(serve.map(drop)).detach();
+                    let guest = Guest { socket, opened: listener.found_empty };
+                    let is_calm = !lobby.has_lines() && !starting.has_crowd();
+                    match is_calm.then(|| self.take_place(Caller::Stranger)).flatten() {
+                        Some(place) => self.start(guest, Caller::Stranger, place, &mut starting),
+                        None => lobby.enter(guest),
+                    }
+                    lobby.shrink_to(self.lobby_capacity());
                     tokio::task::consume_budget().await;
                 }
                 Ok(None) => {}
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
-                    self.make_room(self.crowd(), &mut crowding).await;
+                    self.has_failed_to_accept.store(true, Relaxed);
+                    sleep(POLL_INTERVAL).await;
                 }
             }
         }
     }
 
-    /// Anybody can make a connection hold memory, so only those with a key go beyond `max_strangers`.
-    fn take_place(&self) -> Result<OwnedSemaphorePermit, Crowd> {
-        let (taken, max_strangers) = (self.taken(), self.site.settings.max_strangers as usize);
-        if taken >= max_strangers + self.site.trusted_connections() {
+    fn start(
+        &self,
+        guest: Guest,
+        caller: Caller,
+        place: OwnedSemaphorePermit,
+        starting: &mut Starting,
+    ) {
+        let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
+        let is_in_a_crowd = caller == Caller::Stranger || starting.is_crowd(caller);
+        let counted = starting.count(caller);
+        let serve = lazy(|_| drop(counted))
+            .then(move |()| connection::serve(site, guest.socket, guest.opened, sweeps, place));
+        self.site.settings.threads.spawn_client(is_in_a_crowd, serve.map(drop)).detach();
+    }
+
+    fn take_place(&self, caller: Caller) -> Option<OwnedSemaphorePermit> {
+        self.check_room(caller).ok()?;
+        self.filled.notify_one();
+        self.places.clone().try_acquire_owned().ok()
+    }
+
+    /// A connection in the lobby takes only a file descriptor, and what the kernel has received for it.
+    fn lobby_capacity(&self) -> usize {
+        let spare_sockets = self.max_sockets.saturating_sub(self.taken());
+        spare_sockets.min(2 * self.site.settings.max_strangers as usize).max(MIN_LOBBY)
+    }
+
+    /// Anybody can make a connection hold memory, so only those with a key go beyond `max_strangers`,
+    /// or take the last quarter of the places.
+    fn check_room(&self, caller: Caller) -> Result<(), Crowd> {
+        let ServerSettings { max_connections, max_strangers, .. } = self.site.settings;
+        let (taken, max_strangers) = (self.taken(), max_strangers as usize);
+        let strangers = taken.saturating_sub(self.site.trusted_connections());
+        let strangers_places = max_strangers.min((max_connections - max_connections / 4) as usize);
+        if caller == Caller::Stranger && strangers >= strangers_places {
             return Err(Crowd::Strangers);
         }
         if taken >= max_strangers && self.site.is_memory_tight() {
             return Err(self.crowd());
         }
-        self.places.clone().try_acquire_owned().map_err(|_| self.crowd())
+        if taken < max_connections as usize { Ok(()) } else { Err(self.crowd()) }
     }
 
     fn taken(&self) -> usize {
@@ -237,6 +316,18 @@ impl Port {
             && self.site.host.now() - pause.ended > CLOSING_NOTICE
         {
             self.sweeps.send_modify(|sweep| sweep.opened_before = pause.ended);
+        }
+    }
+
+    /// Makes room for as long as there is none. Runs for ever.
+    async fn keep_room(self: Arc<Self>) {
+        let mut crowding = None;
+        loop {
+            let failed = self.has_failed_to_accept.swap(false, Relaxed).then(|| self.crowd());
+            match self.check_room(Caller::Stranger).err().or(failed) {
+                Some(crowd) => self.make_room(crowd, &mut crowding).await,
+                None => drop(timeout(POLL_INTERVAL, self.filled.notified()).await),
+            }
         }
     }
 

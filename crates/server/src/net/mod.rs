@@ -5,6 +5,7 @@ mod body;
 mod connection;
 mod connection_state;
 mod listener;
+mod lobby;
 mod peer;
 mod probe;
 mod site;

@@ -64,11 +64,16 @@ impl NetworkThreads {
         self.0.spawn(move |_| priority(), task)
     }
 
-    /// The same, for a client's connection.
-    pub(super) fn spawn_client(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+    /// The same, for a client's connection. One that `is_in_a_crowd` waits for those that are open.
+    pub(super) fn spawn_client(
+        &self,
+        is_in_a_crowd: bool,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> Task<()> {
         let is_new = AtomicBool::new(true);
         let priority = move |is_from_socket| match is_new.swap(false, Relaxed) {
-            true => Priority::Newcomer,
+            true if is_in_a_crowd => Priority::Newcomer,
+            true => Priority::Arrival,
             false if is_from_socket => Priority::Arrival,
             false => Priority::Begun,
         };

@@ -11,6 +11,9 @@ use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use serde_json::{Map, Value, json};
 
 use super::bystander::vector;
+use super::floods::{
+    cold_queries, keyed_connections, many_writes, silent_connections, unfinished_connections,
+};
 use super::stage::{Request, Stage};
 
 type Abuse = fn(&mut Stage) -> LocalBoxFuture<'_, Result<()>>;
@@ -34,6 +37,11 @@ pub const ALL: &[(&str, Abuse)] = by_name![
     gzip_floods,
     many_backlogs,
     hoarded_connections,
+    silent_connections,
+    unfinished_connections,
+    keyed_connections,
+    cold_queries,
+    many_writes,
     write_jam,
     honest_giants,
 ];

@@ -56,7 +56,8 @@ pub fn row(id: u64) -> Value {
 
 impl Bystander {
     /// The first [`ROWS`] rows must be there already.
-    pub fn start(client: Client) -> Result<Self> {
+    /// Every fourth query goes through a client from `reconnect`.
+    pub fn start(client: Client, reconnect: impl Fn() -> Client + Send + 'static) -> Result<Self> {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).enable_all().build()?;
         let client = client.with_timeout(PATIENCE);
@@ -66,7 +67,10 @@ impl Bystander {
         let (reader, written) = (client.clone(), newest.clone());
         let queries = runtime.spawn(repeat(QUERY_INTERVAL, is_done.clone(), move |turn| {
             let id = if turn % 2 == 0 { written.load(Relaxed) } else { turn % ROWS };
-            find(reader.clone(), id)
+            find(
+                if turn % 4 == 3 { reconnect().with_timeout(PATIENCE) } else { reader.clone() },
+                id,
+            )
         }));
         let writes = runtime.spawn(repeat(WRITE_INTERVAL, is_done.clone(), move |turn| {
             let (client, newest) = (client.clone(), newest.clone());

@@ -6,6 +6,7 @@
 
 mod abuses;
 mod bystander;
+mod floods;
 mod stage;
 
 use std::time::Duration;

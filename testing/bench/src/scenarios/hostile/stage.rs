@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use freshet_local::{Client, LocalCluster, Options, Process};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -129,10 +129,7 @@ impl Stage {
     pub async fn open(&mut self, node_flags: &[&str]) -> Result<()> {
         self.options.node_flags.extend(node_flags.iter().map(|flag| flag.to_string()));
         let cluster = LocalCluster::start(self.options.clone()).await?;
-        // The last cores, since other programs tend to be given the first.
-        let all_cores = cores::allowed()?;
-        let (shared, own) = all_cores.split_at(all_cores.len().saturating_sub(CORES));
-        cores::pin(cluster.node(0).pid().context("the node has exited")?, own)?;
+        let shared = &pin_node(&cluster)?;
         let others = [cluster.indexer(0).pid(), cluster.bucket().pid()];
         for pid in others.into_iter().flatten().filter(|_| shared.len() >= CORES) {
             cores::pin(pid, shared)?;
@@ -155,8 +152,7 @@ impl Stage {
     }
 
     fn client(&self, key: &str) -> Client {
-        Client::new(&self.cluster().node(0).url())
-            .with_header("authorization", &format!("Bearer {key}"))
+        client(&self.cluster().node(0).url(), key)
     }
 
     /// Politely fills one of the abuser's namespaces, and waits until it is indexed.
@@ -173,9 +169,31 @@ impl Stage {
     /// Starts the bystander, unless it has started. The ways of sending below all do this.
     pub fn begin(&mut self) -> Result<()> {
         if self.bystander.is_none() {
-            self.bystander = Some(Bystander::start(self.client(&self.keys[1]))?);
+            let client = self.client(&self.keys[1]);
+            self.bystander = Some(Bystander::start(client.clone(), move || client.clone())?);
         }
         Ok(())
+    }
+
+    /// Starts a bystander that opens 50 connections a second.
+    pub fn begin_with_new_connections(&mut self) -> Result<()> {
+        let (url, key) = (self.cluster().node(0).url(), self.keys[1].clone());
+        self.bystander = Some(Bystander::start(self.client(&key), move || client(&url, &key))?);
+        Ok(())
+    }
+
+    pub fn abusers_key(&self) -> &str {
+        &self.keys[0]
+    }
+
+    /// Loads `count` further namespaces of the bystander's, and gives a client and their names.
+    pub async fn load_for_bystander(&self, count: usize) -> Result<(Client, Vec<String>)> {
+        let (client, schema) = (self.client(&self.keys[1]), json!({}));
+        let names = Vec::from_iter((0..count).map(|it| format!("{}-{it}", bystander::NAMESPACE)));
+        let loads =
+            names.iter().map(|name| load(&client, name, &schema, bystander::ROWS, bystander::row));
+        try_join_all(loads).await?;
+        Ok((client, names))
     }
 
     /// For how long an abuse should last.
@@ -258,6 +276,18 @@ impl Stage {
         self.folder.close()?;
         Ok((experience, aftermath))
     }
+}
+
+fn client(url: &str, key: &str) -> Client {
+    Client::new(url).with_header("authorization", &format!("Bearer {key}"))
+}
+
+/// Gives the node the last cores, since other programs tend to be given the first. Returns the rest.
+pub fn pin_node(cluster: &LocalCluster) -> Result<Vec<usize>> {
+    let mut shared = cores::allowed()?;
+    let own = shared.split_off(shared.len().saturating_sub(CORES));
+    cores::pin(cluster.node(0).pid().context("the node has exited")?, &own)?;
+    Ok(shared)
 }
 
 fn make_key(binary: &Path, keys_file: &Path, name: &str) -> Result<String> {
