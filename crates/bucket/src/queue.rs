@@ -13,6 +13,7 @@ use std::ops::{Add, Sub};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use freshet_host::Share;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
@@ -67,9 +68,10 @@ pub struct Limits {
     pub assured: f64,
 }
 
-/// The order within one priority: the lowest rank first, and then the earliest to arrive.
+/// Within one priority, keys take turns. This is the order of each one's work: the lowest rank first, and then the earliest to arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
+    tenant: u64,
     rank: u64,
     arrival: u64,
 }
@@ -98,6 +100,17 @@ struct Class {
     held: Cost,
     travelling_bytes: u64,
     waiting: BTreeMap<Ticket, (Cost, oneshot::Sender<Permit>)>,
+    /// Whose waiter went last.
+    last_tenant: u64,
+}
+
+impl Class {
+    /// The first waiter of the key whose turn it is.
+    fn next_waiter(&self) -> Option<(Ticket, &Cost)> {
+        let from = Ticket { tenant: self.last_tenant.wrapping_add(1), rank: 0, arrival: 0 };
+        let next = self.waiting.range(from..).next().or(self.waiting.first_key_value());
+        next.map(|(ticket, (cost, _))| (*ticket, cost))
+    }
 }
 
 /// Leave to use the device, until this is dropped.
@@ -172,7 +185,8 @@ impl Queue {
 
     /// A ticket may be used again, to keep its place, but not for two waits at once.
     pub fn ticket(&self, rank: u64) -> Ticket {
-        Ticket { rank, arrival: self.0.arrivals.fetch_add(1, Ordering::Relaxed) }
+        let tenant = Share::current().tenant.0;
+        Ticket { tenant, rank, arrival: self.0.arrivals.fetch_add(1, Ordering::Relaxed) }
     }
 
     /// Waits for a turn. Work that exceeds its priority's limit has that limit to itself.
@@ -236,8 +250,10 @@ impl Queue {
     fn let_through(&self, mut state: MutexGuard<'_, State>) {
         let mut grants = Vec::new();
         while let Some(priority) = state.next_to_go() {
-            let waiting = &mut state.classes[priority as usize].waiting;
-            let (_, (cost, sender)) = waiting.pop_first().expect("it was chosen for its waiter");
+            let class = &mut state.classes[priority as usize];
+            let (ticket, _) = class.next_waiter().expect("it was chosen for its waiter");
+            let (cost, sender) = class.waiting.remove(&ticket).expect("it has just been found");
+            class.last_tenant = ticket.tenant;
             grants.push((sender, state.grant(self, priority, cost)));
         }
         // A permit whose caller has just left is dropped here, and that takes the lock.
@@ -261,7 +277,7 @@ impl State {
     fn next_to_go(&self) -> Option<Priority> {
         let mut is_room_claimed = false;
         for (priority, class) in Priority::ALL.into_iter().zip(&self.classes) {
-            let Some((_, (cost, _))) = class.waiting.first_key_value() else { continue };
+            let Some((_, cost)) = class.next_waiter() else { continue };
             // The limit may have been lowered beneath the waiter's own cost.
             let is_idle = class.held == Cost::default();
             if !is_idle && !(class.held + *cost).fits(class.limits.most) {
@@ -381,6 +397,20 @@ mod tests {
         reads.clear();
         assert!((&mut third_piece).now_or_never().is_none());
         assert!(query.now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_key_waits_for_one_read_of_a_flood_and_not_for_all() {
+        let queue = queue();
+        let first = at_once(&queue, Records, 8).unwrap();
+        let mut flood = [(); 9].map(|()| waiting(&queue, Records, 0, 8));
+        drop(first);
+        let second = (&mut flood[0]).now_or_never().unwrap();
+        let ticket = Ticket { tenant: 7, ..queue.ticket(0) };
+        let mut other = queue.enter(Records, ticket, Cost::of_bytes(8)).boxed();
+        assert!((&mut other).now_or_never().is_none());
+        drop(second);
+        assert!(other.now_or_never().is_some());
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU64;
 use arc_swap::{ArcSwap, Guard};
 use foldhash::fast::FixedState;
 use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Tier};
+use freshet_governor::Tenant;
 use freshet_model::Name;
 use metrics::counter;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -32,6 +33,8 @@ pub(crate) struct Entry {
     pub filled: watch::Sender<()>,
     /// Since the last plan. Queries count themselves here, so that they need no write lock.
     pub new_queries: AtomicU64,
+    /// The tenant of a recent query, whose share of the tiers the namespace uses.
+    pub tenant: AtomicU64,
 }
 
 /// The holdings, locked for a change. Queries see the change once this is dropped.
@@ -51,6 +54,7 @@ impl Entry {
             loads: Loads::default(),
             filled: watch::Sender::default(),
             new_queries: AtomicU64::new(0),
+            tenant: AtomicU64::new(Tenant::NOBODY.0),
         }
     }
 

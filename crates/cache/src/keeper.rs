@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use freshet_format::{ObjectId, Tier};
+use freshet_governor::Tenant;
 use freshet_host::Instant;
 use metrics::{counter, gauge};
 
@@ -136,7 +137,8 @@ fn survey(entry: &Entry, decay: f64, now: Instant) -> (Candidate, Candidate) {
         holdings.memory.rent = Rent::default();
         holdings.disk.rent = Rent::default();
     }
-    let candidate = |place| Candidate { place, heat: holdings.heat, bytes, standby: None };
+    let tenant = Tenant(entry.tenant.load(Ordering::Relaxed));
+    let candidate = |place| Candidate { place, heat: holdings.heat, bytes, tenant, standby: None };
     let mut candidates = (candidate(holdings.memory), candidate(holdings.disk));
     if let Some(Standby { level, heat, .. }) = holdings.standby {
         (candidates.1.standby, candidates.1.heat) = (Some(level), heat);

@@ -4,9 +4,11 @@
 //! knows its pace, and takes only as many queries as it can serve well within their limit. Each short wait
 //! doubles that number, so refusals end with the overload.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_host::{Host, Instant};
+use freshet_governor::Tenant;
+use freshet_host::{Host, Instant, Share};
 use parking_lot::Mutex;
 
 use crate::fetched::FetchError;
@@ -23,7 +25,8 @@ pub struct Line(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    waiting: u32,
+    /// For each key that has any.
+    waiting: BTreeMap<Tenant, u32>,
     served: u64,
     /// Two earlier counts of those, the older first.
     marks: [(Instant, u64); 2],
@@ -32,7 +35,15 @@ struct State {
 }
 
 /// A query's place in the line, which it leaves when this is dropped.
-struct Place<'a>(&'a Line);
+struct Place<'a>(&'a Line, Tenant);
+
+impl State {
+    /// How many would go before a newcomer of `tenant`, since keys take turns.
+    fn in_front_of(&self, tenant: Tenant) -> u32 {
+        let own = self.waiting.get(&tenant).copied().unwrap_or(0);
+        self.waiting.values().map(|count| (*count).min(own + 1)).sum()
+    }
+}
 
 impl Line {
     /// Waits for `turn` until `limit` after `began`, unless that is hopeless.
@@ -48,11 +59,13 @@ impl Line {
         let is_newcomer = joined - began < limit / 8;
         let (_place, served_before) = {
             let mut state = self.0.lock();
-            if is_newcomer && state.pace.is_some_and(|pace| pace * state.waiting > limit / 2) {
+            let tenant = Share::current().tenant;
+            let is_hopeless = |pace| pace * state.in_front_of(tenant) > limit / 2;
+            if is_newcomer && state.pace.is_some_and(is_hopeless) {
                 return Err(FetchError::Crowded);
             }
-            state.waiting += 1;
-            (Place(self), state.served)
+            *state.waiting.entry(tenant).or_default() += 1;
+            (Place(self, tenant), state.served)
         };
         let outcome = host.until(began + limit, turn).await;
         let (now, mut state) = (host.now(), self.0.lock());
@@ -80,6 +93,10 @@ impl Line {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().waiting -= 1;
+        let waiting = &mut self.0.0.lock().waiting;
+        match waiting.get_mut(&self.1) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(waiting.remove(&self.1)),
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, Reader, RecordRef};
+use freshet_host::Share;
 use futures::future::try_join_all;
 
 use crate::entry::Entry;
@@ -40,7 +41,9 @@ impl NamespaceCache {
 
     /// Counts a query towards the namespace's place in the cache.
     pub fn note_query(&self) {
-        self.0.new_queries.fetch_add(1, Ordering::Relaxed);
+        if self.0.new_queries.fetch_add(1, Ordering::Relaxed) == 0 {
+            self.0.tenant.store(Share::current().tenant.0, Ordering::Relaxed);
+        }
     }
 
     /// Says which segments the namespace now has. Any others leave the cache once nothing holds them.

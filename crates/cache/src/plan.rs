@@ -8,7 +8,10 @@
 //! a place keeps it against any that is not much busier. The tier is filled to less than it may
 //! hold before anything is evicted. And a place must be paid for first: see [`Rent`].
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use freshet_governor::Tenant;
 
 use crate::part::Part;
 
@@ -19,6 +22,8 @@ const ADMIT_SHARE: f64 = 0.86;
 const KEEP_SHARE: f64 = 0.92;
 /// A tier that has room only for indexes needs less for merges, and this is added to both shares.
 const INDEXES_ONLY_SHARE: f64 = 0.07;
+/// This much of a tier is divided equally among the keys in use. What they leave, and the rest, goes by heat alone.
+const ASSURED_SHARE: f64 = 0.5;
 /// To take a namespace's place, another must be this many times as busy for its bytes.
 const INCUMBENT_WEIGHT: f64 = 2.0;
 /// A query saves about this many times as much by finding its index in a tier as by finding its
@@ -119,6 +124,7 @@ pub(crate) struct Candidate {
     pub heat: Heat,
     /// The size of each part.
     pub bytes: [u64; Part::ALL.len()],
+    pub tenant: Tenant,
     /// For a standby copy, how much of it is wanted. Its heat is then its owner's.
     pub standby: Option<Level>,
 }
@@ -175,10 +181,19 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
     }
     claims.sort_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
     claims.sort_by_key(|(_, _, index)| candidates[*index].class());
+    let mut shares = assured_shares(capacity_bytes, candidates);
+    let (assured, others): (Vec<_>, Vec<_>) = claims.into_iter().partition(|(_, part, index)| {
+        let candidate = &candidates[*index];
+        let left = shares.get_mut(&candidate.tenant).filter(|_| candidate.class() == Class::InUse);
+        left.is_some_and(|left| {
+            *left = left.saturating_sub(candidate.bytes(*part));
+            *left > 0
+        })
+    });
 
     let (mut levels, mut used_bytes) = (vec![Level::Nothing; candidates.len()], 0_u64);
     let (mut has_rows, mut largest_in_use) = (false, 0);
-    for (_, part, index) in claims {
+    for (_, part, index) in assured.into_iter().chain(others) {
         let candidate = &candidates[index];
         let share = if candidate.place.level.includes(part) { KEEP_SHARE } else { ADMIT_SHARE };
         let share =
@@ -201,6 +216,16 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
     levels
 }
 
+/// How much of a tier each key gets for its best claims, however busy other keys are.
+fn assured_shares(capacity_bytes: u64, candidates: &[Candidate]) -> BTreeMap<Tenant, u64> {
+    let in_use = candidates.iter().filter(|it| it.class() == Class::InUse);
+    let mut shares = BTreeMap::from_iter(in_use.map(|it| (it.tenant, 0)));
+    shares.remove(&Tenant::NOBODY);
+    let each = (capacity_bytes as f64 * ASSURED_SHARE) as u64 / shares.len().max(1) as u64;
+    shares.values_mut().for_each(|share| *share = each);
+    shares
+}
+
 /// What a tier of `capacity_bytes` admits before it has to evict.
 pub(crate) fn usable_bytes(capacity_bytes: u64) -> u64 {
     (capacity_bytes as f64 * ADMIT_SHARE) as u64
@@ -216,7 +241,13 @@ mod tests {
     /// A namespace of 1 GiB of rows, which has paid for them.
     fn busy(heat: f64, level: Level) -> Candidate {
         let place = Place { level, rent: Rent { queries: 1000, writes: 0 } };
-        Candidate { place, heat: Heat(heat), bytes: [GIB / 20, 0, GIB], standby: None }
+        Candidate {
+            place,
+            heat: Heat(heat),
+            bytes: [GIB / 20, 0, GIB],
+            tenant: Tenant(1),
+            standby: None,
+        }
     }
 
     #[test]
@@ -276,6 +307,16 @@ mod tests {
         assert_eq!(contest(2 * GIB), [Everything, Nothing]);
         assert_eq!(contest(3 * GIB), [Everything, Index]);
         assert_eq!(contest(4 * GIB), [Everything, Everything]);
+    }
+
+    #[test]
+    fn a_flood_of_one_key_leaves_another_its_share() {
+        let mut candidates = [busy(1e6, Nothing); 9];
+        candidates[..3].fill(Candidate { tenant: Tenant(2), ..busy(1.0, Everything) });
+        assert_eq!(
+            allot(11 * GIB / 2, &candidates)[..5],
+            [Everything, Index, Index, Everything, Everything]
+        );
     }
 
     #[test]
