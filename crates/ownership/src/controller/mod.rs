@@ -34,6 +34,8 @@ use crate::transfer::release::release;
 /// A change of the roster brings the next tick forward.
 const TICK: Duration = Duration::from_secs(1);
 const TICK_WHILE_MOVING: Duration = Duration::from_millis(100);
+/// From an eviction until its busy namespaces have new owners.
+const TAKEOVER_TIME: Duration = Duration::from_secs(2);
 /// A follower that takes longer to reply is heard again at a later tick.
 const MAX_REPLY_TIME: Duration = Duration::from_secs(3);
 
@@ -169,7 +171,10 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
     for (node, (namespaces, orders)) in tick.orders {
         context.host.detach(send(registry.clone(), node, namespaces, orders));
     }
-    tick.is_moving
+    // A follower here may be about to take over, and must then replace the replica that was lost.
+    let is_taking_over = followed_cores > 0.0
+        && tick.view.lost_nodes.last().is_some_and(|(_, seen)| now - *seen < TAKEOVER_TIME);
+    tick.is_moving || is_taking_over
 }
 
 impl Surveyed {
@@ -230,6 +235,7 @@ impl Tick {
         for action in owned.change_plan(|plan| self.decide(namespace, plan, node)) {
             self.act(namespace, action, lacks_room);
         }
+        self.is_moving |= owned.plan.lock().is_urgent(self.now);
         if owned.owner.lacks_memory() {
             self.offer_to_larger_node(owned);
         }

@@ -25,6 +25,8 @@ const SHRINK_AFTER: Duration = Duration::from_secs(20);
 const TRY_FEWER_AFTER: Duration = Duration::from_secs(600);
 /// A namespace is not spread further if it is less than this share of its replicas' work.
 const MIN_SHARE_OF_LOAD: f64 = 0.1;
+/// One that is this share of a swamped owner's work need not repay its first followers.
+const SPIKE_SHARE_OF_LOAD: f64 = 0.25;
 /// A namespace stops counting as in steady use below this share of the rate that made it so.
 const CALM_SHARE_OF_RATE: f64 = 0.25;
 /// The replicas that remain after a drop have room for this many times the load.
@@ -94,6 +96,11 @@ impl Demand {
         self.replicas
     }
 
+    /// Whether its replicas have just become too busy, so that it may be about to call for more.
+    pub fn is_about_to_grow(&self, now: Instant) -> bool {
+        self.replicas == 1 && self.overloaded_since.is_some_and(|since| now - since < GROW_AFTER)
+    }
+
     /// Whether its replicas have lately been too busy.
     pub fn is_overloaded(&self, now: Instant) -> bool {
         self.last_growth.is_some_and(|grown| now - grown < SHRINK_AFTER)
@@ -113,11 +120,14 @@ impl Demand {
         let should_shrink = has_lasted(&mut self.low_since, is_low, SHRINK_AFTER, now);
         let is_calm = load.busy_replicas == 0;
         let may_try_fewer = has_lasted(&mut self.calm_since, is_calm, TRY_FEWER_AFTER, now);
-        if self.replicas == 1 && !self.repays_a_follower(load, is_overloaded, now) {
+        let is_swamped = load.swamped_replicas == load.ready_replicas;
+        // Queries are being refused for its sake, which costs more than any download.
+        let is_spike =
+            should_grow && is_swamped && load.cores > SPIKE_SHARE_OF_LOAD * load.node_cores;
+        if self.replicas == 1 && !self.repays_a_follower(load, is_overloaded, now) && !is_spike {
             return;
         }
         if should_grow {
-            let is_swamped = load.swamped_replicas == load.ready_replicas;
             let growth = if is_swamped { GROWTH_IF_SWAMPED } else { 2 };
             // From those that are ready, or it would go on doubling while nodes warm up or decline.
             self.resize((growth * load.ready_replicas).min(load.nodes).max(self.replicas), load);
@@ -220,6 +230,13 @@ mod tests {
         let mut story = Story::default();
         let swamped = Load { swamped_replicas: 1, ..story.load(9.0) };
         assert_eq!([(); 3].map(|()| story.step(swamped)), [1, 1, 4]);
+    }
+
+    #[test]
+    fn a_spike_on_a_small_node_does_not_wait_until_it_has_repaid_a_follower() {
+        let mut story = Story::default();
+        let spike = Load { swamped_replicas: 1, relative_rate: 2.0, ..story.load(9.0) };
+        assert_eq!([(); 3].map(|()| story.step(spike)), [1, 1, 4]);
     }
 
     #[test]

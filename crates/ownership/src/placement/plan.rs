@@ -23,6 +23,8 @@ const WARM_FOR: Duration = Duration::from_millis(500);
 /// A replica whose node has gone is replaced only after this long, unless its cores may be needed.
 /// The others have just taken on that node's work, and if it is only restarting it will be back.
 const REPLACE_AFTER: Duration = Duration::from_secs(15);
+/// Once a follower has been warming for this long, a second more makes little difference.
+const URGENT_FOR: Duration = Duration::from_secs(10);
 /// A namespace that keeps this many cores busy may need its followers' at any moment.
 const HEAVY_CORES: f64 = 0.25;
 
@@ -131,9 +133,18 @@ impl Plan {
     }
 
     pub(crate) fn awaits_lost_follower(&self, now: Instant) -> bool {
-        let needs_cores =
-            self.shares_load || self.demand.is_overloaded(now) || self.usage().cores >= HEAVY_CORES;
-        !needs_cores && self.last_loss.is_some_and(|loss| now - loss < REPLACE_AFTER)
+        !self.needs_cores(now) && self.last_loss.is_some_and(|loss| now - loss < REPLACE_AFTER)
+    }
+
+    fn needs_cores(&self, now: Instant) -> bool {
+        self.shares_load || self.demand.is_overloaded(now) || self.usage().cores >= HEAVY_CORES
+    }
+
+    /// Whether queries may be waiting for its next step: to ask for followers, or to hear that they are ready.
+    pub(crate) fn is_urgent(&self, now: Instant) -> bool {
+        let is_coming = |it: &Follower| !it.is_ready() && now - it.last_ready < URGENT_FOR;
+        self.own.1.is_swamped() && self.demand.is_about_to_grow(now)
+            || self.followers.values().any(is_coming) && self.needs_cores(now)
     }
 
     /// Notes that `node` is being asked to follow, and gives the duty to ask for. A last resort
