@@ -56,6 +56,8 @@ pub struct Account {
     pub memory: Reservation,
     /// An earlier run was stopped as [too long](Stop::TooLong), so this one takes no short cut.
     pub is_long: bool,
+    received: OnceLock<Instant>,
+    first_work: OnceLock<Instant>,
     steps: AtomicU32,
     /// Where its time has gone, and since when a thread has been working for it, if one is.
     stages: Mutex<(Stages, Option<Instant>)>,
@@ -80,6 +82,8 @@ impl Account {
         Arc::new(Self {
             memory,
             is_long,
+            received: OnceLock::new(),
+            first_work: OnceLock::new(),
             steps: AtomicU32::new(0),
             stages: Mutex::default(),
             stop: OnceLock::new(),
@@ -115,6 +119,17 @@ impl Account {
     /// of reads, or ended a search.
     pub fn note_step() {
         let _ = CURRENT.try_with(|(_, it)| it.as_ref().map(|it| it.steps.fetch_add(1, Relaxed)));
+    }
+
+    /// Notes that the query had `waited` for so long when it came here `now`.
+    pub fn note_arrival(&self, waited: Duration, now: Instant) {
+        let since_boot = (now - Instant::default()).saturating_sub(waited);
+        let _ = self.received.set(Instant::after_boot(since_boot));
+    }
+
+    /// How long it had waited when this was first asked. Zero unless its arrival was noted.
+    pub fn wait_for_first_work(&self, now: Instant) -> Duration {
+        self.received.get().map_or(Duration::ZERO, |it| *self.first_work.get_or_init(|| now) - *it)
     }
 
     /// How many [steps](Self::note_step) it has taken.

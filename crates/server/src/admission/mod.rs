@@ -9,6 +9,7 @@
 //! kernel then shares the cores among those threads. The network threads are few, so they take only brief
 //! searches. One that turns out to be long is interrupted, and its query is run again in the query lane.
 
+mod arrears;
 mod delay;
 mod door;
 mod fifo;
@@ -31,6 +32,7 @@ use freshet_model::Error;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use arrears::Arrears;
 use delay::SearchDelay;
 use fifo::{Fifo, LONG_WAIT, LONGEST_BURST, Outlook};
 pub(crate) use gate::Gate;
@@ -70,6 +72,8 @@ struct Queued {
     work: Work,
     query: Option<Arc<Account>>,
     since: Instant,
+    /// It waits among the [`Arrears`].
+    is_late: bool,
 }
 
 struct FairLane {
@@ -95,6 +99,7 @@ struct Waiting {
 /// How busy the node is with searches.
 struct Searching {
     delay: SearchDelay,
+    arrears: Arrears,
     busy_microseconds: AtomicU64,
     busy: metrics::Counter,
 }
@@ -111,6 +116,8 @@ impl Admission {
     pub(crate) fn new(host: &Host, cores: usize, has_prompt_proofs: bool) -> Arc<Self> {
         let searching = Arc::new(Searching {
             delay: SearchDelay::new(!has_prompt_proofs),
+            // Without prompt proofs every query has waited.
+            arrears: Arrears::new(if has_prompt_proofs { cores } else { 0 }),
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
         });
@@ -144,11 +151,17 @@ impl Admission {
         self.query.admit(share, now)
     }
 
-    /// Notes that a query's router has held it for this long. After a takeover many such come together.
-    pub(crate) fn note_held(&self, time: Duration) {
+    /// The same for a query that its router has held for this long. After a takeover many such come together.
+    pub(crate) fn admit_held(
+        &self,
+        share: Share,
+        time: Duration,
+        now: Instant,
+    ) -> Result<(), Error> {
         if time > LONG_WAIT {
             [&self.brief, &self.query].iter().for_each(|it| it.waiting.lock().growth.note_burst());
         }
+        if self.searching.arrears.note_held(time, now) { Ok(()) } else { self.admit(share, now) }
     }
 
     /// The searches that are waiting for a thread.
@@ -172,7 +185,9 @@ impl FairLane {
             return Ok(());
         }
         let mut waiting = self.waiting.lock();
-        let is_hurried = waiting.growth.is_steep(self.queued.load(Relaxed), now);
+        let late = self.searching.as_ref().map_or(0, |it| it.arrears.queued());
+        let is_hurried =
+            waiting.growth.is_steep(self.queued.load(Relaxed).saturating_sub(late), now);
         let outlook = Outlook { is_hurried, ..self.outlook };
         if !waiting.lines.refuses(&path(share), &self.places, outlook, now) {
             return Ok(());
@@ -233,10 +248,18 @@ impl FairLane {
     }
 
     /// Returns when the work ended.
-    fn run(&self, path: &Path, Queued { work, query, since }: Queued, began: Instant) -> Instant {
+    fn run(
+        &self,
+        path: &Path,
+        Queued { work, query, since, is_late }: Queued,
+        began: Instant,
+    ) -> Instant {
         self.queued.fetch_sub(1, Relaxed);
         if let Some(searching) = &self.searching {
             searching.delay.note(began - since, began);
+            if is_late {
+                searching.arrears.leave();
+            }
         }
         let core = self.idle_cores.as_ref().map(IdleCores::occupy);
         match &query {
@@ -312,7 +335,11 @@ impl Machine for Admission {
         let now = self.now();
         // A query may load state that others then share, and so must not be stopped for its own sake.
         let query = query.filter(|_| lane != Lane::Write);
-        fair.push(Share::current(), Queued { work, query, since: now }, now);
+        let share = Share::current();
+        let waited = query.as_ref().map_or(Duration::ZERO, |query| query.wait_for_first_work(now));
+        let late_line = self.searching.arrears.join(share, waited, now);
+        let queued = Queued { work, query, since: now, is_late: late_line.is_some() };
+        fair.push(late_line.unwrap_or(share), queued, now);
         if fair.lane == Lane::Brief { fair.offer_turn() } else { fair.start_threads(now) }
     }
 

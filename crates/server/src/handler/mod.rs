@@ -194,13 +194,13 @@ impl Owner {
     }
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
-        self.admission.note_held(work.attempt.waited);
-        self.admission.admit(work.share, work.began)?;
+        self.admission.admit_held(work.share, work.attempt.waited, work.began)?;
         let ((query, options), parsed) = self.parse(work.request, api::parse_query).await?;
         let mut restart = None;
         loop {
             let memory = self.reserve(work).beside(parsed.request_bytes());
             let (call, account) = work.begin_run(memory, restart.as_deref());
+            account.note_arrival(work.attempt.waited, work.began);
             let _listed = self.running.list(work.request.id, &account);
             match account
                 .run(work.share, pin!(self.answer(work, call, &query, &options, &account)))
