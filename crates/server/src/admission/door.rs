@@ -66,6 +66,13 @@ impl Door {
         }
         is_overloaded && is_heavy
     }
+
+    /// Counts a request that is never refused here, so that a flood of those is not blamed on another key's queries.
+    pub(crate) fn note_other(&self, tenant: Tenant, unread: usize) {
+        if unread > SHORT_QUEUE {
+            self.crowd.lock().count(tenant);
+        }
+    }
 }
 
 impl Crowd {
@@ -108,6 +115,15 @@ mod tests {
             door.refuses(Tenant(1), 2 * *millisecond as usize, at(1_000 + millisecond))
         };
         assert_eq!((0..1_000).find(refuses), Some(333));
+    }
+
+    #[test]
+    fn a_flood_of_other_requests_gets_no_query_of_another_key_refused() {
+        let door = Door::default();
+        for millisecond in 0..2_000 {
+            (0..9).for_each(|_| door.note_other(Tenant(1), 1_000));
+            assert!(!door.refuses(Tenant(2), 1_000, at(millisecond)));
+        }
     }
 
     #[test]

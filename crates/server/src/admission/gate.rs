@@ -51,6 +51,11 @@ impl Gate {
         is_refused.then(|| self.advise(query, too_many_queries().into(), now))
     }
 
+    /// See [`Door::note_other`].
+    pub(crate) fn note_other(&self, request: &Request, unread: usize) {
+        self.door.note_other(request.tenant, unread);
+    }
+
     /// Learns from the `reply` to a query that was let in, and gives what its client is to get.
     pub(crate) fn pass_back(&self, query: &Request, reply: Reply, now: Instant) -> Reply {
         if reply.status != 429 {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_host::Instant;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use http::{Request, Response, StatusCode};
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -31,6 +32,8 @@ use crate::sender::Sender;
 /// Bounds a request's headers, and the buffer of every connection.
 const MAX_BUFFERED_BYTES: usize = 64 << 10;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A full port sweeps all the time. Each connection looks at its own pace, or thousands would wake together.
+const SWEEP_SPACING: Duration = Duration::from_millis(500);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Serves `socket` to its end. `place` counts it against the limit on clients' connections.
@@ -93,12 +96,17 @@ async fn serve_http(
         .with_upgrades();
     let mut http = pin!(http);
     let mut checks = interval(IDLE_CHECK_INTERVAL);
+    let mut next_sweep = None;
     loop {
+        let swept = async {
+            OptionFuture::from(next_sweep.map(|time| site.host.sleep_until(time))).await;
+            sweeps.changed().await
+        };
         tokio::select! {
             biased;
             _ = http.as_mut() => return,
             _ = checks.tick() => {}
-            Ok(()) = sweeps.changed() => {}
+            Ok(()) = swept => next_sweep = Some(site.host.now() + site.host.jitter(SWEEP_SPACING)),
         }
         let sweep = *sweeps.borrow();
         if connection.has_overstayed(site.host.now(), sweep) {

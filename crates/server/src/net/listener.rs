@@ -4,7 +4,6 @@
 //! leaves newcomers in its [lobby](super::lobby), and makes room by ending connections with their replies, which is
 //! safe. It closes silent ones only after some seconds, and spares those with a key in a flood of strangers.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
@@ -26,6 +25,7 @@ use super::connection_state::Sweep;
 use super::lobby::{Caller, Guest, Lobby};
 use super::peer::Called;
 use super::site::{Process, ServerSettings, Site};
+use super::starting::{CROWD, Starting};
 use crate::{IndexerNode, Node};
 
 const ACCEPT_BACKLOG: i32 = 8192;
@@ -34,8 +34,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often those in the lobby look for a place.
 const PLACE_POLL: Duration = Duration::from_millis(2);
 const MIN_LOBBY: usize = 128;
-/// So many connections take a network thread a few milliseconds to start.
-const STARTING_CROWD: usize = 8;
 /// Strangers are what fills a port if they have more than one in this many of its connections.
 const STRANGERS_ONE_IN: usize = 4;
 /// Those then make room once they have shown no key for this long. Any other connection does once it has
@@ -68,28 +66,6 @@ struct Port {
     has_failed_to_accept: AtomicBool,
     /// Told when a place is taken.
     filled: Notify,
-}
-
-/// Counts the connections that have a place and wait for a network thread. Each holds two clones.
-#[derive(Default)]
-struct Starting {
-    all: Arc<()>,
-    /// There is at most one entry for each key.
-    by_caller: BTreeMap<Caller, Arc<()>>,
-}
-
-impl Starting {
-    fn count(&mut self, caller: Caller) -> [Arc<()>; 2] {
-        [self.all.clone(), self.by_caller.entry(caller).or_default().clone()]
-    }
-
-    fn has_crowd(&self) -> bool {
-        Arc::strong_count(&self.all) > STARTING_CROWD
-    }
-
-    fn is_crowd(&self, caller: Caller) -> bool {
-        self.by_caller.get(&caller).is_some_and(|it| Arc::strong_count(it) > STARTING_CROWD)
-    }
 }
 
 /// Whose connections leave no room for another.
@@ -225,7 +201,9 @@ impl Port {
         let (mut lobby, mut starting) = (Lobby::new(self.site.clone()), Starting::default());
         loop {
             self.sweep_after_pause();
-            while let Some((guest, caller, place)) = lobby.next(|it| self.take_place(it)) {
+            while let Some((guest, caller, place)) =
+                lobby.next(|it| starting.may_start(it, &self.site).then(|| self.take_place(it))?)
+            {
                 self.start(guest, caller, place, &mut starting);
             }
             let accepted = tokio::select! {
@@ -237,9 +215,10 @@ impl Port {
             match accepted {
                 Ok(Some(socket)) => {
                     let guest = Guest { socket, opened: listener.found_empty };
-                    let is_calm = !lobby.has_lines() && !starting.has_crowd();
-                    match is_calm.then(|| self.take_place(Caller::Stranger)).flatten() {
-                        Some(place) => self.start(guest, Caller::Stranger, place, &mut starting),
+                    let is_calm =
+                        !lobby.has_lines() && lobby.len() < CROWD && !starting.has_crowd();
+                    match is_calm.then(|| self.take_place(Caller::Unknown)).flatten() {
+                        Some(place) => self.start(guest, Caller::Unknown, place, &mut starting),
                         None => lobby.enter(guest),
                     }
                     lobby.shrink_to(self.lobby_capacity());
@@ -264,8 +243,8 @@ impl Port {
         starting: &mut Starting,
     ) {
         let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
-        let is_in_a_crowd = caller == Caller::Stranger || starting.is_crowd(caller);
-        let counted = starting.count(caller);
+        let is_in_a_crowd = !matches!(caller, Caller::Key(_)) || starting.is_crowd(caller);
+        let counted = starting.count(caller, self.site.host.now());
         let serve = lazy(|_| drop(counted))
             .then(move |()| connection::serve(site, guest.socket, guest.opened, sweeps, place));
         self.site.settings.threads.spawn_client(is_in_a_crowd, serve.map(drop)).detach();
@@ -290,7 +269,7 @@ impl Port {
         let (taken, max_strangers) = (self.taken(), max_strangers as usize);
         let strangers = taken.saturating_sub(self.site.trusted_connections());
         let strangers_places = max_strangers.min((max_connections - max_connections / 4) as usize);
-        if caller == Caller::Stranger && strangers >= strangers_places {
+        if !matches!(caller, Caller::Key(_)) && strangers >= strangers_places {
             return Err(Crowd::Strangers);
         }
         if taken >= max_strangers && self.site.is_memory_tight() {

@@ -34,7 +34,9 @@ pub(super) struct Guest {
 /// Whose line a connection waits in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Caller {
-    /// Its first bytes show no key. Under TLS none do.
+    /// Its first bytes are not the whole headers of a request. Under TLS none are.
+    Unknown,
+    /// Its request has no key, like a probe's or a peer's.
     Stranger,
     Key(Tenant),
 }
@@ -62,11 +64,15 @@ impl Lobby {
         self.in_lines > 0
     }
 
+    pub fn len(&self) -> usize {
+        self.in_lines + self.silent.len()
+    }
+
     pub fn enter(&mut self, guest: Guest) {
         let mut bytes = [0; PEEKED_BYTES];
         match guest.socket.peek(&mut bytes) {
             Ok(count @ 1..) => {
-                let caller = self.key_in(&bytes[..count]).map_or(Caller::Stranger, Caller::Key);
+                let caller = self.caller_of(&bytes[..count]);
                 self.lines.entry(caller).or_default().push_back(guest);
                 self.in_lines += 1;
             }
@@ -107,12 +113,14 @@ impl Lobby {
 
     /// Closes the oldest connections of the longest lines, until no more than `capacity` are left.
     pub fn shrink_to(&mut self, capacity: usize) {
-        while self.in_lines + self.silent.len() > capacity {
+        while self.len() > capacity {
             metrics::counter!("freshet_connections_turned_away_total").increment(1);
             let longest = self.lines.iter().max_by_key(|(_, line)| line.len());
             match longest.filter(|(_, line)| line.len() > self.silent.len()) {
                 Some((&caller, _)) => {
-                    self.take_first(caller).filter(|_| caller != Caller::Stranger).inspect(refuse);
+                    self.take_first(caller)
+                        .filter(|_| matches!(caller, Caller::Key(_)))
+                        .inspect(refuse);
                 }
                 None => drop(self.silent.pop_first().inspect(|(_, task)| task.abort())),
             }
@@ -129,10 +137,15 @@ impl Lobby {
         guest
     }
 
-    /// The tenant of the key in a request's headers, if `bytes` has them whole.
-    fn key_in(&self, bytes: &[u8]) -> Option<Tenant> {
+    fn caller_of(&self, bytes: &[u8]) -> Caller {
+        match bytes.windows(4).position(|it| it == b"\r\n\r\n") {
+            Some(end) => self.key_in(&bytes[..end]).map_or(Caller::Stranger, Caller::Key),
+            None => Caller::Unknown,
+        }
+    }
+
+    fn key_in(&self, head: &[u8]) -> Option<Tenant> {
         const NAME: &[u8] = b"authorization:";
-        let head = &bytes[..bytes.windows(4).position(|it| it == b"\r\n\r\n")?];
         let value = head.split(|byte| *byte == b'\n').find_map(|line| {
             let (name, value) = line.split_at_checked(NAME.len())?;
             name.eq_ignore_ascii_case(NAME).then(|| value.trim_ascii())

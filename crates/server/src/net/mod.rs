@@ -9,6 +9,7 @@ mod lobby;
 mod peer;
 mod probe;
 mod site;
+mod starting;
 #[cfg(test)]
 mod tests;
 mod threads;

@@ -1,5 +1,6 @@
 //! What the port answers: probes and metrics in every process, the API and the console in a node.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use http::header::{CONNECTION, CONTENT_TYPE};
 use http::request::Parts as Head;
 use http::{HeaderValue, Method, Request, Response};
 use hyper::body::{Body, Incoming};
+use parking_lot::Mutex;
 
 use super::connection_state::Connection;
 use super::tls::Tls;
@@ -19,7 +21,7 @@ use super::{NetworkThreads, body, peer};
 use crate::authorized::Authorized;
 use crate::console;
 use crate::endpoint::no_such_path;
-use crate::keys::{Access, Keys};
+use crate::keys::{Access, Keys, Tenant};
 use crate::node::{Node, refuse};
 use crate::reply::Reply;
 
@@ -42,6 +44,7 @@ pub struct ServerSettings {
 /// Joining takes about a second if the bucket is well.
 const MAX_WAIT_FOR_JOINING: Duration = Duration::from_secs(3);
 const JOINING_POLL: Duration = Duration::from_millis(10);
+const OVER_LIMIT_FOR: Duration = Duration::from_millis(100);
 
 /// Built once, since that takes milliseconds and anyone may ask for it.
 static OPENAPI: LazyLock<Vec<u8>> = LazyLock::new(freshet_api::openapi);
@@ -61,6 +64,8 @@ pub(super) struct Site {
     pub(super) wants_room: AtomicBool,
     /// Each connection that has shown a key holds a clone, which counts it.
     trusted: Arc<()>,
+    /// When each key last had a connection too many.
+    over_limit: Mutex<BTreeMap<Tenant, Instant>>,
 }
 
 pub(super) struct Process {
@@ -82,12 +87,18 @@ impl Site {
             has_late_request,
             wants_room,
             trusted: Arc::default(),
+            over_limit: Mutex::default(),
         }
     }
 
     /// How many connections have shown a key.
     pub(super) fn trusted_connections(&self) -> usize {
         Arc::strong_count(&self.trusted) - 1
+    }
+
+    /// Whether a further connection of `tenant` would most likely be refused.
+    pub(super) fn is_over_limit(&self, tenant: Tenant, now: Instant) -> bool {
+        self.over_limit.lock().get(&tenant).is_some_and(|then| now - *then < OVER_LIMIT_FOR)
     }
 
     pub(super) fn is_memory_tight(&self) -> bool {
@@ -255,7 +266,10 @@ impl Site {
         }
         // This comes first, since it bounds the requests that wait for their key's rate.
         let count = || node.count_connection(authorized, self.settings.max_connections);
-        connection.trust(authorized.tenant(), count, &self.trusted)?;
+        let tenant = authorized.tenant();
+        connection
+            .trust(tenant, count, &self.trusted)
+            .inspect_err(|_| _ = self.over_limit.lock().insert(tenant, self.host.now()))?;
         node.changes().count_request(authorized, head, body_bytes).await
     }
 }

@@ -96,6 +96,9 @@ impl Router {
         if is_query && let Some(refusal) = self.refusal_at_once(request, arrival.received) {
             return refusal;
         }
+        if !is_query {
+            self.gate.note_other(request, self.owner.admission.unread_requests());
+        }
         let mut progress = Progress::new(request, arrival);
         let mut may_spread = is_query;
         let reply = loop {
