@@ -31,7 +31,7 @@ use crate::registry::Registry;
 use crate::registry::owned::Owned;
 use crate::transfer::release::release;
 
-/// A change of the roster brings the next tick forward.
+/// A change of the roster, or the start of an overload, brings the next tick forward.
 const TICK: Duration = Duration::from_secs(1);
 const TICK_WHILE_MOVING: Duration = Duration::from_millis(100);
 /// From an eviction until its busy namespaces have new owners.
@@ -73,15 +73,26 @@ pub(crate) async fn run(registry: Arc<Registry>) {
     let host = &registry.context.host;
     let mut roster = registry.context.cluster.watch();
     let mut last_tick = host.now();
-    let mut is_moving = false;
+    let (mut is_moving, mut was_swamped) = (false, false);
     loop {
         host.sleep(TICK_WHILE_MOVING).await;
         if !is_moving && !registry.is_stopping() {
-            let _ = host.timeout(TICK - TICK_WHILE_MOVING, roster.changed()).await;
+            tokio::select! {
+                biased;
+                _ = host.timeout(TICK - TICK_WHILE_MOVING, roster.changed()) => {}
+                () = until_swamped(&registry), if !was_swamped => {}
+            }
         }
         roster.mark_unchanged();
+        was_swamped = node_load(&registry).is_swamped();
         let elapsed = host.now() - std::mem::replace(&mut last_tick, host.now());
         is_moving = limit_followed_tails(&registry) | tick(&registry, elapsed);
+    }
+}
+
+async fn until_swamped(registry: &Registry) {
+    while !node_load(registry).is_swamped() {
+        registry.context.host.sleep(TICK_WHILE_MOVING).await;
     }
 }
 

@@ -25,8 +25,14 @@ const SHRINK_AFTER: Duration = Duration::from_secs(20);
 const TRY_FEWER_AFTER: Duration = Duration::from_secs(600);
 /// A namespace is not spread further if it is less than this share of its replicas' work.
 const MIN_SHARE_OF_LOAD: f64 = 0.1;
-/// One that is this share of a swamped owner's work need not repay its first followers.
+/// One that is this share of a swamped owner's work for this long need not repay its first followers.
 const SPIKE_SHARE_OF_LOAD: f64 = 0.25;
+const SPIKE_AFTER: Duration = Duration::from_millis(600);
+/// A namespace gets a spare replica if for this long the loss of one would take the other replicas' nodes
+/// past this share of their threads, and add at least so much. The rest of their time goes to the network.
+const SPARE_AFTER: Duration = Duration::from_secs(3);
+const FULL_SHARE_OF_THREADS: f64 = 0.7;
+const MIN_ADDED_SHARE_OF_THREADS: f64 = 0.2;
 /// A namespace stops counting as in steady use below this share of the rate that made it so.
 const CALM_SHARE_OF_RATE: f64 = 0.25;
 /// The replicas that remain after a drop have room for this many times the load.
@@ -41,12 +47,28 @@ pub(super) struct Load {
     pub cores: f64,
     /// The cores that all namespaces keep busy on the same nodes.
     pub node_cores: f64,
+    /// All the threads that those nodes have for searching.
+    pub node_threads: usize,
     pub ready_replicas: usize,
     pub busy_replicas: usize,
     /// Those of the busy ones that are at or near the point of refusing queries.
     pub swamped_replicas: usize,
     /// How many replicas there could be.
     pub nodes: usize,
+}
+
+impl Load {
+    /// Whether so many `replicas`, on nodes like the present ones, could not do without one of them.
+    fn needs_all_of(&self, replicas: usize) -> bool {
+        if replicas < 2 || self.node_threads == 0 {
+            return false;
+        }
+        let threads = self.node_threads as f64 / self.ready_replicas as f64;
+        let other_cores = (self.node_cores - self.cores) / self.ready_replicas as f64;
+        let [before, after] = [replicas, replicas - 1].map(|count| self.cores / count as f64);
+        other_cores + after > FULL_SHARE_OF_THREADS * threads
+            && after - before > MIN_ADDED_SHARE_OF_THREADS * threads
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +81,8 @@ pub(super) struct Demand {
     last_update: Option<Instant>,
     steady_since: Option<Instant>,
     overloaded_since: Option<Instant>,
+    spike_since: Option<Instant>,
+    spareless_since: Option<Instant>,
     low_since: Option<Instant>,
     calm_since: Option<Instant>,
     /// When it last called for more replicas than were ready.
@@ -86,6 +110,8 @@ impl Demand {
             last_update: None,
             steady_since: None,
             overloaded_since: None,
+            spike_since: None,
+            spareless_since: None,
             low_since: None,
             calm_since: None,
             last_growth: None,
@@ -97,8 +123,8 @@ impl Demand {
     }
 
     /// Whether its replicas have just become too busy, so that it may be about to call for more.
-    pub fn is_about_to_grow(&self, now: Instant) -> bool {
-        self.replicas == 1 && self.overloaded_since.is_some_and(|since| now - since < GROW_AFTER)
+    pub fn is_about_to_grow(&self) -> bool {
+        self.spike_since.is_some()
     }
 
     /// Whether its replicas have lately been too busy.
@@ -122,12 +148,17 @@ impl Demand {
         let may_try_fewer = has_lasted(&mut self.calm_since, is_calm, TRY_FEWER_AFTER, now);
         let is_swamped = load.swamped_replicas == load.ready_replicas;
         // Queries are being refused for its sake, which costs more than any download.
-        let is_spike =
-            should_grow && is_swamped && load.cores > SPIKE_SHARE_OF_LOAD * load.node_cores;
+        let is_spike = self.replicas == 1
+            && load.nodes > 1
+            && is_swamped
+            && load.cores > SPIKE_SHARE_OF_LOAD * load.node_cores;
+        let is_spike = has_lasted(&mut self.spike_since, is_spike, SPIKE_AFTER, now);
+        let lacks_spare = load.ready_replicas == self.replicas && load.needs_all_of(self.replicas);
+        let lacks_spare = has_lasted(&mut self.spareless_since, lacks_spare, SPARE_AFTER, now);
         if self.replicas == 1 && !self.repays_a_follower(load, is_overloaded, now) && !is_spike {
             return;
         }
-        if should_grow {
+        if should_grow || is_spike {
             let growth = if is_swamped { GROWTH_IF_SWAMPED } else { 2 };
             // From those that are ready, or it would go on doubling while nodes warm up or decline.
             self.resize((growth * load.ready_replicas).min(load.nodes).max(self.replicas), load);
@@ -137,7 +168,9 @@ impl Demand {
         } else if should_shrink {
             let needed = self.replicas as f64 * HEADROOM * load.cores / self.peak_cores;
             self.resize((needed.ceil() as usize).clamp(2, self.replicas - 1), load);
-        } else if may_try_fewer && self.replicas > 2 {
+        } else if lacks_spare && self.replicas < load.nodes {
+            self.resize(self.replicas + 1, load);
+        } else if may_try_fewer && self.replicas > 2 && !load.needs_all_of(self.replicas - 1) {
             self.resize(self.replicas - 1, load);
         } else if is_steady && self.replicas < 2 {
             self.resize(2, load);
@@ -236,7 +269,25 @@ mod tests {
     fn a_spike_on_a_small_node_does_not_wait_until_it_has_repaid_a_follower() {
         let mut story = Story::default();
         let spike = Load { swamped_replicas: 1, relative_rate: 2.0, ..story.load(9.0) };
-        assert_eq!([(); 3].map(|()| story.step(spike)), [1, 1, 4]);
+        assert_eq!([(); 3].map(|()| story.step(spike)), [1, 4, 4]);
+    }
+
+    #[test]
+    fn a_namespace_keeps_a_spare_replica_if_it_could_not_do_without_one() {
+        let settled = |cores, threads| {
+            let mut story = Story { demand: Demand::new(2), second: 0 };
+            let step = |_| {
+                let node_threads = threads * story.demand.replicas();
+                story.step(Load { node_threads, ..story.load(cores) })
+            };
+            let mut counts = Vec::from_iter((0..2_000).map(step));
+            counts.dedup();
+            counts
+        };
+        assert_eq!(
+            [settled(0.6, 1), settled(1.1, 8), settled(1.1, 1)],
+            [vec![2], vec![2], vec![2, 3]]
+        );
     }
 
     #[test]

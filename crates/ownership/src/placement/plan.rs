@@ -89,6 +89,7 @@ impl Plan {
             load.relative_rate += usage.requests_per_second / steady_rate;
             load.cores += usage.cores;
             load.node_cores += node.cores;
+            load.node_threads += node.threads;
             load.ready_replicas += 1;
             load.busy_replicas += usize::from(node.is_busy());
             load.swamped_replicas += usize::from(node.is_swamped());
@@ -143,7 +144,7 @@ impl Plan {
     /// Whether queries may be waiting for its next step: to ask for followers, or to hear that they are ready.
     pub(crate) fn is_urgent(&self, now: Instant) -> bool {
         let is_coming = |it: &Follower| !it.is_ready() && now - it.last_ready < URGENT_FOR;
-        self.own.1.is_swamped() && self.demand.is_about_to_grow(now)
+        self.demand.is_about_to_grow()
             || self.followers.values().any(is_coming) && self.needs_cores(now)
     }
 
