@@ -215,6 +215,7 @@ mod tests {
                 relative_rate: offered_cores * 100.0,
                 cores,
                 node_cores: cores,
+                node_threads: 0,
                 ready_replicas: replicas,
                 busy_replicas: if cores > 0.8 * replicas as f64 { replicas } else { 0 },
                 swamped_replicas: 0,
@@ -262,7 +263,7 @@ mod tests {
     fn a_swamped_owner_does_not_start_with_just_one_follower() {
         let mut story = Story::default();
         let swamped = Load { swamped_replicas: 1, ..story.load(9.0) };
-        assert_eq!([(); 3].map(|()| story.step(swamped)), [1, 1, 4]);
+        assert_eq!([(); 3].map(|()| story.step(swamped)), [1, 4, 4]);
     }
 
     #[test]
