@@ -27,7 +27,7 @@ pub const PART_BYTES: u64 = 2 << 20;
 /// Parts of one range in flight: enough to fill a network card, and to leave turns for others.
 const PARTS_IN_FLIGHT: usize = 64;
 /// An upload in parts takes two more round trips, in which one connection carries about this much.
-pub(crate) const LARGE_PUT_BYTES: usize = 32 << 20;
+pub const LARGE_PUT_BYTES: usize = 32 << 20;
 /// Copies that may pass through a process at once. Each holds a part of 8 MiB for each of its attempts.
 const MAX_RELAYED_COPIES: usize = 8;
 pub(crate) const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);

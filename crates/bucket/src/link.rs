@@ -25,6 +25,8 @@ const ALL_CONNECTIONS_FROM_BYTES: u64 = 1536 * MIB;
 const MIN_CONNECTIONS: u64 = 4;
 /// The reads of one priority may hold one part in this many of that memory.
 const PRIORITY_ONE_IN: u64 = 6;
+/// Uploads in parts that one bucket makes at once.
+pub const CONCURRENT_LARGE_PUTS: usize = 8;
 /// A call fails if the queue has not moved for this long.
 const MAX_QUEUEING: Duration = Duration::from_secs(10);
 
@@ -57,7 +59,7 @@ fn limits(priority: Priority) -> Limits {
         // Receiving takes CPU too, so what nobody waits for is kept to about 500 MB/s.
         Priority::Fill => (128, 96, 0.25),
         Priority::Deferrable => (256, 512, 0.0),
-        Priority::Write => (8, 0, 0.0),
+        Priority::Write => (CONCURRENT_LARGE_PUTS as u64, 0, 0.0),
         Priority::Upkeep => (384, 0, 0.0),
     };
     Limits { most: Cost { requests, bytes: mebibytes * MIB }, assured }

@@ -4,6 +4,7 @@
 
 mod adopt;
 mod allocator;
+mod backup;
 mod config_file;
 #[cfg(feature = "dev")]
 mod dev;
@@ -64,11 +65,17 @@ enum Command {
     Audit(records::audit::Arguments),
     /// Declare that a lost node has ended, so that others may take over its namespaces.
     Fence(fence::Arguments),
-    /// Check namespaces' objects in the bucket, without disturbing their owners.
+    /// Copy what has changed in a running cluster to another bucket or a folder.
+    Backup(backup::take::Arguments),
+    /// List backups, or erase namespaces from them.
+    Backups(backup::manage::Arguments),
+    /// Bring namespaces back from a backup, into a running cluster.
+    Restore(backup::restore::Arguments),
+    /// Check namespaces' objects in the bucket, without disturbing their owners, or in a backup.
     Verify(verify::Arguments),
     /// Test whether a store is safe to keep a cluster in, and measure its latency.
     Doctor(doctor::Arguments),
-    /// Make a copy of a cluster's bucket, such as a restored backup, into a cluster of its own.
+    /// Make a copy of a cluster's bucket into a cluster of its own.
     Adopt(adopt::Arguments),
     /// List the features of the stored formats, or turn one on after an upgrade.
     Features(features::Arguments),
@@ -101,6 +108,9 @@ fn main() -> anyhow::Result<()> {
         Command::Usage(arguments) => records::usage::run(arguments),
         Command::Audit(arguments) => records::audit::run(arguments),
         Command::Fence(arguments) => fence::run(arguments),
+        Command::Backup(arguments) => backup::take::run(arguments),
+        Command::Backups(arguments) => backup::manage::run(arguments),
+        Command::Restore(arguments) => backup::restore::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Doctor(arguments) => doctor::run(arguments),
         Command::Adopt(arguments) => adopt::run(arguments),

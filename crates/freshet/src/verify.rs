@@ -11,7 +11,7 @@ use freshet_storage::verify::{Verification, Verifier};
 use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 
-use crate::process;
+use crate::{backup, process};
 
 /// The flags of `freshet verify`.
 #[derive(clap::Args)]
@@ -21,8 +21,14 @@ pub struct Arguments {
     namespaces: Vec<Name>,
     /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
-    #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
-    bucket: String,
+    #[arg(long, env = "FRESHET_BUCKET", value_name = "URL", required_unless_present = "backup")]
+    bucket: Option<String>,
+    /// Check the latest backup at this URL or in this folder, instead of the cluster.
+    #[arg(long, value_name = "URL")]
+    backup: Option<String>,
+    /// Check the last backup that was finished by this time, instead of the latest.
+    #[arg(long, value_name = "TIME", value_parser = backup::time, requires = "backup")]
+    at: Option<i64>,
     /// Name every object that is not in use, instead of counting them.
     // It shows which objects take room for nothing; no gain was measured. It is off because a sound
     // cluster always has some that await collection. Turn it on when their count does not fall. See
@@ -40,7 +46,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn verify(arguments: Arguments) -> Result<()> {
-    let Arguments { namespaces, bucket: url, list_unused, concurrency } = arguments;
+    let Arguments { namespaces, bucket: url, backup, at, list_unused, concurrency } = arguments;
+    if let Some(location) = backup {
+        return backup::manage::verify(&location, at, namespaces).await;
+    }
+    let url = url.context("give --bucket or --backup")?;
     let host = Host::system(process::cores());
     let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
     let (bar, is_alone) = (freshet_tools::progress::bar("verifying"), namespaces.len() == 1);

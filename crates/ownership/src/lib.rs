@@ -27,3 +27,4 @@ pub use follower_rpc::Following;
 pub use namespaces::{Namespaces, Status};
 pub use peer::{Subject, subject};
 pub use placement::{BUSY_SEARCH_DELAY, ReplicaSet};
+pub use transfer::on_request::ask_for_release;

@@ -62,6 +62,8 @@ pub(crate) enum Message {
     Lend { name: Name, may_claim: bool, segments: Vec<ObjectId>, loan: Loan },
     /// Keep these on your disk if you have room, since you would take their namespaces over.
     StandBy(Vec<StandbyCopy>),
+    /// Release this deleted namespace, so that it can be restored from a backup.
+    Release(Name),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +87,7 @@ pub(crate) enum Reply {
     DescribedPast(Rewind),
     /// That part of its past is not kept.
     Refused(String),
+    Released(Box<SavedHead>),
 }
 
 /// Everything that a successor needs to load the final state.

@@ -339,6 +339,11 @@ impl Tenure {
         Ok(())
     }
 
+    /// The last head that this owner is known to have saved.
+    pub async fn saved_head(&self) -> SavedHead {
+        self.head.lock().await.clone()
+    }
+
     /// When to look next whether a retention is over, as a time of day. A sweep takes a reminder that is further
     /// ahead than any purge for a clock's mistake, so a long retention is waited out in steps.
     pub(crate) fn next_expiry(&self, head: &Head) -> Option<i64> {

@@ -147,9 +147,11 @@ impl Claims {
         self.rule_out(slot.next()) && !self.rule_out(slot)
     }
 
-    /// A fresh id for an object of the latest claim's owner, which has applied the log up to `applied`.
+    /// A fresh id for an object of the owner of `applied`'s epoch, which has applied the log up to there.
     pub fn object_id(&self, applied: Position, token: u128) -> ObjectId {
-        let Some(stamp) = self.stamp() else { return applied.epoch.object_id(token) };
+        let Some(stamp) = self.stamp_of(applied.epoch) else {
+            return applied.epoch.object_id(token);
+        };
         let slot = u128::from(applied.slot.0).min(mask(SLOT_BITS));
         let fields = (ID_TAG << STAMP_BITS | u128::from(stamp.0) & mask(STAMP_BITS)) << SLOT_BITS;
         applied.epoch.object_id(((fields | slot) << RANDOM_BITS | token & mask(RANDOM_BITS)) << 32)

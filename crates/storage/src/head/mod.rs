@@ -142,6 +142,9 @@ pub struct Head {
     /// The latest copy into it that ran in the background.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filled_by: Option<FinishedCopy>,
+    /// The image in a backup that its contents were restored from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_from: Option<ObjectId>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -279,6 +282,7 @@ impl Head {
             restore_points: RestorePoints::default(),
             deleted_at: None,
             filled_by: None,
+            restored_from: None,
             unknown: Unknown::NONE,
         }
     }
@@ -304,6 +308,7 @@ impl Head {
         self.properties = Properties::default();
         self.failed_opens = FailedOpens::default();
         self.unloaded = None;
+        self.restored_from = None;
         self.raise_generation();
     }
 

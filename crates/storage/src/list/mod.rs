@@ -160,10 +160,21 @@ async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
 
 /// Every object under `prefix`.
 pub async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Error> {
+    list_between(bucket, prefix, None, None).await
+}
+
+/// Those of them whose keys come `after` one key and are no later than the `last`.
+pub async fn list_between(
+    bucket: &Bucket,
+    prefix: &str,
+    after: Option<&str>,
+    last: Option<&str>,
+) -> Result<Vec<Listed>, Error> {
     let mut all: Vec<Listed> = Vec::new();
     for _ in 0..MAX_PAGES {
-        let after = all.last().map(|last| last.key.as_str());
-        let page = bucket.list(prefix, after, PAGE_KEYS).await.map_err(unreachable)?;
+        let after = all.last().map(|last| last.key.as_str()).or(after);
+        let mut page = bucket.list(prefix, after, PAGE_KEYS).await.map_err(unreachable)?;
+        page.retain(|object| last.is_none_or(|last| *object.key <= *last));
         let is_last = page.len() < PAGE_KEYS;
         all.extend(page);
         if is_last {

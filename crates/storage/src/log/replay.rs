@@ -340,7 +340,7 @@ async fn read_slots<Read: Future<Output = Result<Reading, Error>>>(
 
 /// Whether an epoch that ends at `end`, with a seal or an empty slot, has lost some of the log that
 /// was applied up to `confirmed`. An owner seals all earlier epochs before it applies anything.
-pub(crate) fn ends_too_soon(end: Position, is_sealed: bool, confirmed: Position) -> bool {
+pub fn ends_too_soon(end: Position, is_sealed: bool, confirmed: Position) -> bool {
     end < confirmed && (!is_sealed || end.epoch == confirmed.epoch)
 }
 

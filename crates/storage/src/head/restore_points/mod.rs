@@ -63,7 +63,7 @@ impl RestorePoints {
 
     /// Whether any point needs `part`.
     pub fn keeps(&self, part: Part) -> bool {
-        self.0.iter().any(|point| point.past.needs(part))
+        self.0.iter().any(|point| point.keeps(part))
     }
 
     /// The objects of the points that are no longer among the `later` ones. Those may need some of them too.
@@ -120,7 +120,7 @@ impl RestorePoints {
     /// Those that a client may ask for at this time of day.
     fn retained(&self, now: i64) -> impl DoubleEndedIterator<Item = (&RestorePoint, Retained)> {
         let all = self.0.iter().filter_map(|point| Some((point, point.retained?)));
-        all.filter(move |(_, retained)| now < retained.expiry())
+        all.filter(move |(point, retained)| point.reserves.is_none() && now < retained.expiry())
     }
 
     /// The point that can undo the deletion with this `stamp`.

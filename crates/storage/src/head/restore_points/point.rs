@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::age::Age;
 use crate::head::contents::Contents;
 use crate::head::past::Past;
+use crate::paths::Part;
+use crate::position::Epoch;
 use crate::retention::copies::CopyId;
 use crate::retention::loan::Loan;
 
@@ -41,6 +43,10 @@ pub struct RestorePoint<C = Arc<Contents>> {
     /// The last: another namespace has borrowed its segments, or may yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loan: Option<Loan>,
+    /// Makes it a *reservation*, which keeps no past, but the segments of this epoch. A restore from a backup is
+    /// uploading them. It is retained like any point, so it ends by itself or by a purge if that is abandoned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reserves: Option<Epoch>,
 }
 
 /// For how long a point is kept for undoing. Times are in milliseconds since 1970.
@@ -69,13 +75,43 @@ impl<C> RestorePoint<C> {
     /// A point that has no reason to be kept yet.
     pub fn new(id: u64, past: Past<C>) -> Self {
         let (deleted, absent_until, retained, readers, fallback_for, loan) = Default::default();
-        Self { id, past, deleted, absent_until, retained, readers, fallback_for, loan }
+        Self {
+            id,
+            past,
+            deleted,
+            absent_until,
+            retained,
+            readers,
+            fallback_for,
+            loan,
+            reserves: None,
+        }
     }
 
     pub(super) fn with_contents<D>(self, contents: D) -> RestorePoint<D> {
-        let Self { id, past, deleted, absent_until, retained, readers, fallback_for, loan } = self;
+        let Self {
+            id,
+            past,
+            deleted,
+            absent_until,
+            retained,
+            readers,
+            fallback_for,
+            loan,
+            reserves,
+        } = self;
         let past = past.with_contents(contents);
-        RestorePoint { id, past, deleted, absent_until, retained, readers, fallback_for, loan }
+        RestorePoint {
+            id,
+            past,
+            deleted,
+            absent_until,
+            retained,
+            readers,
+            fallback_for,
+            loan,
+            reserves,
+        }
     }
 
     pub(super) fn serves_copies(&self) -> bool {
@@ -84,6 +120,10 @@ impl<C> RestorePoint<C> {
 }
 
 impl RestorePoint {
+    pub(super) fn keeps(&self, part: Part) -> bool {
+        self.past.needs(part) || self.reserves == Some(part.epoch())
+    }
+
     /// How it would be retained if its log took the place of the `next` point. `None` if it cannot.
     pub(super) fn joined_with(&self, next: &Self) -> Option<Retained> {
         let (first, second) = self.retained.zip(next.retained)?;

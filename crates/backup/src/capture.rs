@@ -1,0 +1,138 @@
+//! Finding one instant of a namespace from the bucket alone, while its owner goes on writing.
+//!
+//! A head and the log after it are the namespace. An entry counts once it and all before it in its epoch are
+//! stored, whether or not its owner has heard so. So a listing that is made after the head was read shows a prefix
+//! of the true log, with every write that had been acknowledged. Two things can make it lie, and a second read of
+//! the head rules both out:
+//!
+//! - A slot that looks like the end of an epoch may have been folded and collected. The head's position has then
+//!   passed it.
+//! - A copy may have replaced the contents, so that the later entries belong to other segments. The head's
+//!   generation has then risen.
+
+use std::collections::BTreeMap;
+
+use freshet_bucket::{Bucket, Listed};
+use freshet_host::planted;
+use freshet_model::{Error, Name};
+use freshet_storage::errors::{missing, unavailable};
+use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_current_head};
+use freshet_storage::list::list_between;
+use freshet_storage::log::{SEAL_BYTES, ends_too_soon, lost_entry};
+use freshet_storage::paths::{self, Side};
+use freshet_storage::position::{Epoch, Position};
+
+use crate::image::Image;
+
+/// Each takes three round trips, and fails only if the namespace is folded or replaced within them.
+const MAX_TRIES: usize = 8;
+
+/// The log after a head, as a listing shows it.
+#[derive(Default)]
+pub(crate) struct ListedLog {
+    /// The entries that count, with their sizes.
+    pub entries: Vec<(Position, u64)>,
+    /// The first slot that only the listing says to end an epoch.
+    first_end: Option<Position>,
+    /// The first slot that is empty, and ends the log.
+    open_end: Option<Position>,
+    /// Set if the head or its floor shows an epoch to be longer.
+    loss: Option<Error>,
+}
+
+/// The namespace's head, and its image as of some moment during the call. `None` if it did not exist.
+pub(crate) async fn capture(bucket: &Bucket, name: &Name) -> Result<Option<(Head, Image)>, Error> {
+    for _ in 0..MAX_TRIES {
+        let head = match read_head(bucket, name).await {
+            Ok(Some(saved)) => saved.head,
+            Err(Error::Damaged(_)) if is_foreign(bucket, name).await? => return Ok(None),
+            other => return other.map(|_| None),
+        };
+        let Some(contents) = &head.contents else { return Ok(None) };
+        let log = list_log(bucket, name, &head).await?;
+        if head.has_open_log() && !planted("backup-trusts-its-listing") {
+            let later = SavedHead::read(bucket, name).await?;
+            let later = later.ok_or_else(|| missing(&paths::head(name)))?.head;
+            if !log.is_confirmed(&head, &later) {
+                continue;
+            }
+        }
+        let image = Image::new(name, &head, contents, &log.entries);
+        return log.loss.map_or(Ok(Some((head, image))), Err);
+    }
+    Err(unavailable("the namespace changes faster than it can be read"))
+}
+
+/// A head that can be believed. `None` if the name has never been used.
+pub(crate) async fn read_head(bucket: &Bucket, name: &Name) -> Result<Option<SavedHead>, Error> {
+    match read_current_head(bucket, name).await? {
+        None => look_for_head(bucket, name).await,
+        found => Ok(found),
+    }
+}
+
+/// Lists the log from `head`'s position to the end of its epoch. A later epoch's writes came after the head was read.
+pub(crate) async fn list_log(
+    bucket: &Bucket,
+    name: &Name,
+    head: &Head,
+) -> Result<ListedLog, Error> {
+    if !head.has_open_log() {
+        return Ok(ListedLog::default());
+    }
+    let prefix = &paths::prefix(name);
+    let list = |side: Side| async move {
+        let (first, last) =
+            (side.key(name, head.position), side.key(name, head.epoch.next().start()));
+        // A key comes after every prefix of itself.
+        list_between(bucket, prefix, Some(&first[..first.len() - 1]), Some(&last)).await
+    };
+    let (primary, mirror) = futures::try_join!(list(Side::Primary), list(Side::Mirror))?;
+    // An entry counts even beside a seal. If one of its keys is cut short, the other is the longer.
+    let mut sizes = BTreeMap::new();
+    for Listed { key, bytes } in primary.into_iter().chain(mirror) {
+        let Some((_, position)) = Side::parse(name, &key) else { continue };
+        let size = sizes.entry(position).or_insert(bytes);
+        *size = bytes.max(*size);
+    }
+    Ok(ListedLog::of(name, head, &sizes))
+}
+
+impl ListedLog {
+    fn of(name: &Name, head: &Head, sizes: &BTreeMap<Position, u64>) -> Self {
+        let (mut log, recorded) = (Self::default(), head.recorded_ends());
+        for epoch in (head.position.epoch.0..=head.epoch.0).map(Epoch) {
+            let mut next = head.position.max(epoch.start());
+            while let Some(&bytes) = sizes.get(&next)
+                && bytes != SEAL_BYTES
+                && !recorded.is_end(next)
+            {
+                log.entries.push((next, bytes));
+                next = next.next();
+            }
+            if recorded.is_end(next) {
+                continue;
+            }
+            log.first_end.get_or_insert(next);
+            let is_sealed = sizes.contains_key(&next);
+            if recorded.of(epoch).is_some() || ends_too_soon(next, is_sealed, head.stored_end()) {
+                log.loss = Some(lost_entry(name, next, is_sealed));
+            }
+            if !is_sealed || log.loss.is_some() || planted("backup-stops-at-a-seal") {
+                log.open_end = Some(next);
+                break;
+            }
+        }
+        log
+    }
+
+    /// Whether a head that was read `later` than the listing shows that this is the log after `head`.
+    fn is_confirmed(&self, head: &Head, later: &Head) -> bool {
+        let positions = Vec::from_iter(self.entries.iter().map(|(position, _)| *position));
+        let end = self.open_end.unwrap_or(head.epoch.next().start());
+        later.generation == head.generation
+            && self.first_end.is_none_or(|end| later.position <= end)
+            && later.recorded_ends().agree_with(head.position, &positions, end)
+    }
+}

@@ -1,0 +1,76 @@
+//! Catalogs. A backup exists once its catalog does, which is written last.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_format::ObjectId;
+use freshet_format::envelope::Stored;
+use freshet_model::{Error, Name, refuse};
+use serde::{Deserialize, Serialize};
+
+/// One backup. Times are in milliseconds since 1970, by the clock of the machine that took it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// When it was finished, but later than any earlier backup. This is also its name.
+    pub time: i64,
+    /// When it was begun.
+    pub began: i64,
+    /// The cluster's bucket.
+    pub source: String,
+    /// What it holds.
+    pub namespaces: BTreeMap<Name, Line>,
+}
+
+impl Stored for Catalog {
+    const MAGIC: [u8; 4] = *b"FRBC";
+    const IS_REWRITTEN: bool = true;
+}
+
+/// What a catalog says of one namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    /// The id of its image.
+    pub image: ObjectId,
+    /// The size of that image's objects.
+    pub bytes: u64,
+    /// Whether it is read-only, as a legal hold is.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_held: bool,
+    /// The earlier backup from which the line was taken over, because this one left the namespace out or failed on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried_from: Option<i64>,
+}
+
+/// The namespaces that a command is about. With neither names nor a prefix, that is all of them.
+#[derive(Clone, Debug, Default)]
+pub struct Selection {
+    /// These,
+    pub names: BTreeSet<Name>,
+    /// and those that start with this.
+    pub prefix: Option<String>,
+}
+
+impl Selection {
+    /// Whether `name` is among them.
+    pub fn includes(&self, name: &Name) -> bool {
+        match &self.prefix {
+            Some(prefix) if name.as_str().starts_with(prefix) => true,
+            None if self.names.is_empty() => true,
+            _ => self.names.contains(name),
+        }
+    }
+}
+
+impl Catalog {
+    /// The lines of the `selection`. It is an error if one of its names has none, or there are none at all.
+    pub fn select(&self, selection: &Selection) -> Result<Vec<(Name, Line)>, Error> {
+        if let Some(name) = selection.names.iter().find(|it| !self.namespaces.contains_key(it)) {
+            refuse!("the backup does not hold '{name}'");
+        }
+        let lines = self.namespaces.iter().filter(|(name, _)| selection.includes(name));
+        let lines = Vec::from_iter(lines.map(|(name, line)| (name.clone(), *line)));
+        if lines.is_empty() {
+            refuse!("the backup holds no such namespace");
+        }
+        Ok(lines)
+    }
+}

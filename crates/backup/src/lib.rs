@@ -1,0 +1,29 @@
+//! Backups of a running cluster, and restoring from them.
+//!
+//! An [`Archive`] is a bucket or a folder that holds backups. Each backup is one [`Catalog`], which names an
+//! *image* of each namespace: its settings, segments and log entries as of one instant. Those objects are
+//! immutable and have names that say what they hold, so backups share them, and a listing of the archive is all
+//! that a backup needs in order to copy only what is new, or to go on where it was killed.
+//!
+//! A backup only reads the cluster's bucket. It opens no namespace, needs no node, and delays no purge.
+//! A restore uploads a namespace's segments, and then makes it appear by one swap of its head.
+
+mod archive;
+mod capture;
+mod catalog;
+mod image;
+mod lock;
+mod passes;
+mod prune;
+mod restore;
+mod take;
+mod transfer;
+mod verify;
+
+pub use archive::Archive;
+pub use catalog::{Catalog, Line, Selection};
+pub use prune::{Erased, Pruned, erase};
+pub use restore::{Restored, Restorer};
+pub use take::{Taken, take};
+pub use transfer::{Progress, Transfers};
+pub use verify::verify;

@@ -1,0 +1,154 @@
+//! Restoring namespaces into a cluster, which may be serving others.
+//!
+//! A namespace appears whole or not at all, and one that exists is never replaced. Its head remembers the image that
+//! it came from, so a restore that is run again passes over what it has finished.
+
+mod head;
+mod upload;
+
+use std::time::Duration;
+
+use freshet_bucket::{Bucket, Swapped};
+use freshet_cluster::{Transport, read_roster};
+use freshet_format::ObjectId;
+use freshet_model::{Error, Name, refuse};
+use freshet_ownership::ask_for_release;
+use freshet_storage::errors::unavailable;
+use freshet_storage::features::{FORMAT_5, FORMAT_6};
+use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::lineage::current_head::note_used;
+use freshet_storage::lineage::floor::{Floor, SavedFloor};
+use freshet_storage::paths;
+use freshet_storage::retention::marker::put_reminder;
+
+use self::upload::Upload;
+use crate::archive::Archive;
+use crate::capture::{list_log, read_head};
+use crate::catalog::Line;
+use crate::passes;
+use crate::transfer::Transfers;
+
+/// A swap is lost to a node that claims the name for a request. It must then be asked to release it again.
+const MAX_SWAPS: usize = 16;
+const RELEASE_LIMIT: Duration = Duration::from_secs(20);
+
+/// A sweep visits a restored namespace after this time, or sooner if its rows are to be purged sooner.
+const VISIT_AFTER: Duration = Duration::from_secs(3600);
+
+/// How the restoring of one namespace ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restored {
+    /// It is there now.
+    Now,
+    /// An earlier run restored it from this very image. Clients may have changed it since.
+    Earlier,
+    /// Another namespace has the name, and was left alone.
+    NameInUse,
+}
+
+/// Restores from an archive into the cluster in `bucket`.
+pub struct Restorer<'a> {
+    /// Only read from.
+    pub archive: &'a Archive,
+    /// The cluster's.
+    pub bucket: &'a Bucket,
+    /// Reaches the cluster's nodes. It is used only for a name that one of them has open.
+    pub transport: &'a dyn Transport,
+    /// Moves the objects.
+    pub transfers: &'a Transfers,
+}
+
+impl Restorer<'_> {
+    /// Restores each of a catalog's `lines` under the name that `rename` gives it, and says how each ended.
+    pub async fn restore(
+        &self,
+        lines: &[(Name, Line)],
+        rename: impl Fn(&Name) -> Name,
+    ) -> Result<Vec<Result<Restored, Error>>, Error> {
+        let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
+        if let Some(feature) = [FORMAT_5, FORMAT_6].iter().find(|it| !roster.is_on(**it)) {
+            refuse!("first run `freshet features --enable {}`", feature.name);
+        }
+        let restore = |name, image| self.restore_one(name, image, rename(name));
+        let results =
+            passes::run(self.transfers, lines, |(name, it)| restore(name, it.image)).await;
+        Ok(results.into_iter().map(|(_, result)| result).collect())
+    }
+
+    async fn restore_one(&self, from: &Name, id: ObjectId, name: Name) -> Result<Restored, Error> {
+        let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
+        let host = &archive.host;
+        // Read first, so that an image which cannot be restored leaves no trace.
+        let image = archive.image(from, id).await?;
+        let reserve = |head: &mut Head| {
+            head::reserve(head, host.wall_time());
+            Ok(())
+        };
+        let (mut head, mut outcome) =
+            (self.change_if_free(name, reserve).await?, Restored::Earlier);
+        if let Some(epoch) = head::reserved_epoch(&head).filter(|_| head.contents.is_none()) {
+            // Its visit dates the rows that are to be purged, or ends the reservation if we never finish.
+            let wait = image.purging.within.map_or(VISIT_AFTER, |it| VISIT_AFTER.min(it / 4));
+            let due = host.wall_time().saturating_add(wait.as_millis() as i64);
+            futures::try_join!(
+                put_reminder(host, bucket, name, epoch, due),
+                note_used(bucket, name)
+            )?;
+            let upload = Upload { archive, transfers, bucket, name, epoch, claims: &head.claims };
+            let restored = upload.run(image).await?;
+            let fill = |head: &mut Head| {
+                if head::reserved_epoch(head) != Some(epoch) {
+                    return Err(unavailable("its upload was purged, or took too long"));
+                }
+                head::fill(head, &restored, id, host.wall_time());
+                Ok(())
+            };
+            (head, outcome) = (self.change_if_free(name, fill).await?, Restored::Now);
+        }
+        if head.restored_from != Some(id) {
+            return Ok(Restored::NameInUse);
+        }
+        // Until the floor shows the head, its loss would go unnoticed.
+        SavedFloor::default().raise(bucket, name, Floor::of(&head)).await?;
+        Ok(outcome)
+    }
+
+    /// Swaps the head for one with the `change`, unless it has contents. Gives the head that it saved or found.
+    async fn change_if_free(
+        &self,
+        name: &Name,
+        change: impl Fn(&mut Head) -> Result<(), Error>,
+    ) -> Result<Head, Error> {
+        for _ in 0..MAX_SWAPS {
+            let (found, tag) = match self.read_released(name).await? {
+                Some(SavedHead { head, .. }) if head.contents.is_some() => return Ok(head),
+                Some(SavedHead { head, tag }) => (head, Some(tag)),
+                None => (Head::unwritten(), None),
+            };
+            // A namespace's first write is in its log before its head says that it exists.
+            if !list_log(self.bucket, name, &found).await?.entries.is_empty() {
+                return Err(unavailable("a write is creating a namespace of that name"));
+            }
+            let mut head = head::claimed_and_released(&found, name, self.archive.host.random());
+            change(&mut head)?;
+            let swapped = self.bucket.swap(&paths::head(name), tag.as_ref(), head.encode()).await;
+            if let Swapped::Saved(_) = swapped {
+                return Ok(head);
+            } else if let Swapped::Unknown(error) = swapped {
+                return Err(unavailable(error));
+            }
+        }
+        Err(unavailable("nodes keep claiming the name"))
+    }
+
+    /// A head that has contents, or else names no owner.
+    async fn read_released(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+        let found = read_head(self.bucket, name).await?;
+        let deleted = found.as_ref().filter(|saved| saved.head.contents.is_none());
+        let Some(owner) = deleted.and_then(|saved| saved.head.owner) else { return Ok(found) };
+        let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
+        let asked = ask_for_release(self.transport, &roster, name, owner);
+        let asked = self.archive.host.timeout(RELEASE_LIMIT, asked).await;
+        asked.map_err(|_| unavailable("the node that has the name open did not answer"))?.map(Some)
+    }
+}

@@ -1,0 +1,131 @@
+//! Moving whole objects through this process, in bounded memory. Each is checked on its way, so that damage is never
+//! copied, and a backup is known to have been sound.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, CONCURRENT_LARGE_PUTS, LARGE_PUT_BYTES};
+use freshet_host::{Host, Lane};
+use freshet_model::Error;
+use freshet_storage::errors::{missing, unavailable};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Memory is shared out in units of this, and every object takes at least one.
+const UNIT_BYTES: u64 = 1 << 20;
+/// An object is held twice while its parts are joined.
+const MEMORY_PER_BYTE: u64 = 2;
+/// Fewer than a bucket's queue lets through, since a PUT that waits there for long fails.
+const MAX_OBJECTS: usize = 512;
+
+/// How far a command has come.
+#[derive(Debug, Default)]
+pub struct Progress {
+    /// The namespaces that it has to do.
+    pub namespaces: AtomicU64,
+    /// Those that it is done with.
+    pub namespaces_done: AtomicU64,
+    /// The bytes that it has so far found to need moving.
+    pub bytes: AtomicU64,
+    /// Those that it has moved.
+    pub bytes_done: AtomicU64,
+}
+
+/// What all of one command's transfers share. Cheap to clone.
+#[derive(Clone)]
+pub struct Transfers {
+    pub(crate) host: Host,
+    /// For a progress bar.
+    pub progress: Arc<Progress>,
+    units: u64,
+    /// Multiplies what each object takes, so that fewer move at once.
+    caution: Arc<AtomicU64>,
+    memory: Arc<Semaphore>,
+    objects: Arc<Semaphore>,
+    large_puts: Arc<Semaphore>,
+}
+
+/// An object that is to be read and checked.
+pub(crate) struct Original<Check> {
+    pub bucket: Bucket,
+    /// Any of these may hold it. The first that is sound is used.
+    pub keys: Vec<String>,
+    pub bytes: u64,
+    /// Given a key and its body.
+    pub check: Check,
+}
+
+async fn acquire(semaphore: &Arc<Semaphore>, permits: u64) -> OwnedSemaphorePermit {
+    semaphore.clone().acquire_many_owned(permits as u32).await.expect("it is never closed")
+}
+
+impl Transfers {
+    /// They hold about `memory_bytes` at most, unless one object alone needs more.
+    pub fn new(host: Host, memory_bytes: u64) -> Self {
+        let units = (memory_bytes / UNIT_BYTES).clamp(1, 1 << 24);
+        let [memory, objects, large_puts] = [units as usize, MAX_OBJECTS, CONCURRENT_LARGE_PUTS]
+            .map(|permits| Arc::new(Semaphore::new(permits)));
+        let (progress, caution) = (Arc::default(), Arc::new(1.into()));
+        Self { host, progress, units, caution, memory, objects, large_puts }
+    }
+
+    /// Moves a quarter as much at once from now on. Uploads that share a slow link run out of time.
+    pub(crate) fn slow_down(&self) {
+        self.caution.store((self.caution.load(Relaxed) * 4).min(self.units), Relaxed);
+    }
+
+    /// Waits for room to hold so many bytes.
+    pub(crate) async fn reserve(&self, bytes: u64) -> impl Sized + use<> {
+        let charged = bytes.saturating_mul(MEMORY_PER_BYTE * self.caution.load(Relaxed));
+        acquire(&self.memory, (charged / UNIT_BYTES).clamp(1, self.units)).await
+    }
+
+    /// Reads and checks `original`, and stores it under the key that is given, if one is.
+    pub(crate) async fn copy(
+        &self,
+        original: Original<impl Fn(&str, &[u8]) -> Result<(), Error> + Send + Sync + 'static>,
+        to: Option<(Bucket, String)>,
+    ) -> Result<(), Error> {
+        let room = (self.reserve(original.bytes).await, acquire(&self.objects, 1).await);
+        let (this, bytes) = (self.clone(), original.bytes);
+        // In a task of its own, since receiving and sending take a core for every few hundred MB a second.
+        let copy = async move {
+            let (body, ()) = this.read(original).await?;
+            if let Some((bucket, key)) = to {
+                this.put(&bucket, &key, body).await?;
+            }
+            this.progress.bytes_done.fetch_add(bytes, Relaxed);
+            drop(room);
+            Ok(())
+        };
+        self.host.spawn(copy).await
+    }
+
+    /// The object, and what its check gave. The caller has [reserved](Self::reserve) room for it.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        original: Original<impl Fn(&str, &[u8]) -> Result<T, Error> + Send + Sync + 'static>,
+    ) -> Result<(Bytes, T), Error> {
+        let Original { bucket, keys, bytes, check } = original;
+        let (check, mut damage) = (Arc::new(check), None);
+        // Bytes can be damaged on their way too, so each key gets two tries.
+        for key in [keys.clone(), keys].concat() {
+            let body = bucket.get_range(&key, 0..bytes).await.map_err(unavailable)?;
+            let check = check.clone();
+            let checked = move || {
+                let body = body.ok_or_else(|| missing(&key))?;
+                check(&key, &body).map(|found| (body, found))
+            };
+            match self.host.compute(Lane::Write, checked).await {
+                Err(error @ Error::Damaged(_)) => drop(damage.get_or_insert(error)),
+                other => return other,
+            }
+        }
+        Err(damage.expect("an object has a key"))
+    }
+
+    pub(crate) async fn put(&self, bucket: &Bucket, key: &str, body: Bytes) -> Result<(), Error> {
+        let _turn = acquire(&self.large_puts, (body.len() >= LARGE_PUT_BYTES).into()).await;
+        bucket.put(key, body).await.map_err(unavailable)
+    }
+}

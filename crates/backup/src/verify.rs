@@ -1,0 +1,77 @@
+//! Checking a backup, by reading every byte that a restore would.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_model::{Error, Name};
+use freshet_search::SegmentInfo;
+use futures::{FutureExt, StreamExt, stream};
+
+use crate::archive::{self, Archive};
+use crate::catalog::Line;
+use crate::image::{File, LogEntry, check_segment, decode_entry};
+use crate::passes::{self, CONCURRENT_OBJECTS};
+use crate::transfer::{Original, Transfers};
+
+/// For each of a catalog's `lines`, its objects that are missing or corrupt, with the reasons. An error means that
+/// nothing can be said of it.
+pub async fn verify(
+    archive: &Archive,
+    transfers: &Transfers,
+    lines: &[(Name, Line)],
+) -> Vec<Result<Vec<String>, Error>> {
+    let verify = |(name, line)| verify_one(archive, transfers, name, line);
+    let results = passes::run(transfers, lines, |(name, line)| verify((name, *line))).await;
+    results.into_iter().map(|(_, result)| result).collect()
+}
+
+async fn verify_one(
+    archive: &Archive,
+    transfers: &Transfers,
+    name: &Name,
+    line: Line,
+) -> Result<Vec<String>, Error> {
+    let image = match archive.image(name, line.image).await {
+        Err(Error::Damaged(reason)) => return Ok(vec![reason]),
+        other => other?,
+    };
+    transfers.progress.bytes.fetch_add(line.bytes, Relaxed);
+    let entry =
+        |it: &LogEntry| transfers.copy(stored_entry(archive, name, *it, drop), None).boxed();
+    let segment =
+        |it: &SegmentInfo| transfers.copy(stored_segment(archive, name, it), None).boxed();
+    let checks = image.log.iter().map(entry).chain(image.contents.segments.iter().map(segment));
+    let mut checks = stream::iter(Vec::from_iter(checks)).buffer_unordered(CONCURRENT_OBJECTS);
+    let mut damage = Vec::new();
+    while let Some(checked) = checks.next().await {
+        match checked {
+            Err(Error::Damaged(reason)) => damage.push(reason),
+            other => other?,
+        }
+    }
+    damage.sort();
+    Ok(damage)
+}
+
+/// A segment in the archive.
+pub(crate) fn stored_segment(
+    archive: &Archive,
+    name: &Name,
+    info: &SegmentInfo,
+) -> Original<impl Fn(&str, &[u8]) -> Result<(), Error> + use<>> {
+    let (keys, expected) = (vec![archive::key(name, File::Segment(info.contents))], info.clone());
+    let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
+    Original { bucket: archive.bucket.clone(), keys, bytes: info.bytes, check }
+}
+
+/// A log entry in the archive, of which its reader gets what it chooses to `keep`.
+pub(crate) fn stored_entry<T>(
+    archive: &Archive,
+    name: &Name,
+    entry: LogEntry,
+    keep: fn(freshet_storage::log::Entry) -> T,
+) -> Original<impl Fn(&str, &[u8]) -> Result<T, Error> + use<T>> {
+    let (keys, name) = (vec![archive::key(name, File::Entry(entry.id))], name.clone());
+    let check =
+        move |key: &str, body: &[u8]| decode_entry(key, (&name, entry.position), body).map(keep);
+    Original { bucket: archive.bucket.clone(), keys, bytes: entry.bytes, check }
+}

@@ -1,0 +1,82 @@
+//! `freshet restore`.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use freshet_backup::{Restored, Restorer};
+use freshet_cluster::{FeatureError, read_roster};
+use freshet_model::Name;
+use freshet_server::net::{NetworkThreads, Peers};
+use indicatif::HumanBytes;
+
+use super::{Chosen, Moving, open_archive, showing, time, time_text};
+
+/// The flags of `freshet restore`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where the backups are kept, as it was given to `freshet backup --to`.
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// Use the last backup that was finished by this time [default: the latest].
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    at: Option<i64>,
+    /// Give the one namespace that is restored this name.
+    #[arg(long = "as", value_name = "NEW_NAME", value_parser = Name::new)]
+    new_name: Option<Name>,
+    #[command(flatten)]
+    chosen: Chosen,
+    #[command(flatten)]
+    moving: Moving,
+}
+
+/// Prints what was restored. It is an error if any namespace was not.
+#[tokio::main]
+pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) -> Result<()> {
+    let is_one = chosen.names.len() == 1 && chosen.prefix.is_none();
+    ensure!(new_name.is_none() || is_one, "--as needs the name of exactly one namespace");
+    let (archive, url, began) = (&open_archive(&from)?, &moving.bucket, Instant::now());
+    let (bucket, transfers) = &moving.open(&archive.host)?;
+    let catalog = archive.catalog_at(at).await.with_context(|| format!("reading {from}"))?;
+    let backup = time_text(catalog.time);
+    let lines = catalog.select(&chosen.into()).with_context(|| {
+        format!("cannot restore from the backup {backup}. `freshet backups list` shows the others")
+    })?;
+    if let Err(FeatureError::NoCluster) = read_roster(bucket).await {
+        bail!(
+            "there is no cluster at {url}. To restore into a new one, first start its first node: \
+             `freshet node --create-cluster --bucket {url}`"
+        );
+    }
+
+    let transport = &Peers::new(archive.host.clone(), NetworkThreads::start(2)?);
+    let restorer = Restorer { archive, bucket, transport, transfers };
+    let rename = |name: &Name| new_name.as_ref().unwrap_or(name).clone();
+    let results = showing("restoring", transfers, restorer.restore(&lines, rename)).await;
+    let results = results.with_context(|| format!("cannot restore into {url}"))?;
+
+    for ((name, line), result) in lines.iter().zip(&results) {
+        let name = rename(name);
+        match (result, line.carried_from) {
+            (Ok(Restored::NameInUse), _) => {
+                println!("{name}: NOT RESTORED: it exists. Delete it first, or use --as");
+            }
+            (Err(error), _) => println!("{name}: NOT RESTORED: {error}"),
+            (Ok(_), Some(older)) => println!("{name}: as of the backup {}", time_text(older)),
+            (Ok(_), None) => {}
+        }
+    }
+    let count = |outcome| results.iter().filter(|result| **result == Ok(outcome)).count();
+    let (now, earlier) = (count(Restored::Now), count(Restored::Earlier));
+    println!(
+        "Restored {now} namespaces from the backup {backup}. Copied {} in {:.1} s.",
+        HumanBytes(transfers.progress.bytes_done.load(Relaxed)),
+        began.elapsed().as_secs_f64(),
+    );
+    if earlier > 0 {
+        println!("{earlier} more had been restored already, and were left as they are now.");
+    }
+    let failed = lines.len() - now - earlier;
+    ensure!(failed == 0, "{failed} namespaces were not restored");
+    Ok(())
+}

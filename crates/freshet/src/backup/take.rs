@@ -1,0 +1,65 @@
+//! `freshet backup`.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use freshet_backup::{Pruned, Taken};
+use indicatif::HumanBytes;
+
+use super::{Chosen, Moving, open_archive, showing, time_text};
+use crate::units;
+
+/// The flags of `freshet backup`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where the backups are kept: a bucket's URL, or a folder. If that store needs other settings than the
+    /// cluster's, put BACKUP_ before their names, as in BACKUP_AWS_REGION.
+    #[arg(long, value_name = "URL")]
+    to: String,
+    /// Afterwards, remove the backups that are older than this, such as 30d [default: keep all].
+    #[arg(long, value_name = "TIME", value_parser = units::lease)]
+    keep: Option<Duration>,
+    #[command(flatten)]
+    chosen: Chosen,
+    #[command(flatten)]
+    moving: Moving,
+}
+
+/// Prints what the backup holds. It is an error if any namespace is not in it as of now.
+#[tokio::main]
+pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()> {
+    let (archive, selection, began) = (open_archive(&to)?, chosen.into(), Instant::now());
+    let (source, transfers) = moving.open(&archive.host)?;
+    let taking = freshet_backup::take(&source, &archive, &transfers, &selection, keep);
+    let taken = showing("backing up", &transfers, taking).await;
+    let Taken { catalog, changed, failures, pruned, is_noted } =
+        taken.with_context(|| format!("cannot back up {} to {to}", moving.bucket))?;
+
+    for (name, error) in &failures {
+        println!("{name}: NOT BACKED UP: {error}");
+    }
+    println!(
+        "Backup {} holds {} namespaces ({}), of which {changed} changed. Copied {} in {:.1} s.",
+        time_text(catalog.time),
+        catalog.namespaces.len(),
+        HumanBytes(catalog.namespaces.values().map(|line| line.bytes).sum()),
+        HumanBytes(transfers.progress.bytes_done.load(Relaxed)),
+        began.elapsed().as_secs_f64(),
+    );
+    if !is_noted {
+        eprintln!(
+            "warning: no note could be saved under `backed-up-to/` in {}, so an erasure will not \
+             name these backups",
+            moving.bucket
+        );
+    }
+    let Pruned { backups, bytes } =
+        pruned.context("the backup is saved, but what is no longer needed was not all removed")?;
+    if backups > 0 {
+        println!("Removed {backups} older backups, which freed {}.", HumanBytes(bytes));
+    }
+    let failed = failures.len();
+    ensure!(failed == 0, "{failed} namespaces failed, and are only as in the backup before");
+    Ok(())
+}
