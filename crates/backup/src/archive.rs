@@ -2,7 +2,7 @@
 //!
 //! Each namespace has a folder of its own and shares nothing with another, so it can be erased alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Listed, is_partial_file, parse_upload_note};
@@ -13,7 +13,7 @@ use freshet_model::request::format_datetime;
 use freshet_model::{Error, Name, refuse};
 use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unavailable, unreadable};
 use freshet_storage::list::{list_all, list_between};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::catalog::Catalog;
 use crate::image::{File, Image, digest};
@@ -148,13 +148,7 @@ impl Archive {
         &self,
         likely: impl Iterator<Item = &Name>,
     ) -> Result<Inventory, Error> {
-        let mut cuts = Vec::from_iter(likely.step_by(NAMES_PER_RANGE).skip(1).map(folder));
-        cuts.sort_unstable();
-        let cut = |index: usize| cuts.get(index).map(String::as_str);
-        let list = |index: usize| {
-            list_between(&self.bucket, DATA, index.checked_sub(1).and_then(cut), cut(index))
-        };
-        let mut ranges = stream::iter(0..=cuts.len()).map(list).buffer_unordered(CONCURRENT_RANGES);
+        let mut ranges = list_in_ranges(&self.bucket, DATA, likely.map(folder));
         let mut inventory = Inventory::new();
         while let Some(listed) = ranges.try_next().await? {
             for Listed { key, bytes } in listed {
@@ -168,6 +162,21 @@ impl Archive {
         }
         Ok(inventory)
     }
+}
+
+/// Lists all under `prefix`, in ranges side by side. The `likely` keys only serve to choose those.
+pub(crate) fn list_in_ranges<'a, Keys: Iterator<Item = String>>(
+    bucket: &'a Bucket,
+    prefix: &'a str,
+    likely: Keys,
+) -> impl Stream<Item = Result<Vec<Listed>, Error>> + use<'a, Keys> {
+    let cuts = BTreeSet::from_iter(likely.step_by(NAMES_PER_RANGE).skip(1)).into_iter().map(Some);
+    let cuts = Vec::from_iter(cuts);
+    let ranges = [None].into_iter().chain(cuts.clone()).zip(cuts.into_iter().chain([None]));
+    let list = move |(after, last): (Option<String>, Option<String>)| async move {
+        list_between(bucket, prefix, after.as_deref(), last.as_deref()).await
+    };
+    stream::iter(ranges).map(list).buffer_unordered(CONCURRENT_RANGES)
 }
 
 fn is_unfinished(key: &str) -> bool {

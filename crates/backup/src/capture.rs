@@ -13,13 +13,13 @@
 use std::collections::BTreeMap;
 
 use freshet_bucket::{Bucket, Listed};
-use freshet_host::planted;
+use freshet_host::Host;
 use freshet_model::{Error, Name};
 use freshet_storage::errors::{missing, unavailable};
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::head::{Contents, Head, SavedHead};
 use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use freshet_storage::list::list_between;
-use freshet_storage::log::{SEAL_BYTES, ends_too_soon, lost_entry};
+use freshet_storage::log::{Entry, SEAL_BYTES, ends_too_soon, lost_entry, read_entries};
 use freshet_storage::paths::{self, Side};
 use freshet_storage::position::{Epoch, Position};
 
@@ -42,26 +42,55 @@ pub(crate) struct ListedLog {
 }
 
 /// The namespace's head, and its image as of some moment during the call. `None` if it did not exist.
-pub(crate) async fn capture(bucket: &Bucket, name: &Name) -> Result<Option<(Head, Image)>, Error> {
+pub(crate) async fn capture(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+) -> Result<Option<(Head, Image)>, Error> {
+    let mut first_revision = None;
     for _ in 0..MAX_TRIES {
         let head = match read_head(bucket, name).await {
             Ok(Some(saved)) => saved.head,
             Err(Error::Damaged(_)) if is_foreign(bucket, name).await? => return Ok(None),
             other => return other.map(|_| None),
         };
-        let Some(contents) = &head.contents else { return Ok(None) };
+        // The head before it was saved during the call, so its owner had by then applied all that we must have.
+        let is_fresh = head.revision >= *first_revision.get_or_insert(head.revision) + 2
+            && head.confirmed_end().epoch == head.epoch;
         let log = list_log(bucket, name, &head).await?;
-        if head.has_open_log() && !planted("backup-trusts-its-listing") {
+        if head.has_open_log() {
             let later = SavedHead::read(bucket, name).await?;
             let later = later.ok_or_else(|| missing(&paths::head(name)))?.head;
-            if !log.is_confirmed(&head, &later) {
+            if !log.is_confirmed(&head, &later, is_fresh) {
                 continue;
             }
         }
-        let image = Image::new(name, &head, contents, &log.entries);
-        return log.loss.map_or(Ok(Some((head, image))), Err);
+        log.loss.map_or(Ok(()), Err)?;
+        let contents = match head.contents.clone() {
+            None => find_creation(host, bucket, name, &log.entries).await?,
+            contents => contents,
+        };
+        let image = contents.map(|contents| Image::new(name, &head, contents, &log.entries));
+        return Ok(image.map(|image| (head, image)));
     }
     Err(unavailable("the namespace changes faster than it can be read"))
+}
+
+/// The contents with which the `log` creates the namespace, if it does. The head follows only afterwards.
+async fn find_creation(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    log: &[(Position, u64)],
+) -> Result<Option<Contents>, Error> {
+    for (position, _) in log {
+        let entry = read_entries(host, bucket, name, vec![*position], None).await?.pop();
+        if let Some(Entry { schema: Some(schema), written_at: created_at, .. }) = entry {
+            let (segments, updated_at) = (Vec::new(), created_at);
+            return Ok(Some(Contents { schema, segments, created_at, updated_at }));
+        }
+    }
+    Ok(None)
 }
 
 /// A head that can be believed. `None` if the name has never been used.
@@ -119,7 +148,7 @@ impl ListedLog {
             if recorded.of(epoch).is_some() || ends_too_soon(next, is_sealed, head.stored_end()) {
                 log.loss = Some(lost_entry(name, next, is_sealed));
             }
-            if !is_sealed || log.loss.is_some() || planted("backup-stops-at-a-seal") {
+            if !is_sealed || log.loss.is_some() {
                 log.open_end = Some(next);
                 break;
             }
@@ -128,11 +157,13 @@ impl ListedLog {
     }
 
     /// Whether a head that was read `later` than the listing shows that this is the log after `head`.
-    fn is_confirmed(&self, head: &Head, later: &Head) -> bool {
+    /// If that `is_fresh`, any prefix will do that reaches what it confirms, however fast the owner folds.
+    fn is_confirmed(&self, head: &Head, later: &Head, is_fresh: bool) -> bool {
+        let is_enough = is_fresh && self.loss.is_none() && self.first_end == self.open_end;
         let positions = Vec::from_iter(self.entries.iter().map(|(position, _)| *position));
         let end = self.open_end.unwrap_or(head.epoch.next().start());
         later.generation == head.generation
-            && self.first_end.is_none_or(|end| later.position <= end)
+            && (is_enough || self.first_end.is_none_or(|end| later.position <= end))
             && later.recorded_ends().agree_with(head.position, &positions, end)
     }
 }

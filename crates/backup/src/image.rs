@@ -85,8 +85,8 @@ pub(crate) fn digest(bytes: &[u8]) -> ObjectId {
 
 impl Image {
     /// That of `head`, which has these `contents`, and of the `log` after it, with the size of each entry.
-    pub fn new(name: &Name, head: &Head, contents: &Contents, log: &[(Position, u64)]) -> Self {
-        let (mut contents, mut purging) = (contents.clone(), head.purging.clone());
+    pub fn new(name: &Name, head: &Head, mut contents: Contents, log: &[(Position, u64)]) -> Self {
+        let mut purging = head.purging.clone();
         for info in &mut contents.segments {
             purging.rename(info.object, info.contents);
             (info.object, info.lender) = (info.contents, None);

@@ -15,14 +15,13 @@ use freshet_search::SegmentInfo;
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::features;
 use freshet_storage::head::Head;
-use freshet_storage::list::list_all;
 use freshet_storage::paths::{self, FLOORS, HEADS, NAMES, Part};
 use freshet_storage::retention::backups::note_location;
 use futures::future::{BoxFuture, try_join_all};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::archive::{self, Archive, Inventory};
+use crate::archive::{self, Archive, Inventory, list_in_ranges};
 use crate::capture::capture;
 use crate::catalog::{Catalog, Line, Selection};
 use crate::image::{File, Image, LogEntry, check_segment, decode_entry};
@@ -61,11 +60,11 @@ pub async fn take(
     if let Some(feature) = roster.features.iter().find(|name| !is_known(name)) {
         refuse!("the cluster has the feature `{feature}` on, which this build lacks");
     }
-    let names = list_names(source, selection).await?;
     let work = |lock: Arc<Lock>| async move {
         let is_noted = note_location(source, &archive.bucket.location()).await.is_ok();
-        let (previous, inventory) =
-            futures::try_join!(latest_catalog(archive), archive.inventory(names.iter()))?;
+        let previous = latest_catalog(archive).await?;
+        let names = list_names(source, selection, &previous).await?;
+        let inventory = archive.inventory(names.iter()).await?;
         let backup = Backup { source, archive, transfers, inventory: Mutex::new(inventory) };
         let results = passes::run(transfers, &names, |name| backup.back_up(name)).await;
 
@@ -88,10 +87,16 @@ pub async fn take(
 }
 
 /// Every selected name that the cluster has used. One that has lost its head is among them, and so is reported.
-async fn list_names(source: &Bucket, selection: &Selection) -> Result<Vec<Name>, Error> {
+async fn list_names(
+    source: &Bucket,
+    selection: &Selection,
+    previous: &Catalog,
+) -> Result<Vec<Name>, Error> {
     let list = |folder: &'static str| async move {
         let name = |object: &Listed| Name::new(object.key.strip_prefix(folder)?).ok();
-        Ok::<_, Error>(Vec::from_iter(list_all(source, folder).await?.iter().filter_map(name)))
+        let likely = previous.namespaces.keys().map(|name| format!("{folder}{name}"));
+        let listed = list_in_ranges(source, folder, likely).try_concat().await?;
+        Ok::<_, Error>(Vec::from_iter(listed.iter().filter_map(name)))
     };
     let listed = try_join_all([HEADS, FLOORS, NAMES].map(list)).await?;
     let names = BTreeSet::from_iter(listed.into_iter().flatten());
@@ -144,7 +149,9 @@ struct Backup<'a> {
 impl Backup<'_> {
     /// Brings a new image of the namespace into the archive, with all that it names. `None` if it does not exist.
     async fn back_up(&self, name: &Name) -> Result<Option<Line>, Error> {
-        let Some((head, image)) = capture(self.source, name).await? else { return Ok(None) };
+        let Some((head, image)) = capture(&self.archive.host, self.source, name).await? else {
+            return Ok(None);
+        };
         // The image goes first. If no catalog comes to name it, it leads pruning to whatever was copied for it.
         let (id, body) = image.encode();
         let (file, bytes) = (File::Image(id), body.len() as u64);

@@ -23,6 +23,8 @@ const HANG_LIMIT: Duration = Duration::from_secs(300);
 pub const LONG_FAULTS_PERIOD: u64 = 20;
 /// From this seed on, clients also send queries across namespaces.
 pub const FIRST_SEED_ACROSS: u64 = 10u64.pow(18);
+/// From this seed on, an operator also takes backups and restores from them.
+pub const FIRST_SEED_WITH_BACKUPS: u64 = 9 * 10u64.pow(18);
 /// One seed in so many has takeovers that keep failing. It is none of those, which take long enough.
 const FAILED_TAKEOVERS_PERIOD: u64 = 200;
 const FIRST_FAILED_TAKEOVERS: u64 = 110;
@@ -76,7 +78,10 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
             tracing::info!("the faults are over");
         };
         let upgrade = is_upgraded.then(|| upgrade::turn_newest_feature_on(&world, plan.length));
-        tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end));
+        let has_backups = seed >= FIRST_SEED_WITH_BACKUPS && !is_upgraded;
+        let operator =
+            OptionFuture::from(has_backups.then(|| Box::pin(workload.back_up_and_restore(end))));
+        tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end), operator);
         workload.finish_follow_ups().await;
         workload.run_epilogue().await;
         if seed.is_multiple_of(LONG_FAULTS_PERIOD) {

@@ -24,6 +24,14 @@ fn queries_across_namespaces_show_each_one_fresh_and_whole_under_faults() {
 }
 
 #[test]
+fn backups_under_faults_restore_states_that_the_history_allows() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let runs = run_seeds((freshet_simulation::FIRST_SEED_WITH_BACKUPS + 1..).take(16), threads);
+    let restored = runs.filter_map(|it| it.unwrap().tally.remove("restores from a backup"));
+    assert!(restored.sum::<u64>() > 16);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 100..108 {
         let elsewhere = std::thread::spawn(move || run_seed(seed));

@@ -94,7 +94,8 @@ impl Restorer<'_> {
                 put_reminder(host, bucket, name, epoch, due),
                 note_used(bucket, name)
             )?;
-            let upload = Upload { archive, transfers, bucket, name, epoch, claims: &head.claims };
+            let (claims, is_resumed) = (&head.claims, epoch < head.epoch);
+            let upload = Upload { archive, transfers, bucket, name, epoch, claims, is_resumed };
             let restored = upload.run(image).await?;
             let fill = |head: &mut Head| {
                 if head::reserved_epoch(head) != Some(epoch) {

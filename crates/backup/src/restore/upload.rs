@@ -40,6 +40,8 @@ pub(super) struct Upload<'a> {
     /// The reserved epoch, and the head's claims.
     pub epoch: Epoch,
     pub claims: &'a Claims,
+    /// Whether an earlier run may have uploaded some of it.
+    pub is_resumed: bool,
 }
 
 impl Upload<'_> {
@@ -73,8 +75,9 @@ impl Upload<'_> {
     }
 
     async fn copy_segments(&self, image: &Image) -> Result<(), Error> {
+        let folder = format!("{}segments/", paths::prefix(self.name));
         let listed =
-            list_all(self.bucket, &format!("{}segments/", paths::prefix(self.name))).await?;
+            if self.is_resumed { list_all(self.bucket, &folder).await? } else { Vec::new() };
         let present = BTreeSet::from_iter(listed.into_iter().map(|it| (it.key, it.bytes)));
         let mut copies = Vec::new();
         let mut bytes: u64 = image.log.iter().map(|entry| entry.bytes).sum();

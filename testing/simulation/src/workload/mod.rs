@@ -4,6 +4,7 @@ mod across;
 mod backups;
 mod epilogue;
 mod followers;
+mod operator;
 mod probes;
 mod read_only;
 mod recovery;

@@ -30,7 +30,7 @@ pub use log::mirror_of;
 pub use machine::{Computer, Pause, Temper};
 pub(crate) use network::Delays;
 pub use network::{Cut, Network, Place};
-pub(crate) use steps::{Caught, Obstructed, Obstruction, Passage, Phase, Step};
+pub(crate) use steps::{Caught, OPERATOR, Obstructed, Obstruction, Passage, Phase, Step};
 pub use store::{Request, Storage, Verb, Weather};
 
 thread_local! {

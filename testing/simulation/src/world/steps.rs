@@ -16,6 +16,9 @@ use tokio::sync::{Notify, oneshot};
 
 use super::{Verb, World, mirror_of};
 
+/// The address of the commands that back up and restore. A trap strikes a member, so theirs spring none.
+pub(crate) const OPERATOR: usize = 1_000;
+
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -357,6 +360,9 @@ impl World {
     }
 
     fn spring_trap(&self, passage: &Passage, phase: Phase) -> Option<oneshot::Sender<Caught>> {
+        if passage.sender == OPERATOR {
+            return None;
+        }
         let mut traps = self.hazards.traps.lock();
         traps.retain(|(.., trap)| !trap.is_closed());
         let index =

@@ -1,0 +1,113 @@
+//! An operator who takes backups and restores from them, with commands that are often killed.
+//!
+//! What a restored namespace holds counts as a read of its original during the backup, and so is held against the
+//! reference. It must then keep those rows, and lose all else by the deadline for purging.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_backup::{Archive, Catalog, Restored, Restorer, Selection, Transfers};
+use freshet_bucket::{Bucket, MemoryStore};
+use freshet_model::{Error, Name};
+use tokio::time::sleep;
+
+use super::Workload;
+use crate::client::{CALM_PATIENCE, RESEND_LIMIT};
+use crate::reference::{Answer, Contents, Operation, Query};
+use crate::world::{Computer, OPERATOR, ms};
+
+const READ: Operation = Operation::Read(Query::All);
+const MAX_FROZEN: usize = 12;
+
+impl Workload {
+    /// Works until `end`, and then finishes what is under way.
+    pub(crate) async fn back_up_and_restore(&self, end: Duration) {
+        let (client, world) = (&self.client, &self.client.fleet.world);
+        let host = Computer::new(world, "operator", Default::default()).host();
+        let archive =
+            Archive { bucket: Bucket::new(host.clone(), Arc::new(MemoryStore::new())), host };
+        let bucket = world.bucket(OPERATOR, &archive.host);
+        while world.now() < end && self.frozen.lock().len() < MAX_FROZEN {
+            let (source, began) = (self.choose_namespace(), client.moment());
+            let Some(catalog) = self.try_backup(&bucket, &archive).await else { continue };
+            let name = Name::new(&source).expect("it is a name");
+            let Some(line) = catalog.namespaces.get(&name) else {
+                client.record(&source, READ, began, Some(Answer::Absent));
+                continue;
+            };
+            let transfers = &Transfers::new(archive.host.clone(), 64 << 20);
+            let transport = &*world.transport(OPERATOR);
+            let restorer = Restorer { archive: &archive, bucket: &bucket, transport, transfers };
+            let restored = self.restore(&restorer, (name, *line)).await;
+            let (answer, _) = client.insist(0, &restored, &READ).await;
+            let Answer::Rows(rows) = &answer else { panic!("`{restored}` came out as {answer:?}") };
+            let frozen = Contents { rows: rows.iter().copied().collect(), ..Contents::default() };
+            self.frozen.lock().push((restored, Arc::new(frozen)));
+            client.record(&source, READ, began, Some(answer));
+            metrics::counter!("restores from a backup").increment(1);
+        }
+    }
+
+    /// `None` if it was killed, or could not read every namespace.
+    async fn try_backup(&self, bucket: &Bucket, archive: &Archive) -> Option<Catalog> {
+        sleep(self.dice().span(ms(3_000))).await;
+        let (transfers, all) =
+            (&Transfers::new(archive.host.clone(), 4 << 20), Selection::default());
+        let keep = self.dice().chance(0.5).then(|| self.dice().span(ms(10_000)));
+        let taking = freshet_backup::take(bucket, archive, transfers, &all, keep);
+        let taken = match archive.host.timeout(self.time_until_killed(), taking).await.ok()? {
+            Err(Error::Unavailable(_)) => return None,
+            taken => taken.expect("a backup fails only while the bucket does"),
+        };
+        for (name, error) in &taken.failures {
+            assert!(matches!(error, Error::Unavailable(_)), "backing up `{name}`: {error}");
+        }
+        taken.pruned.expect("the archive's store never fails");
+        for time in archive.times().await.expect("likewise") {
+            let lines = Vec::from_iter(archive.catalog(time).await.expect("likewise").namespaces);
+            for damage in freshet_backup::verify(archive, transfers, &lines).await {
+                assert_eq!(damage, Ok(Vec::new()), "the backup of {time} is not whole");
+            }
+        }
+        taken.failures.is_empty().then_some(taken.catalog)
+    }
+
+    /// Gives the new name. That may have been used and deleted, and a client may be asking for it meanwhile.
+    async fn restore(&self, restorer: &Restorer<'_>, line: (Name, freshet_backup::Line)) -> String {
+        let (client, world) = (&self.client, &self.client.fleet.world);
+        let name = format!("restored-{}", client.unique());
+        if self.dice().chance(0.5) {
+            client.insist(client.unique(), &name, &self.upsert()).await;
+            client.insist(client.unique(), &name, &Operation::Delete).await;
+        }
+        let (lines, give_up) = ([line], world.now() + 2 * RESEND_LIMIT);
+        let restore = async {
+            loop {
+                let restoring =
+                    restorer.restore(&lines, |_| Name::new(&name).expect("it is a name"));
+                let ran = restorer.archive.host.timeout(self.time_until_killed(), restoring).await;
+                match ran.map(|results| results?.remove(0)) {
+                    Ok(Ok(Restored::Now | Restored::Earlier)) => return,
+                    Err(_) | Ok(Err(Error::Unavailable(_))) if world.now() < give_up => {}
+                    other => panic!("`{name}` was not restored: {other:?}"),
+                }
+            }
+        };
+        let ask = async {
+            loop {
+                client.attempt(client.any_node(), &name, &READ, None, CALM_PATIENCE).await;
+                sleep(self.dice().span(ms(1_000))).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = restore => {}
+            () = ask, if self.dice().chance(0.5) => {}
+        }
+        name
+    }
+
+    fn time_until_killed(&self) -> Duration {
+        if self.dice().chance(0.25) { self.dice().span(ms(3_000)) } else { RESEND_LIMIT }
+    }
+}
