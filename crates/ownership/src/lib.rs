@@ -21,10 +21,11 @@ mod namespaces;
 mod peer;
 mod placement;
 mod registry;
+mod release_request;
 mod transfer;
 
 pub use follower_rpc::Following;
 pub use namespaces::{Namespaces, Status};
 pub use peer::{Subject, subject};
 pub use placement::{BUSY_SEARCH_DELAY, ReplicaSet};
-pub use transfer::on_request::ask_for_release;
+pub use release_request::ask_for_release;

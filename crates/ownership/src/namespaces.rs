@@ -36,7 +36,7 @@ use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
-use crate::transfer::on_request;
+use crate::release_request;
 use crate::{controller, copy};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
@@ -555,7 +555,9 @@ impl Namespaces {
             Message::Lend { name, may_claim, segments, loan } => {
                 return Ok(Box::pin(copy::lend(registry, &name, may_claim, segments, loan)).await);
             }
-            Message::Release(name) => return Box::pin(on_request::answer(registry, &name)).await,
+            Message::Release(name) => {
+                return Box::pin(release_request::answer(registry, &name)).await;
+            }
             Message::StillCopying(name, _, id) => copy::renew_here(registry, &name, id.as_ref()),
             Message::Visit(name, markers) => {
                 match Box::pin(self.sweeper.visit(&name, markers, false)).await {

@@ -1,6 +1,5 @@
 //! Which objects must stay, and by when the others must go.
 
-pub mod backups;
 pub mod copies;
 pub mod loan;
 pub mod marker;
