@@ -51,6 +51,7 @@ There are 350: 11 open, 22 partly fixed, 316 fixed, 1 refuted.
 | [data_folder_loses_files](data_folder_loses_files.md) | fixed | lost data | `freshet dev` and `freshet emulator` deleted and overwrote other programs' files in their `--data` folder |
 | [deletion_ignores_parameters](deletion_ignores_parameters.md) | fixed | lost data | A DELETE that named one row in its query string deleted the whole namespace |
 | [deletion_with_a_body](deletion_with_a_body.md) | fixed | lost data | A DELETE that named some rows deleted the whole namespace |
+| [deletions_end_retention](deletions_end_retention.md) | fixed | lost data | Dozens of deletions of one name erased its oldest past early |
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |

@@ -55,6 +55,7 @@ pub(super) fn reserve(head: &mut Head, now: i64) {
         grown_at: now,
         period: RESERVATION_TIME,
         log_bytes: 0,
+        is_by_default: false,
     };
     // A point goes by the head that it was taken from, which is the one before.
     let point = RestorePoint::new(head.revision.wrapping_sub(1), nothing);

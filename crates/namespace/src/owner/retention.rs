@@ -45,6 +45,22 @@ pub(crate) fn period(context: &Context, head: &Head, is_deletion: bool) -> Optio
     (is_on && !is_purging && !period.is_zero()).then_some(period)
 }
 
+/// Refuses to delete or replace the namespace while its `head` has no room for the past that this would leave.
+pub(crate) fn check_room(tenure: &Tenure, head: &Head) -> Result<(), Error> {
+    let Some(full_until) = head.restore_points.full_until() else { return Ok(()) };
+    let period = chosen_period(&tenure.context, &head.properties);
+    if period.is_none_or(|it| it.is_zero()) || tenure.replica.documents()?.snapshot().is_none() {
+        return Ok(());
+    }
+    let reason = "this name has been deleted too often within its retention: wait for its oldest \
+                  past to end, purge it, or set its `retention_seconds` to 0";
+    let wait_ms = full_until.saturating_sub(tenure.context.host.wall_time()).max(1_000);
+    Err(Error::Overloaded {
+        reason: reason.into(),
+        retry_after: Duration::from_millis(wait_ms as u64),
+    })
+}
+
 /// A quarter of the time for collecting. Rows whose purge is overdue shorten it, since the last quarter of
 /// their time is for a sweep to come.
 fn time_to_undelete(context: &Context, head: &Head) -> Duration {
@@ -95,7 +111,15 @@ pub(crate) fn keep_what_is_wanted(
     let indexed = state.tail.iter().take_while(|entry| entry.position < new.position);
     let log_bytes = indexed.map(|entry| entry.backlog_bytes.max(MIN_ENTRY_BYTES)).sum();
     let (until_stamp, now) = (new.stamp(), context.host.wall_time());
-    let retain = |period| Retained { until_stamp, taken_at: now, grown_at: now, period, log_bytes };
+    let is_by_default = chosen_period(context, &old.properties).is_none();
+    let retain = |period| Retained {
+        until_stamp,
+        taken_at: now,
+        grown_at: now,
+        period,
+        log_bytes,
+        is_by_default,
+    };
     // A log that holds another cluster's entries cannot be restored.
     let retained = period.filter(|_| new.foreign_log_before == old.foreign_log_before).map(retain);
     let (point, deleted) =

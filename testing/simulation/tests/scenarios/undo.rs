@@ -80,6 +80,38 @@ fn every_retained_state_can_be_had_through_failures_and_none_outlives_its_retent
 }
 
 #[test]
+fn a_name_that_is_deleted_a_hundred_times_keeps_every_retained_state_and_no_longer() {
+    // In the second, only the first namespace of the name has a retention.
+    for retention in [Some(5 * MINUTE), None] {
+        tell(
+            |plan| (plan.settings.retention, plan.settings.purge_within) = (retention, 8 * MINUTE),
+            async |client| {
+                let mut states = Vec::new();
+                for life in 0..100 {
+                    client.insist(client.unique(), NAME, &upsert(client, [7, 8 + life], 0)).await;
+                    if life == 0 {
+                        retain(client, 5 * MINUTE).await;
+                    }
+                    if life == 0 || retention.is_some() && life % 33 == 0 {
+                        let time = metadata(client).await["last_write_at"].clone();
+                        let stamp = freshet_model::request::parse_datetime(time.as_str().unwrap());
+                        states.push((stamp.unwrap(), client.insist(0, NAME, &READ).await.0));
+                    }
+                    client.insist(client.unique(), NAME, &Operation::Delete).await;
+                }
+                for (stamp, rows) in states {
+                    assert_eq!(rewind(client, stamp).await, rows);
+                }
+                let mut settings = client.fleet.plan.settings.clone();
+                settings.retention = Some(5 * MINUTE);
+                sleep(purge_deadline(&settings)).await;
+                assert_eq!(holding_row_7(client), [""; 0]);
+            },
+        );
+    }
+}
+
+#[test]
 fn stamps_rise_through_a_deletion_and_a_takeover_although_every_clock_goes_back() {
     tell(
         |plan| plan.settings.retention = Some(HOUR),

@@ -32,7 +32,7 @@ use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
-use crate::owner::retention::chosen_period;
+use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{find_lost_receipts, find_unloaded_receipts};
 use crate::owner::tenure::Tenure;
 use crate::receipts::descriptions;
@@ -264,6 +264,7 @@ async fn swap(
     let mut receipts = Vec::new();
     let (update, mut outputs) = match change {
         Change::Replace(mut replacement) => {
+            check_room(tenure, &head)?;
             issued.append(&mut replacement.unloaded_receipts);
             // Receipts outlive the documents, or a late duplicate would create the namespace again.
             receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;

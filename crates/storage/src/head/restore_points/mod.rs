@@ -24,9 +24,12 @@ use crate::paths::Part;
 use crate::retention::copies::CopyId;
 use crate::retention::purging::AT_ONCE;
 
-/// This bounds the size of a head, and how many sets of segments are kept for undoing. Points can be joined
-/// until they number twice [`SPANS_PER_RETENTION`], so only a name that is deleted again and again loses any.
+/// Beyond this many, points are joined whatever their size, or else those go that nobody was promised. They can be
+/// joined until they number twice [`SPANS_PER_RETENTION`], so only a name that is deleted again and again has more.
 const MAX_RETAINED: usize = 64;
+
+/// This bounds the size of a head. With so many points, a name cannot be deleted again until one has ended.
+const MAX_PROMISED: usize = 1024;
 
 /// While there is room for more points, one stops growing at this much log, so that it is quick to restore.
 const FULL_LOG_BYTES: u64 = 256 << 20;
@@ -101,10 +104,21 @@ impl RestorePoints {
                 }
                 (self.0[first].retained, self.0[second].retained) = (Some(joined), None);
             }
-            _ if is_crowded => self.0[retained[0]].retained = None,
+            _ if is_crowded => {
+                let last_deletion = self.0.iter().rposition(|point| point.deleted.is_some());
+                let mut earlier = self.0[..last_deletion.unwrap_or(0)].iter_mut();
+                earlier.find_map(|point| point.retained.take_if(|it| it.is_by_default));
+            }
             _ => {}
         }
         self.edit(|_| {});
+    }
+
+    /// If there is no room for the points of a further deletion: when the first of the others ends, as a time of day.
+    pub fn full_until(&self) -> Option<i64> {
+        let promised = self.0.iter().filter_map(|it| it.retained).filter(|it| !it.is_by_default);
+        let is_full = promised.clone().count() >= MAX_PROMISED;
+        promised.map(Retained::expiry).min().filter(|_| is_full)
     }
 
     /// The point that `copy` is reading. With none, it reads what the head itself needs, if anything.

@@ -62,6 +62,9 @@ pub struct Retained {
     pub period: Duration,
     /// About how much log must be indexed again to reach its last state.
     pub log_bytes: u64,
+    /// No retention was set, so it is promised only to `undelete`, and only until the next deletion.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_by_default: bool,
 }
 
 impl Retained {

@@ -23,7 +23,14 @@ fn folded(now: i64, log_bytes: u64) -> RestorePoint {
     let log = [Epoch(1).start().advance(now as u64)].into_iter().collect();
     let past = Past { contents: Arc::new(contents), log, properties, purging, old_entries };
     let period = Duration::from_millis(PERIOD_MS as u64);
-    let retained = Retained { until_stamp: now, taken_at: now, grown_at: now, period, log_bytes };
+    let retained = Retained {
+        until_stamp: now,
+        taken_at: now,
+        grown_at: now,
+        period,
+        log_bytes,
+        is_by_default: false,
+    };
     RestorePoint { retained: Some(retained), ..RestorePoint::new(now as u64, past) }
 }
 
@@ -60,6 +67,19 @@ fn a_name_that_is_deleted_again_and_again_keeps_its_latest_deletions() {
     }
     assert_eq!(points.all().len(), MAX_RETAINED);
     assert_eq!(points.at(0, 400), Moment::Forgotten { next_kept: Some(271) });
+}
+
+#[test]
+fn no_number_of_deletions_ends_a_retention_early() {
+    let mut points = RestorePoints::default();
+    for now in 1..=MAX_PROMISED as i64 {
+        assert_eq!(points.full_until(), None);
+        points.add(RestorePoint { deleted: Some(Age::default()), ..folded(now, 1) });
+        assert!(matches!(points.at(0, now), Moment::Kept(_)), "at {now}");
+    }
+    assert_eq!(points.full_until(), Some(1 + PERIOD_MS));
+    points.expire(1 + PERIOD_MS);
+    assert_eq!(points.full_until(), None);
 }
 
 #[test]
