@@ -59,7 +59,8 @@ fn at_any_rate_of_writes_few_points_keep_the_whole_period_and_little_more() {
 fn a_name_that_is_deleted_again_and_again_keeps_its_latest_deletions() {
     let mut points = RestorePoints::default();
     for now in (2..400).step_by(2) {
-        points.add(RestorePoint { deleted: Some(Age::default()), ..folded(now, 1) });
+        let retained = folded(now, 1).retained.map(|it| Retained { is_by_default: true, ..it });
+        points.add(RestorePoint { deleted: Some(Age::default()), retained, ..folded(now, 1) });
         assert_eq!(points.before_deletion(now, now).map(|it| it.id), Some(now as u64));
         assert_eq!(points.before_deletion(now - 2, now), None);
         assert_eq!(points.before_deletion(now, now + PERIOD_MS), None);
