@@ -19,14 +19,20 @@ use freshet_storage::errors::{missing, unavailable};
 use freshet_storage::head::{Contents, Head, SavedHead};
 use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use freshet_storage::list::list_between;
-use freshet_storage::log::{Entry, SEAL_BYTES, ends_too_soon, lost_entry, read_entries};
+use freshet_storage::log::{
+    Entry, Record, SEAL_BYTES, ends_too_soon, lost_entry, read_entries, read_record,
+};
 use freshet_storage::paths::{self, Side};
 use freshet_storage::position::{Epoch, Position};
+
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::image::Image;
 
 /// Each takes three round trips, and fails only if the namespace is folded or replaced within them.
 const MAX_TRIES: usize = 8;
+/// About as many entries as an owner has in flight.
+const CONCURRENT_READS: usize = 24;
 
 /// The log after a head, as a listing shows it.
 #[derive(Default)]
@@ -57,7 +63,7 @@ pub(crate) async fn capture(
         // The head before it was saved during the call, so its owner had by then applied all that we must have.
         let is_fresh = head.revision >= *first_revision.get_or_insert(head.revision) + 2
             && head.confirmed_end().epoch == head.epoch;
-        let log = list_log(bucket, name, &head).await?;
+        let log = list_log(host, bucket, name, &head).await?;
         if head.has_open_log() {
             let later = SavedHead::read(bucket, name).await?;
             let later = later.ok_or_else(|| missing(&paths::head(name)))?.head;
@@ -103,6 +109,7 @@ pub(crate) async fn read_head(bucket: &Bucket, name: &Name) -> Result<Option<Sav
 
 /// Lists the log from `head`'s position to the end of its epoch. A later epoch's writes came after the head was read.
 pub(crate) async fn list_log(
+    host: &Host,
     bucket: &Bucket,
     name: &Name,
     head: &Head,
@@ -118,14 +125,39 @@ pub(crate) async fn list_log(
         list_between(bucket, prefix, Some(&first[..first.len() - 1]), Some(&last)).await
     };
     let (primary, mirror) = futures::try_join!(list(Side::Primary), list(Side::Mirror))?;
-    // An entry counts even beside a seal. If one of its keys is cut short, the other is the longer.
-    let mut sizes = BTreeMap::new();
+    let mut slots = BTreeMap::<_, Vec<_>>::new();
     for Listed { key, bytes } in primary.into_iter().chain(mirror) {
         let Some((_, position)) = Side::parse(name, &key) else { continue };
-        let size = sizes.entry(position).or_insert(bytes);
-        *size = bytes.max(*size);
+        slots.entry(position).or_default().push(bytes);
     }
+    let judge = |(position, sizes): (Position, Vec<u64>)| async move {
+        let bytes = match sizes[..] {
+            [only] if !head.mirrors(position.epoch) => Some(only),
+            [first, second] if first == second => Some(first),
+            _ => read_uneven(host, bucket, name, position, sizes.into_iter().max()).await?,
+        };
+        Ok::<_, Error>(bytes.map(|bytes| (position, bytes)))
+    };
+    let judged = stream::iter(slots).map(judge).buffered(CONCURRENT_READS);
+    let sizes = judged.try_filter_map(futures::future::ok).try_collect().await?;
     Ok(ListedLog::of(name, head, &sizes))
+}
+
+/// The size of what counts in a slot whose keys differ. That is an entry, even beside a seal. A damaged key with no
+/// entry beside it held none that was acknowledged, unless the head or its floor says so.
+async fn read_uneven(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    largest: Option<u64>,
+) -> Result<Option<u64>, Error> {
+    match read_record(host, bucket, name, position).await {
+        Ok(Some(Record::Entry(_))) => Ok(largest),
+        Ok(Some(Record::Seal(_))) => Ok(Some(SEAL_BYTES)),
+        Ok(None) | Err(Error::Damaged(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 impl ListedLog {

@@ -127,7 +127,7 @@ impl Restorer<'_> {
                 None => (Head::unwritten(), None),
             };
             // A namespace's first write is in its log before its head says that it exists.
-            if !list_log(self.bucket, name, &found).await?.entries.is_empty() {
+            if !list_log(&self.archive.host, self.bucket, name, &found).await?.entries.is_empty() {
                 return Err(unavailable("a write is creating a namespace of that name"));
             }
             let mut head = head::claimed_and_released(&found, name, self.archive.host.random());
