@@ -233,6 +233,13 @@ impl Client {
         self.push(namespace, Event { operation, began, ended, numbered: None });
     }
 
+    /// Records a state that the namespace had after `began`, or that it will yet show.
+    pub(crate) fn record_early_sight(&self, namespace: &str, began: Moment, rows: Answer) {
+        let ended = Some((Moment { time: Duration::MAX, sequence: u64::MAX }, rows));
+        let operation = Operation::Read(crate::reference::Query::All);
+        self.push(namespace, Event { operation, began, ended, numbered: None });
+    }
+
     fn push(&self, namespace: &str, event: Event) {
         let what = match (&event.ended, event.operation.is_read()) {
             (None, _) => "writes of unknown outcome",

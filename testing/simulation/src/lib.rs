@@ -26,8 +26,8 @@ pub mod world;
 pub use aftermath::{dead_cache_files, purge_deadline};
 pub use plan::Plan;
 pub use seeds::{
-    FIRST_SEED_ACROSS, FIRST_SEED_WITH_BACKUPS, FIRST_SPREADING, Failure, LONG_FAULTS_PERIOD, SPREADING_PERIOD, Summary,
-    run_seed, run_seeds,
+    FIRST_SEED_ACROSS, FIRST_SEED_WITH_BACKUPS, FIRST_SPREADING, Failure, LONG_FAULTS_PERIOD,
+    SPREADING_PERIOD, Summary, run_seed, run_seeds,
 };
 pub use tally::{Counters, Tally, unreached_marks};
 pub use wire::BALLAST_ID;

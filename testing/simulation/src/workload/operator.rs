@@ -1,7 +1,8 @@
 //! An operator who takes backups and restores from them, with commands that are often killed.
 //!
-//! What a restored namespace holds counts as a read of its original during the backup, and so is held against the
-//! reference. It must then keep those rows, and lose all else by the deadline for purging.
+//! What a restored namespace holds counts as a read of its original, and so is held against the reference. It must have
+//! every write that was acknowledged before the backup, and none that was sent after it. One that is stored, and that
+//! no query shows yet, may be among them. It must then keep those rows, and lose all else by the deadline for purging.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 
 use super::Workload;
 use crate::client::{CALM_PATIENCE, RESEND_LIMIT};
-use crate::reference::{Answer, Contents, Operation, Query};
+use crate::reference::{Answer, Contents, Operation, Query, TEMPLATE_STAMP};
 use crate::world::{Computer, OPERATOR, ms};
 
 const READ: Operation = Operation::Read(Query::All);
@@ -38,12 +39,19 @@ impl Workload {
             let transfers = &Transfers::new(archive.host.clone(), 64 << 20);
             let transport = &*world.transport(OPERATOR);
             let restorer = Restorer { archive: &archive, bucket: &bucket, transport, transfers };
-            let restored = self.restore(&restorer, (name, *line)).await;
+            let first_later_stamp = client.unique();
+            let restored = format!("restored-{first_later_stamp}");
+            self.restore(&restorer, (name, *line), &restored).await;
             let (answer, _) = client.insist(0, &restored, &READ).await;
             let Answer::Rows(rows) = &answer else { panic!("`{restored}` came out as {answer:?}") };
+            assert!(
+                rows.iter()
+                    .all(|(_, row)| row.stamp < first_later_stamp || row.stamp == TEMPLATE_STAMP),
+                "{rows:?}"
+            );
             let frozen = Contents { rows: rows.iter().copied().collect(), ..Contents::default() };
             self.frozen.lock().push((restored, Arc::new(frozen)));
-            client.record(&source, READ, began, Some(answer));
+            client.record_early_sight(&source, began, answer);
             metrics::counter!("restores from a backup").increment(1);
         }
     }
@@ -72,19 +80,23 @@ impl Workload {
         taken.failures.is_empty().then_some(taken.catalog)
     }
 
-    /// Gives the new name. That may have been used and deleted, and a client may be asking for it meanwhile.
-    async fn restore(&self, restorer: &Restorer<'_>, line: (Name, freshet_backup::Line)) -> String {
+    /// The new `name` may have been used and deleted, and a client may be asking for it meanwhile.
+    async fn restore(
+        &self,
+        restorer: &Restorer<'_>,
+        line: (Name, freshet_backup::Line),
+        name: &str,
+    ) {
         let (client, world) = (&self.client, &self.client.fleet.world);
-        let name = format!("restored-{}", client.unique());
         if self.dice().chance(0.5) {
-            client.insist(client.unique(), &name, &self.upsert()).await;
-            client.insist(client.unique(), &name, &Operation::Delete).await;
+            client.insist(client.unique(), name, &self.upsert()).await;
+            client.insist(client.unique(), name, &Operation::Delete).await;
         }
         let (lines, give_up) = ([line], world.now() + 2 * RESEND_LIMIT);
         let restore = async {
             loop {
                 let restoring =
-                    restorer.restore(&lines, |_| Name::new(&name).expect("it is a name"));
+                    restorer.restore(&lines, |_| Name::new(name).expect("it is a name"));
                 let ran = restorer.archive.host.timeout(self.time_until_killed(), restoring).await;
                 match ran.map(|results| results?.remove(0)) {
                     Ok(Ok(Restored::Now | Restored::Earlier)) => return,
@@ -95,7 +107,7 @@ impl Workload {
         };
         let ask = async {
             loop {
-                client.attempt(client.any_node(), &name, &READ, None, CALM_PATIENCE).await;
+                client.attempt(client.any_node(), name, &READ, None, CALM_PATIENCE).await;
                 sleep(self.dice().span(ms(1_000))).await;
             }
         };
@@ -104,7 +116,6 @@ impl Workload {
             () = restore => {}
             () = ask, if self.dice().chance(0.5) => {}
         }
-        name
     }
 
     fn time_until_killed(&self) -> Duration {
