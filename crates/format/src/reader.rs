@@ -250,6 +250,11 @@ impl Reader {
         let _ = self.borrow(object, block);
     }
 
+    /// Notes a block that is not at hand, and is not worth a place in a cache. It is fetched as a record is.
+    pub fn want_once(&self, object: ObjectId, block: BlockRef) {
+        let _ = self.record_alone(object, RecordRef { block, record: block });
+    }
+
     /// What has been noted as missing in this round, in bytes, with an allowance for each small
     /// read. A computation that may want a great deal stops asking once this fills its window.
     pub fn missing_cost(&self) -> u64 {

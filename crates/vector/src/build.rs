@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
-use crate::index::{Directory, VECTOR_ALIGNMENT};
+use crate::index::{Directory, RefinementLayout, VECTOR_ALIGNMENT};
 use crate::kernels::{Width, floats};
 use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
@@ -20,9 +20,7 @@ use crate::rotation::Rotation;
 use crate::sieve::{SieveBuilder, SignSpace};
 use crate::{home, kmeans};
 
-/// Codes up to this size go in the front, which saves a cold query a round trip.
-const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
-/// How many blocks of codes are encoded before they are written, to bound memory.
+/// How many blocks of codes are encoded side by side.
 const BLOCKS_AT_ONCE: usize = 128;
 /// One part in this many of a segment's rows is too few to decide how the others are coded.
 const SLIVER_DIVISOR: usize = 50;
@@ -78,7 +76,8 @@ pub struct IndexBuilder<'a> {
     centroid_codes: Codes,
     /// The centroids exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
-    /// It is made along with the codes, and written last.
+    /// These are made together, and wait here until they are written.
+    codes: Option<Vec<Codes>>,
     sieve: Option<SieveBuilder>,
     directory: Directory,
 }
@@ -117,6 +116,7 @@ impl<'a> IndexBuilder<'a> {
             record_offset: 0,
             mapping: None,
             sieve: None,
+            refinements: None,
         };
         drop(points);
         let centroids = clusters.iter().map(|cluster| &cluster.centroid).chain(&centres);
@@ -138,7 +138,15 @@ impl<'a> IndexBuilder<'a> {
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
         }
-        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, sieve: None, directory }
+        Self {
+            vectors: vectors.to_vec(),
+            order,
+            centroid_codes,
+            centroids,
+            codes: None,
+            sieve: None,
+            directory,
+        }
     }
 
     /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
@@ -173,23 +181,43 @@ impl<'a> IndexBuilder<'a> {
         self.directory.mapping = Some(MappingPages::write(&rows, writer));
     }
 
-    /// Writes what every query needs.
-    pub fn write_front(&mut self, writer: &mut BlockWriter) {
-        self.write_centroids(writer);
-        if self.codes_in_front() {
+    /// Writes what a search of long vectors can do without: their refinements and their sieve. That of short
+    /// vectors is too small to be cached apart, and is [written last](Self::write_back).
+    pub fn write_detail(&mut self, writer: &mut BlockWriter) {
+        if self.directory.width == Width::One && self.new_sieve(0).is_some() {
+            self.directory.refinements =
+                Some(RefinementLayout { offset: writer.offset(), error: 0.0, worst_error: 0.0 });
+            self.codes = Some(self.encode_all(writer));
+            self.write_sieve(writer);
+        }
+    }
+
+    /// Writes the codes, if they are too large for the front.
+    pub fn write_bulk(&mut self, writer: &mut BlockWriter) {
+        if self.directory.has_bulk() {
             self.write_codes(writer);
         }
     }
 
-    /// Writes the rest, after `write_front` but not necessarily next to it.
-    pub fn write_back(mut self, writer: &mut BlockWriter) -> Directory {
-        if !self.codes_in_front() {
+    /// Writes what every query needs.
+    pub fn write_front(&mut self, writer: &mut BlockWriter) {
+        self.write_centroids(writer);
+        if !self.directory.has_bulk() {
             self.write_codes(writer);
         }
-        let write =
-            |sieve: SieveBuilder| sieve.write(&self.centroids, &self.directory.starts, writer);
-        self.directory.sieve = self.sieve.map(write);
+    }
+
+    /// Writes the rest, after those three in their order, but not necessarily next to them.
+    pub fn write_back(mut self, writer: &mut BlockWriter) -> Directory {
+        self.write_sieve(writer);
         self.directory
+    }
+
+    fn write_sieve(&mut self, writer: &mut BlockWriter) {
+        if let Some(sieve) = self.sieve.take() {
+            self.directory.sieve =
+                Some(sieve.write(&self.centroids, &self.directory.starts, writer));
+        }
     }
 
     /// An empty sieve with room for so many `rows`, if it is to have one.
@@ -200,10 +228,6 @@ impl<'a> IndexBuilder<'a> {
             && !directory.beyond_codes;
         let space = SignSpace::new(directory.rotation, directory.code_shape())?;
         suits.then(|| SieveBuilder::with_capacity(space, rows))
-    }
-
-    fn codes_in_front(&self) -> bool {
-        self.directory.codes().payload_bytes() <= MAX_FRONT_CODE_BYTES
     }
 
     fn vector(&self, row: u32) -> &[f32] {
@@ -221,20 +245,33 @@ impl<'a> IndexBuilder<'a> {
     }
 
     fn write_codes(&mut self, writer: &mut BlockWriter) {
+        let blocks = self.codes.take().unwrap_or_else(|| self.encode_all(writer));
         self.directory.codes_offset = writer.offset();
-        let (array, mut radii) = (self.directory.codes(), Vec::with_capacity(self.order.len()));
+        let array = self.directory.codes();
+        blocks.into_iter().for_each(|codes| array.write_block(codes.rows().bytes, writer));
+    }
+
+    /// Gives the blocks of codes, makes the sieve, and writes the refinements.
+    fn encode_all(&mut self, writer: &mut BlockWriter) -> Vec<Codes> {
+        let (array, rows) = (self.directory.codes(), self.order.len());
+        let (mut blocks, mut radii) = (Vec::new(), Vec::with_capacity(rows));
         let (mut typical, mut worst) = (0.0, 0.0f32);
-        let mut sieve = self.new_sieve(self.order.len());
-        for Encoded { codes, radii: lengths, sieve: part } in self.encode_blocks(array.ranges()) {
-            typical += codes.total_error / self.order.len() as f32;
-            worst = worst.max(codes.worst_error);
-            array.write_block(codes.rows().bytes, writer);
-            radii.extend(lengths);
-            if let Some((sieve, part)) = sieve.as_mut().zip(part) {
+        let (mut sieve, mut refinements) = (self.new_sieve(rows), self.directory.refinements);
+        for encoded in self.encode_blocks(array.ranges()) {
+            typical += encoded.codes.total_error / rows as f32;
+            worst = worst.max(encoded.codes.worst_error);
+            blocks.push(encoded.codes);
+            radii.extend(encoded.radii);
+            if let Some((sieve, part)) = sieve.as_mut().zip(encoded.sieve) {
                 sieve.append(&part);
             }
+            if let Some((layout, block)) = refinements.as_mut().zip(encoded.refinements) {
+                layout.error += block.total_error / rows as f32;
+                layout.worst_error = layout.worst_error.max(block.worst_error);
+                writer.push(block.rows().bytes);
+            }
         }
-        self.sieve = sieve;
+        (self.sieve, self.directory.refinements) = (sieve, refinements);
         (self.directory.code_error, self.directory.worst_code_error) = (typical, Some(worst));
         for ends in self.directory.starts.windows(2) {
             let radii = &mut radii[ends[0] as usize..ends[1] as usize];
@@ -242,6 +279,7 @@ impl<'a> IndexBuilder<'a> {
             self.directory.inner_radii.push(*inner);
             self.directory.outer_radii.push(further.iter().copied().fold(*inner, f32::max));
         }
+        blocks
     }
 
     fn encode_blocks(
@@ -259,7 +297,8 @@ impl<'a> IndexBuilder<'a> {
 
     fn encode(&self, rows: Range<u32>) -> Encoded {
         let (mut radii, mut sieve) = (Vec::with_capacity(rows.len()), self.new_sieve(rows.len()));
-        let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
+        let empty = || Codes::with_capacity(self.directory.code_shape(), rows.len());
+        let (mut codes, mut refinements) = (empty(), self.directory.refinements.map(|_| empty()));
         let (mut residual, mut cluster) = (Vec::new(), self.directory.cluster_of(rows.start));
         for row in rows.clone() {
             if row + 2 < rows.end {
@@ -268,21 +307,19 @@ impl<'a> IndexBuilder<'a> {
             cluster += usize::from(row == self.directory.starts[cluster + 1]);
             let centroid = &self.centroids[cluster];
             let extra_distance = self.directory.residual(self.vector(row), centroid, &mut residual);
-            codes.push(&residual, |squared_length, scale, odd| {
-                radii.push(squared_length.sqrt());
-                squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
-            });
+            radii.push(codes.push_row(&residual, centroid, extra_distance, refinements.as_mut()));
             if let Some(sieve) = &mut sieve {
                 sieve.push(&residual, centroid);
             }
         }
-        Encoded { codes, radii, sieve }
+        Encoded { codes, refinements, radii, sieve }
     }
 }
 
 /// What a build makes of the rows of one block of codes.
 struct Encoded {
     codes: Codes,
+    refinements: Option<Codes>,
     /// How far each row is from its centroid.
     radii: Vec<f32>,
     sieve: Option<SieveBuilder>,

@@ -9,7 +9,7 @@
 //! is then off by `2 (p - c - r) . (r - scale v)`: at most twice the error's length times the
 //! *true* distance, so the nearest rows have the best estimates. The middle term is the row's bias.
 
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::frame::Frame;
 use crate::kernels::{Batch, CodeLayout, CodeRows, Factors, Weights, Width, floats};
@@ -119,24 +119,80 @@ impl Codes {
     pub fn push(&mut self, residual: &[f32], bias: impl FnOnce(f32, f32, &[f32]) -> f32) {
         let squared_length = floats::dot(residual, residual);
         let is_coded = squared_length >= NEGLIGIBLE_LENGTH * NEGLIGIBLE_LENGTH;
-        let unit = is_coded.then(|| unit(self.shape.width, residual, squared_length));
+        self.push_fields(
+            is_coded.then(|| (residual, unit(self.shape.width, residual, squared_length))),
+        );
+        let scale = if is_coded { self.fit(residual, squared_length) } else { 0.0 };
+        let factors = Factors { bias: bias(squared_length, scale, &self.odd), scale };
+        self.bytes.extend_from_slice(factors.as_bytes());
+    }
+
+    /// Appends the row `centroid + residual`, whose distances have an `extra_distance` added, and appends its
+    /// refinement to any `refinements`. It returns the residual's length.
+    pub fn push_row(
+        &mut self,
+        residual: &[f32],
+        centroid: &[f32],
+        extra_distance: f32,
+        refinements: Option<&mut Self>,
+    ) -> f32 {
+        let mut square = 0.0;
+        let bias = |square: f32, scale: f32, odd: &[f32]| {
+            square + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
+        };
+        self.push(residual, |squared_length, scale, odd| {
+            square = squared_length;
+            bias(square, scale, odd)
+        });
+        if let Some(finer) = refinements {
+            let (code, scale) = (self.last(), finer.push_second_bits(self, residual, square));
+            let bias =
+                bias(square, scale, &finer.odd) - weight_of_code(code.scale, scale) * code.bias;
+            finer.bytes.extend_from_slice(Factors { bias, scale }.as_bytes());
+        }
+        square.sqrt()
+    }
+
+    /// Appends the bits that make a code of two from the last of `signs`, and returns that code's scale.
+    fn push_second_bits(&mut self, signs: &Self, residual: &[f32], squared_length: f32) -> f32 {
+        assert!(signs.shape == self.shape && self.shape.width == Width::One);
+        if signs.last().scale == 0.0 {
+            self.push_fields(None);
+            return 0.0;
+        }
+        let (unit, mut rest) = (unit(Width::Two, residual, squared_length), Recycled::default());
+        rest.extend_from_slice(residual);
+        floats::add_scaled(&mut rest, &signs.odd, -2.0 * unit);
+        self.push_fields(Some((&rest, unit)));
+        floats::add_scaled(&mut self.odd, &signs.odd, 2.0);
+        self.fit(residual, squared_length)
+    }
+
+    /// Appends the code of some values in some unit, or else of zero.
+    fn push_fields(&mut self, rounded: Option<(&[f32], f32)>) {
         let (width, code_bytes) = (self.shape.width, self.shape.code_bytes());
         let start = self.bytes.len();
         self.bytes.resize(start + code_bytes, 0);
-        let scale = unit.map_or(0.0, |unit| {
-            let (top, code) = (width.top() as f32, &mut self.bytes[start..]);
-            let fields = residual.chunks(code_bytes).zip(self.odd.chunks_mut(code_bytes));
-            for ((values, odd), shift) in fields.zip((0..).step_by(width as usize)) {
-                floats::round_to_field(values, unit, top, shift, odd, code);
-            }
-            let scale = squared_length / floats::dot(residual, &self.odd);
-            let error = floats::squared_error(residual, &self.odd, scale).sqrt() / scale;
-            self.worst_error = self.worst_error.max(error);
-            self.total_error += error;
-            scale
-        });
-        let factors = Factors { bias: bias(squared_length, scale, &self.odd), scale };
-        self.bytes.extend_from_slice(factors.as_bytes());
+        let Some((values, unit)) = rounded else { return };
+        let (top, code) = (width.top() as f32, &mut self.bytes[start..]);
+        let fields = values.chunks(code_bytes).zip(self.odd.chunks_mut(code_bytes));
+        for ((values, odd), shift) in fields.zip((0..).step_by(width as usize)) {
+            floats::round_to_field(values, unit, top, shift, odd, code);
+        }
+    }
+
+    /// The scale at which the last row's integers stand for `residual`. It counts their error.
+    fn fit(&mut self, residual: &[f32], squared_length: f32) -> f32 {
+        let scale = squared_length / floats::dot(residual, &self.odd);
+        let error = floats::squared_error(residual, &self.odd, scale).sqrt() / scale;
+        self.worst_error = self.worst_error.max(error);
+        self.total_error += error;
+        scale
+    }
+
+    /// The factors of the last row.
+    pub fn last(&self) -> Factors {
+        Factors::read_from_suffix(&self.bytes).expect("it has a row").1
     }
 
     /// Leaves out the rows that are not `kept`. Any beyond its end are kept.
@@ -153,6 +209,12 @@ impl Codes {
     pub fn rows(&self) -> CodeRows<'_> {
         CodeRows { shape: self.shape, first_row: 0, bytes: &self.bytes }
     }
+}
+
+/// What a code's score counts for beside that of its [refinement](crate::refinement), given their scales.
+/// Together they stand for `scale * (2 code + refinement)`.
+pub fn weight_of_code(code_scale: f32, scale: f32) -> f32 {
+    if code_scale > 0.0 { 2.0 * scale / code_scale } else { 0.0 }
 }
 
 /// Half the spacing of the levels. Bytes span the whole range; narrower fields use the spacing that

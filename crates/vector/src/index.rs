@@ -29,6 +29,8 @@ use crate::paged_array::PagedArray;
 use crate::rotation::Rotation;
 use crate::sieve::{SieveLayout, SignSpace, TILE_ROWS};
 
+/// Codes up to this size go in the front, which saves a cold query a round trip.
+const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// About the least that a disk reads, since a selective filter leaves a row or two in a cluster.
@@ -86,12 +88,28 @@ pub struct Directory {
     pub(crate) mapping: Option<MappingPages>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) sieve: Option<SieveLayout>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) refinements: Option<RefinementLayout>,
+}
+
+/// What a directory says of a segment's [refinements](crate::refinement).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RefinementLayout {
+    pub offset: u64,
+    /// The typical and the greatest length of a refined code's error, in units of its scale.
+    pub error: f32,
+    pub worst_error: f32,
 }
 
 impl Directory {
     /// The blocks of codes, which lie end to end and but for the last have one size.
     pub fn code_blocks(&self) -> Vec<BlockRef> {
         self.codes().blocks().collect()
+    }
+
+    /// Whether those are too large for the segment's front.
+    pub fn has_bulk(&self) -> bool {
+        self.codes().payload_bytes() > MAX_FRONT_CODE_BYTES
     }
 
     pub(crate) fn code_shape(&self) -> CodeLayout {
@@ -170,6 +188,12 @@ impl Directory {
             .in_pieces(CODE_PIECE_BYTES)
     }
 
+    /// They are laid out as the codes are, but have no pieces.
+    pub(crate) fn refinements(&self) -> Option<PagedArray> {
+        let (offset, row_bytes) = (self.refinements?.offset, self.code_shape().row_bytes());
+        Some(PagedArray::new(offset, self.rows(), row_bytes, CODE_BLOCK_BYTES))
+    }
+
     /// Earlier builds also wrote coarser and finer codes: *signs* and *corrections*. No search reads them.
     fn unused_blocks(&self) -> Vec<BlockRef> {
         let dimensions = self.code_shape().dimensions();
@@ -208,10 +232,14 @@ impl Index {
     ) -> Result<Self, Damaged> {
         let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
         let dimensions = directory.code_shape().dimensions();
+        let is_length = |length| (0.0..f32::INFINITY).contains(&length);
         let is_valid = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
-            && (0.0..f32::INFINITY).contains(code_error)
-            && directory.worst_code_error.is_none_or(|worst| (0.0..f32::INFINITY).contains(&worst))
+            && is_length(*code_error)
+            && directory.worst_code_error.is_none_or(is_length)
+            && directory.refinements.is_none_or(|it| {
+                directory.width == Width::One && is_length(it.error) && is_length(it.worst_error)
+            })
             && directory.centroid_shape().dimensions() == dimensions
             && starts.first() == Some(&0)
             && starts.last() == Some(&rows.rows())
@@ -243,6 +271,7 @@ impl Index {
             .chain(mapping)
             .chain(self.codes.blocks())
             .chain(self.directory.sieve.iter().flat_map(|sieve| &sieve.tiles).copied())
+            .chain(self.directory.refinements().iter().flat_map(PagedArray::blocks))
             .chain(self.directory.unused_blocks())
             .collect()
     }

@@ -15,7 +15,7 @@ use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
 use crate::shortlist::{self, Cutoff};
 use crate::tail::TailScan;
-use crate::target::Target;
+use crate::target::{Target, Words};
 use crate::top_k::TopK;
 use crate::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
 
@@ -36,6 +36,8 @@ pub struct Nearest {
     exact: bool,
     is_approximate: bool,
     stage: Stage,
+    /// Those of each segment.
+    words: Vec<Words>,
 }
 
 impl Nearest {
@@ -47,6 +49,7 @@ impl Nearest {
             best: TopK::new(attribute.metric, query, count.max(1)),
             exact: exact || clamped,
             is_approximate: false,
+            words: Vec::new(),
             stage: if count == 0 {
                 Stage::Done(Ok(()))
             } else {
@@ -70,7 +73,13 @@ impl Nearest {
     #[must_use]
     pub fn fork(&mut self) -> Self {
         let stage = Stage::Exact(ExactScan::default());
-        Self { best: self.best.fork(), exact: self.exact, is_approximate: false, stage }
+        Self {
+            best: self.best.fork(),
+            exact: self.exact,
+            is_approximate: false,
+            stage,
+            words: Vec::new(),
+        }
     }
 
     /// Whether a segment with these `candidates` may be all that a [fork](Self::fork) searches.
@@ -172,10 +181,13 @@ impl Nearest {
                 && !index.directory.is_better_scanned()
                 && rows.estimate() > 0
         };
+        let words = vec![Words::new(); parts.segments.len()];
         let targets: Vec<_> = (0..)
             .zip(parts.segments)
             .filter(is_probed)
-            .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
+            .map(|(segment, &(index, rows))| {
+                Target::new(segment, index, (rows, &words[segment as usize]), &self.best, reader)
+            })
             .collect();
         // Damage shows again when the real search meets it.
         let _ = Probe::trial().run(&targets, &mut self.best);
@@ -183,7 +195,7 @@ impl Nearest {
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
-        let Self { best, stage, exact, is_approximate } = self;
+        let Self { best, stage, exact, is_approximate, words } = self;
         parts.segments.iter().for_each(|&(index, _)| prefetch(index));
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
@@ -197,6 +209,7 @@ impl Nearest {
                 }
                 Stage::Probe(probe) => {
                     let reordered = reorder(parts, reader);
+                    words.resize_with(parts.segments.len(), Words::new);
                     let segments = (0..).zip(parts.segments);
                     let targets: Vec<_> = segments
                         .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
@@ -205,12 +218,19 @@ impl Nearest {
                                 Some(Some(positions)) => positions,
                                 _ => candidates,
                             };
-                            Target::new(segment, index, candidates, best, reader)
+                            Target::new(
+                                segment,
+                                index,
+                                (candidates, &words[segment as usize]),
+                                best,
+                                reader,
+                            )
                         })
                         .collect();
                     *is_approximate = !probe::is_exact(&targets);
                     match probe.run(&targets, best)? {
                         Probed::Shortlist { entries, measured, assumed } => {
+                            words.clear();
                             Stage::Rerank(Rerank::new(entries, measured), assumed)
                         }
                         Probed::WindowOver => continue,

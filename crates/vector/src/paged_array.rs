@@ -9,6 +9,12 @@ use freshet_format::{Block, BlockRef, BlockWriter, Damaged, HEADER_BYTES, Record
 
 use crate::kernels::{CodeLayout, CodeRows, Gaps};
 
+/// What a read of the disk costs, and each piece that it brings, beside a piece that comes with its whole block.
+const READ_COST: f32 = 3.0;
+const PIECE_COST: f32 = 1.5;
+/// A search takes a block of more rows in several steps, between which it may let go of it.
+const MAX_WHOLE_SHIFT: u32 = 12;
+
 /// The shape of an array.
 #[derive(Clone, Copy, Debug)]
 pub struct PagedArray {
@@ -70,6 +76,16 @@ impl PagedArray {
     /// How many pieces a full block has.
     pub fn pieces_in_block(&self) -> usize {
         1 << (self.shift - self.piece_shift.expect("the array has pieces"))
+    }
+
+    /// Whether reading their block costs less than reading the pieces of these ascending `rows`.
+    pub fn is_cheaper_whole(&self, rows: &[u32]) -> bool {
+        let shift = self.gaps().shift;
+        let count =
+            |step| rows.chunk_by(|left, right| (right >> shift) - (left >> shift) <= step).count();
+        let (pieces, reads) = (count(0) as f32, count(1) as f32);
+        self.shift <= MAX_WHOLE_SHIFT
+            && reads * READ_COST + pieces * PIECE_COST >= self.pieces_in_block() as f32
     }
 
     /// The piece that holds `row`.

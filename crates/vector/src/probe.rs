@@ -8,10 +8,10 @@
 //! those are only the luckiest, and rule out rows that belong in the answer. That shows once the shortlist
 //! is measured, and every row is then [scored again](Probe::again) against the measured distances.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 
 use foldhash::HashMap;
-use freshet_format::{ReadError, Reader};
+use freshet_format::{ReadError, Reader, Tier};
 
 use crate::plan::{Cursor, Plan};
 use crate::scorer::{Scorer, Tally};
@@ -38,6 +38,9 @@ const EXACT_DEVIATIONS: f32 = 6.0;
 const WINDOW_BLOCKS: usize = 150;
 /// A window that has pinned less than this is kept, with whatever else the search has fetched.
 const MAX_KEPT_BYTES: u64 = 16 << 20;
+/// From disk a round is quick, so a window ends at this [cost](Reader::missing_cost). It then stays in the
+/// processor's cache until it is scored, and the next one gets the same memory.
+const DISK_WINDOW_BYTES: u64 = 3 << 19;
 
 /// A thread keeps a search's buffers for the next, unless one has grown beyond so many items.
 const MAX_KEPT_ITEMS: usize = 1 << 15;
@@ -160,7 +163,12 @@ impl Progress {
     ) -> Result<bool, ReadError> {
         let (reader, count) = (targets[0].reader, best.count);
         let mut scorer = Scorer::new(&targets[0], &mut self.tally, best);
+        let slowest = LazyCell::new(|| targets.iter().map(|it| it.index.code_tier(reader)).max());
+        let is_from_disk = || *slowest == Some(Tier::Disk);
         if !self.is_planned {
+            if targets.iter().any(Target::lacks_bulk) && is_from_disk() {
+                scorer.tally.narrow_batches();
+            }
             scorer.tally.listed.reset();
             self.is_planned = scorer.round.attempt(self.plan.make(targets))?.is_some();
             if self.is_planned && may_measure {
@@ -174,12 +182,15 @@ impl Progress {
         while let Some(items) = self.plan.items_at(cursor) {
             let is_past_window = self.window_end.is_some_and(|end| cursor >= end);
             if !scorer.round.is_complete() {
-                if is_past_window || scorer.blocks_ahead >= WINDOW_BLOCKS {
+                let is_full = scorer.blocks_ahead >= WINDOW_BLOCKS
+                    || is_from_disk() && reader.missing_cost() >= DISK_WINDOW_BYTES;
+                if is_past_window || is_full {
                     break;
                 }
             } else if is_past_window {
                 self.window_end = None;
-                if reader.pinned_bytes() > MAX_KEPT_BYTES {
+                let most_bytes = if is_from_disk() { DISK_WINDOW_BYTES } else { MAX_KEPT_BYTES };
+                if reader.pinned_bytes() > most_bytes {
                     reader.unpin_all();
                     return Ok(false);
                 }

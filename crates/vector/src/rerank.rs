@@ -3,7 +3,7 @@
 //! Each row that is measured tightens the bound that the others must meet. So rows on disk are read
 //! in *waves*: a few more than the answer has, and then those that the bound still allows. That is
 //! usually two waves. A round trip to the bucket costs more than any rows that it could spare, so
-//! there they are read at once.
+//! there they are read at once. Long vectors leave out of that one wave the rows that are hardly ever needed.
 //!
 //! No row is left out for want of room. Thousands of copies make a shortlist of thousands, whose
 //! missing rows are then asked for a window at a time. After the first window they are taken in the order
@@ -13,8 +13,10 @@
 use freshet_format::{ReadError, Reader, Round, Tier};
 
 use crate::Part;
+use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::loading::{BATCH_ROWS, load_vectors};
+use crate::refinement::Refiner;
 use crate::shortlist::{Cutoff, Entry};
 use crate::sieve_floors::SieveFloors;
 use crate::standing::Floors;
@@ -84,7 +86,14 @@ impl Rerank {
         reader: &Reader,
     ) -> Result<(), ReadError> {
         let Self { entries, measured, next, waiting, rest } = self;
-        let entries = &entries[*measured..];
+        let entries = &mut entries[*measured..];
+        let bucket_wave_end = match entries.first().filter(|_| *next == 0 && best.start.is_none()) {
+            Some(first) if is_refined_and_in_bucket(index_of(first.segment), reader) => {
+                put_likely_first(entries, best.count)
+            }
+            _ => entries.len(),
+        };
+        let entries = &*entries;
         let extra = if rest.is_empty() { MAX_BYTES_PER_ROW * best.count as u64 } else { 0 };
         let window = reader.window(MAX_WINDOW_BYTES + extra.min(MAX_WINDOW_BYTES));
         let has_room = |waiting: &[Pending]| {
@@ -122,10 +131,12 @@ impl Rerank {
         let is_in_bucket =
             |it: &Pending| index_of(it.entry(entries).segment).rows.tier(reader) == Tier::Bucket;
         while *next < entries.len() && has_room(waiting) {
-            if *next >= wave_end && !waiting.is_empty() && !waiting.iter().any(is_in_bucket) {
+            let goes_on = || *next < bucket_wave_end && waiting.iter().any(is_in_bucket);
+            if *next >= wave_end && !waiting.is_empty() && !goes_on() {
                 break;
             }
-            let end = if *next < wave_end { wave_end.min(entries.len()) } else { entries.len() };
+            let ends = [wave_end, bucket_wave_end].into_iter().filter(|end| *end > *next);
+            let end = ends.fold(entries.len(), usize::min);
             let batch = *next..end.min(*next + BATCH_ROWS);
             *next = batch.end;
             offer(batch.map(Pending::new), entries, index_of, best, reader, waiting)?;
@@ -153,6 +164,17 @@ pub fn measure_at_hand(
     let mut missing = Vec::from_iter(waiting.iter().map(|it| it.at as usize));
     missing.sort_unstable();
     Ok(missing)
+}
+
+fn is_refined_and_in_bucket(index: &Index, reader: &Reader) -> bool {
+    index.directory.refinements.is_some() && index.rows.tier(reader) == Tier::Bucket
+}
+
+/// Moves to the front those `entries` that an answer of `count` rows is likely to need, and says how many.
+fn put_likely_first(entries: &mut [Entry], count: usize) -> usize {
+    let likely = Cutoff::likely(entries, count);
+    entries.sort_by_key(|entry| !likely.admits(entry));
+    entries.partition_point(|entry| likely.admits(entry))
 }
 
 /// How far down the shortlist a wave goes that starts at `start`, for an answer of `count` rows.
@@ -221,7 +243,7 @@ fn offer<'a>(
     if count == 0 {
         return Ok(());
     }
-    let mut records = load_vectors(&rows[..count], reader)?;
+    let (mut records, mut query) = (load_vectors(&rows[..count], reader)?, None);
     for (place, (pending, (index, row))) in located.iter().zip(rows.iter().flatten()).enumerate() {
         let entry = pending.entry(entries);
         let Some(record) = records.get(place) else {
@@ -235,6 +257,7 @@ fn offer<'a>(
             let floors = |best: &TopK, radius| {
                 let of = |it: &SieveFloors| it.of(index, (entry.row, vector), radius, reader);
                 let sieve = best.sieve_of(entry.segment).map_or(Ok(0.0), of)?;
+                let entry = refined(entry, index, vector, (best, &mut query), reader)?;
                 Ok(Floors { sieve: sieve.into(), ..entry.floors() })
             };
             if Round::default().attempt(best.offer_with(floors, part, *row, vector))?.is_none() {
@@ -245,6 +268,22 @@ fn offer<'a>(
     Ok(())
 }
 
+/// The `entry` with its refinement applied, if that is still due. `query` keeps the last segment's.
+fn refined(
+    entry: &Entry,
+    index: &Index,
+    vector: &[f32],
+    (best, query): (&TopK, &mut Option<(u32, RoundedQuery)>),
+    reader: &Reader,
+) -> Result<Entry, ReadError> {
+    if entry.unrefined.is_none() {
+        return Ok(*entry);
+    }
+    query.take_if(|(segment, _)| *segment != entry.segment);
+    let (_, query) = query.get_or_insert_with(|| (entry.segment, best.query_in(index)));
+    Refiner::new(index, query, reader).map_or(Ok(*entry), |it| it.refine_anew(entry, vector))
+}
+
 /// Notes the centroid that the floor of an `entry` may need, in case it has left memory since it was measured.
 fn want_centroid(
     entry: &Entry,
@@ -252,7 +291,7 @@ fn want_centroid(
     best: &TopK,
     reader: &Reader,
 ) -> Result<(), ReadError> {
-    if best.sieve_of(entry.segment).is_some() {
+    if entry.unrefined.is_some() || best.sieve_of(entry.segment).is_some() {
         let cluster = index.directory.cluster_of(entry.row) as u32;
         reader.want(index.object, index.centroids.block_of(cluster)?);
     }

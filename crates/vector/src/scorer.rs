@@ -3,10 +3,12 @@
 use freshet_format::{ReadError, Round};
 use freshet_governor::spend;
 
-use crate::codes::{NEGLIGIBLE_LENGTH, ROUNDING};
+use crate::codes::ROUNDING;
+use crate::errors::Errors;
 use crate::kernels::{Batch, floats, select};
 use crate::plan::{Items, Kind};
 use crate::ranking::least;
+use crate::refinement::Refiner;
 use crate::rerank;
 use crate::shortlist::{Cutoff, Entry, Shortlist};
 use crate::target::Target;
@@ -19,10 +21,11 @@ const BATCH_ROWS: usize = 1024;
 const MAX_LISTED_ROWS: usize = 4 * BATCH_ROWS;
 /// A batch lies in about this many blocks of codes at most, so that it fits a window.
 const BATCH_BLOCKS: usize = 32;
+const DISK_BATCH_BLOCKS: usize = 8;
+/// The first cutoff comes from so many refined rows for each of the answer.
+const FIRST_REFINED_PER_ROW: usize = 2;
 /// Roughly what a batch takes.
 const BATCH_NANOS: u64 = 20_000;
-/// Covers the part of an entry's slack that grows with its estimate, and the quick test's own rounding.
-const LEEWAY: f32 = 1.0 + 4.0 * ROUNDING;
 
 /// What scoring has come to, which is kept while a search waits for blocks.
 #[derive(Default)]
@@ -33,11 +36,15 @@ pub struct Tally {
     /// Whether the best rows of each batch are measured at once. A radius from estimates has to allow for
     /// their errors, and lets several times as many rows through a sieve as a measured one.
     pub measures_early: bool,
+    batch_blocks: usize,
     /// Scoring adds to their distances, which makes those their estimates.
     pub listed: Listed,
     /// Those less what each row's error is allowed, and the places of the low ones.
     lowered: Vec<f32>,
     places: Vec<u32>,
+    /// For a segment that has refinements: the distances before scoring, and room for the entries.
+    centroid_distances: Vec<f32>,
+    refined: Vec<Entry>,
 }
 
 impl Tally {
@@ -46,6 +53,12 @@ impl Tally {
         self.shortlist.reset(count, fixed);
         self.deviations = deviations;
         self.measures_early = false;
+        self.batch_blocks = BATCH_BLOCKS;
+    }
+
+    /// Makes the batches fit the smaller windows of codes that come from disk.
+    pub fn narrow_batches(&mut self) {
+        self.batch_blocks = DISK_BATCH_BLOCKS;
     }
 
     /// How many items its largest buffer has room for.
@@ -89,6 +102,9 @@ impl<'a, 't> Scorer<'a, 't> {
             let scores = &mut distances[..rows.len()];
             // An estimate is rounded in proportion to its centroid's distance, which may be far greater.
             floats::scale(scores, 1.0 - ROUNDING);
+            if target.index.directory.refinements.is_some() {
+                scores.clone_into(&mut self.tally.centroid_distances);
+            }
             self.batch.score(target.query.weights(), scores);
             self.offer_all(target)?;
         }
@@ -99,7 +115,7 @@ impl<'a, 't> Scorer<'a, 't> {
     fn add_rows(&mut self, target: &'a Target<'_>, items: Items<'_>) -> Result<usize, ReadError> {
         let runs =
             target.index.codes.runs(&items.numbers[..items.numbers.len().min(MAX_LISTED_ROWS)]);
-        let length = runs.take(BATCH_BLOCKS).map(<[u32]>::len).sum();
+        let length = runs.take(self.tally.batch_blocks).map(<[u32]>::len).sum();
         let listed = &mut self.tally.listed;
         listed.rows.extend(&items.numbers[..length]);
         listed.make_room();
@@ -110,7 +126,7 @@ impl<'a, 't> Scorer<'a, 't> {
     /// The same for strips.
     fn add_strips(&mut self, target: &'a Target<'_>, items: Items<'_>) -> Result<usize, ReadError> {
         let (radius, most_blocks) =
-            (self.tally.shortlist.cutoff().radius, self.blocks_ahead + BATCH_BLOCKS);
+            (self.tally.shortlist.cutoff().radius, self.blocks_ahead + self.tally.batch_blocks);
         let (strips, mut added) = (&items.numbers[..items.numbers.len().min(BATCH_BLOCKS)], 0);
         while added < strips.len()
             && self.tally.listed.rows.len() < BATCH_ROWS
@@ -137,12 +153,16 @@ impl<'a, 't> Scorer<'a, 't> {
 
     /// Offers the shortlist the rows that have just been scored.
     fn offer_all(&mut self, target: &Target<'_>) -> Result<(), ReadError> {
-        let (errors, rows) =
-            (Errors::new(target, self.tally.deviations), self.tally.listed.rows.len());
+        let (errors, rows) = (
+            Errors::new(target.index, &target.query, self.tally.deviations),
+            self.tally.listed.rows.len(),
+        );
         if self.tally.shortlist.cutoff().radius.is_infinite() && rows / 4 > self.best.count {
             // Every row is a contender until there is a cutoff, so the best go first and set one.
             let Tally { listed, places, .. } = &mut *self.tally;
-            least(&listed.distances[..rows], self.best.count, places);
+            let is_refined = target.index.directory.refinements.is_some();
+            let count = self.best.count * if is_refined { FIRST_REFINED_PER_ROW } else { 1 };
+            least(&listed.distances[..rows], count, places);
             self.offer(target, &errors)?;
             let Tally { listed, places, .. } = &mut *self.tally;
             places.iter().for_each(|&place| listed.distances[place as usize] = f32::NAN);
@@ -157,15 +177,36 @@ impl<'a, 't> Scorer<'a, 't> {
 
     /// Offers it the rows at the tally's places.
     fn offer(&mut self, target: &Target<'_>, errors: &Errors) -> Result<(), ReadError> {
-        let Tally { shortlist, listed, places, measures_early, .. } = &mut *self.tally;
+        let Tally {
+            shortlist, listed, places, measures_early, centroid_distances, refined, ..
+        } = &mut *self.tally;
         if places.is_empty() {
             return Ok(());
         }
         let scales = self.batch.scales();
-        shortlist.extend(places.iter().map(|&place| {
+        let entry_at = |&place: &u32| {
             let (place, segment) = (place as usize, target.segment);
             errors.entry(segment, listed.rows[place], listed.distances[place], scales[place])
-        }));
+        };
+        // By codes alone, so that it does not matter whether refinements are in memory.
+        if let Some(radius) = shortlist.inner_radius {
+            places.retain(|place| !entry_at(place).is_within(radius));
+        }
+        if let Some(refiner) = Refiner::new(target.index, &target.query, target.reader) {
+            refined.clear();
+            refined.extend(places.iter().map(|place| Entry {
+                unrefined: Some(centroid_distances[*place as usize]),
+                ..entry_at(place)
+            }));
+            refiner.refine_at_hand(
+                refined,
+                places.iter().map(|&place| scales[place as usize]),
+                shortlist.cutoff(),
+            )?;
+            shortlist.extend(refined.drain(..));
+        } else {
+            shortlist.extend(places.iter().map(entry_at));
+        }
         if *measures_early {
             let measure = |entries: &[Entry]| {
                 rerank::measure_at_hand(entries, target.index, self.best, target.reader)
@@ -178,47 +219,5 @@ impl<'a, 't> Scorer<'a, 't> {
             shortlist.tighten_by_estimates();
         }
         Ok(())
-    }
-}
-
-/// How far the estimates of one target may be off.
-struct Errors {
-    /// The uncertainty that comes from a code, for each unit of its scale, and that from the query.
-    of_code: f32,
-    of_query: f32,
-    least_slack: f32,
-    /// Rounding moves the query off a row that equals it. That row's estimate is then at most
-    /// its slack, plus this for each unit of its scale, and it stays whatever else is found.
-    own_margin: f32,
-}
-
-impl Errors {
-    fn new(Target { index, query, .. }: &Target<'_>, deviations: f32) -> Self {
-        let reach = index.directory.reach(deviations);
-        Self {
-            of_code: reach * index.directory.code_error,
-            of_query: reach * query.error,
-            least_slack: (query.error + NEGLIGIBLE_LENGTH).powi(2)
-                + ROUNDING * query.squared_length,
-            own_margin: 2.0 * query.error * index.directory.worst_code_error.unwrap_or(0.0),
-        }
-    }
-
-    /// An entry must not depend on the cutoff, since it decides its row's [standing](crate::standing).
-    fn entry(&self, segment: u32, row: u32, estimate: f32, scale: f32) -> Entry {
-        let slack = self.least_slack + ROUNDING * estimate.max(0.0);
-        let may_be_own = estimate <= slack + self.own_margin * scale;
-        let slack = if may_be_own { slack.max(estimate) } else { slack };
-        Entry { segment, row, estimate, uncertainty: self.of_code * scale + self.of_query, slack }
-    }
-
-    /// A margin for each unit of scale, and a limit that no estimate which `cutoff` admits exceeds by more.
-    fn quick_test(&self, cutoff: Cutoff) -> (f32, f32) {
-        if !cutoff.radius.is_finite() {
-            return (0.0, f32::INFINITY);
-        }
-        let reserve = cutoff.widening() * cutoff.radius;
-        let limit = cutoff.radius.powi(2) + reserve * self.of_query + self.least_slack;
-        (LEEWAY * (reserve * self.of_code).max(self.own_margin), LEEWAY * limit)
     }
 }

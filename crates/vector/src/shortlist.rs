@@ -16,6 +16,9 @@ use crate::top_k::TopK;
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
 /// least of many uncertain estimates is far too low, and must not displace a row with a good one.
 const CAUTION: f32 = 1.1;
+/// The same for a cutoff that is too low about once in a hundred searches (journal/refinements.md).
+const LIKELY: f32 = 0.35;
+const LIKELY_UNREFINED: f32 = 0.7;
 
 /// How many times its uncertainty a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
@@ -42,13 +45,15 @@ pub struct Entry {
     pub uncertainty: f32,
     /// How far it may be off besides, through rounding.
     pub slack: f32,
+    /// Its centroid's distance, if it has a [refinement](crate::refinement) that has yet to be applied.
+    pub unrefined: Option<f32>,
 }
 
 impl Entry {
-    /// Its estimate, raised so far that its true distance is probably less.
-    fn raised(&self) -> f32 {
+    /// Its estimate, raised by so many times its uncertainty.
+    fn raised(&self, caution: f32) -> f32 {
         let estimate = self.estimate.max(f32::MIN_POSITIVE);
-        estimate + self.slack + CAUTION * self.uncertainty * estimate.sqrt()
+        estimate + self.slack + caution * self.uncertainty * estimate.sqrt()
     }
 
     /// The least radii of the answer's last row, and of its first, at which it is
@@ -64,8 +69,20 @@ impl Entry {
         Floors { usual: root(self.uncertainty), beside_first: wide, sieve: 0.0 }
     }
 
+    /// Raises its estimate as far as it takes to have at least the floors of an `earlier` test of its row.
+    pub fn with_floors_of(self, earlier: &Self) -> Self {
+        let Floors { usual, beside_first, .. } = earlier.floors();
+        let at = |floor: f64, uncertainty: f32| floor * (floor + f64::from(uncertainty));
+        let wide = MEASURED_FIRST_UNCERTAINTIES * self.uncertainty;
+        let least = at(usual, self.uncertainty).max(at(beside_first, wide)) as f32;
+        if least == 0.0 {
+            return self;
+        }
+        Self { estimate: self.estimate.max((least + self.slack) * (1.0 + ROUNDING)), ..self }
+    }
+
     /// Whether it is surely nearer than `radius`.
-    fn is_within(&self, radius: f32) -> bool {
+    pub fn is_within(&self, radius: f32) -> bool {
         let allowed = MEASURED_FIRST_UNCERTAINTIES * self.uncertainty;
         radius > allowed && self.estimate + self.slack < radius * (radius - allowed)
     }
@@ -99,6 +116,22 @@ impl Cutoff {
     pub fn of_measured(best: &TopK) -> Self {
         let (radius, nearest_radius) = (best.radius(), best.nearest_radius());
         Self { radius, nearest_radius, first_uncertainties: MEASURED_FIRST_UNCERTAINTIES }
+    }
+
+    /// The cutoff that measuring will probably come to, for an answer of `count` rows from these `entries`.
+    pub fn likely(entries: &[Entry], count: usize) -> Self {
+        let caution = |it: &Entry| if it.unrefined.is_some() { LIKELY_UNREFINED } else { LIKELY };
+        let mut raised = Vec::from_iter(entries.iter().map(|it| it.raised(caution(it))));
+        if raised.len() < count {
+            return Self::NONE;
+        }
+        let (nearer, &mut last, _) = raised.select_nth_unstable_by(count - 1, f32::total_cmp);
+        let nearest_radius = radius_of(nearer.iter().copied().fold(last, f32::min));
+        Self {
+            radius: radius_of(last),
+            nearest_radius,
+            first_uncertainties: MEASURED_FIRST_UNCERTAINTIES,
+        }
     }
 
     const fn of_estimates(radius: f32, nearest_radius: f32) -> Self {
@@ -186,10 +219,7 @@ impl Shortlist {
         }
         let start = self.entries.len();
         self.latest = start;
-        match self.inner_radius {
-            None => self.entries.extend(entries),
-            Some(radius) => self.entries.extend(entries.filter(|it| !it.is_within(radius))),
-        }
+        self.entries.extend(entries);
         keep_admitted(&mut self.entries, start, self.cutoff);
         let more = self.due_bytes().saturating_sub(self.charged_bytes);
         hold(more);
@@ -204,7 +234,7 @@ impl Shortlist {
         // An estimate beyond the cutoff cannot tighten it, however little it is raised.
         let (limit, known) = (self.cutoff.radius.powi(2), self.least.len());
         let counts = |entry: &&Entry| entry.is_promising(self.inner_radius, limit);
-        let raised = self.entries[self.latest..].iter().filter(counts).map(Entry::raised);
+        let raised = self.entries[self.latest..].iter().filter(counts).map(|it| it.raised(CAUTION));
         self.least.extend(raised.filter(|&raised| raised < limit));
         if self.least.len() > known && self.least.len() >= self.count {
             self.tighten_cutoff();

@@ -8,7 +8,7 @@ use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 use crate::candidates::{Candidates, has_any, list_if_cheap};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
-use crate::kernels::{Batch, CodeRows, list_bits, prefetch};
+use crate::kernels::{Batch, CodeRows, list_bits};
 use crate::recycled::Recycled;
 use crate::sieve::{Sifter, SignSpace};
 use crate::top_k::TopK;
@@ -20,12 +20,15 @@ pub struct Target<'a> {
     /// Roughly how many those are.
     pub matches: usize,
     pub query: RoundedQuery,
-    words: OnceCell<Recycled<u64>>,
+    words: &'a Words,
     sifter: OnceCell<Box<Sifter>>,
     /// Each block of codes is looked up at most once.
     blocks: Vec<OnceCell<CodeBlock<'a>>>,
     pub reader: &'a Reader,
 }
+
+/// The bitmap of a target's candidates. It outlasts the target, so that each round need not evaluate the filter.
+pub type Words = OnceCell<Recycled<u64>>;
 
 /// What a search has of one block of codes.
 #[derive(Clone)]
@@ -41,24 +44,19 @@ impl<'a> Target<'a> {
     pub fn new(
         segment: u32,
         index: &'a Index,
-        candidates: &'a dyn Candidates,
+        (candidates, words): (&'a dyn Candidates, &'a Words),
         best: &TopK,
         reader: &'a Reader,
     ) -> Self {
-        prefetch(&index.directory.frame.center[..]);
-        let mut query = RoundedQuery::default();
-        let mut point = Recycled::<f32>::default();
-        point.resize(index.directory.code_shape().dimensions(), 0.0);
-        query.set_vector(
-            (&index.directory.frame, index.directory.rotation),
-            &best.query.0,
-            best.query_scale,
-            &mut point,
-        );
         let blocks = vec![OnceCell::new(); index.codes.block_count()];
         let matches = candidates.estimate() as usize;
-        let (words, sifter) = Default::default();
+        let (query, sifter) = (best.query_in(index), OnceCell::new());
         Self { segment, index, candidates, matches, query, words, sifter, blocks, reader }
+    }
+
+    /// Whether it has many codes, which seem not to be in memory.
+    pub fn lacks_bulk(&self) -> bool {
+        self.index.directory.has_bulk() && self.index.code_tier(self.reader) != Tier::Memory
     }
 
     /// The bitmap of all its candidates.
@@ -163,26 +161,32 @@ impl<'a> Target<'a> {
         let cell = &self.blocks[array.block_number(run[0])];
         let block = match cell.get() {
             Some(block) => block,
-            None => self.look_up(run[0]).map(|block| cell.get_or_init(|| block))?,
+            None => self.look_up(run).map(|block| cell.get_or_init(|| block))?,
         };
         match block {
             CodeBlock::Whole(block) => {
                 batch.push_with_gaps(array.view(shape, run[0], block), array.gaps(), run);
                 Ok(())
             }
+            CodeBlock::InPieces(_) if array.is_cheaper_whole(run) => {
+                self.reader.want_once(self.index.object, array.block_of(run[0])?);
+                Err(ReadError::Missing)
+            }
             CodeBlock::InPieces(pieces) => self.gather_pieces(pieces, run, batch),
             CodeBlock::Missing => Err(ReadError::Missing),
         }
     }
 
-    /// Finds the block that holds the code of `row`, or decides how to ask for it.
-    fn look_up(&self, row: u32) -> Result<CodeBlock<'a>, ReadError> {
-        let Self { index, reader, .. } = *self;
+    /// Finds the block that holds the codes of a `run` of rows, or decides how to ask for it.
+    fn look_up(&self, run: &[u32]) -> Result<CodeBlock<'a>, ReadError> {
+        let (Self { index, reader, .. }, row) = (self, run[0]);
         let place = index.codes.block_of(row)?;
         if let Some(block) = reader.find(index.object, place)? {
             return Ok(CodeBlock::Whole(block));
         }
-        if reader.tier(index.object, place.offset) == Tier::Disk {
+        // Many codes would only push out of the cache what it does well to keep.
+        let is_worth_keeping = !index.directory.has_bulk() && index.codes.is_cheaper_whole(run);
+        if reader.tier(index.object, place.offset) == Tier::Disk && !is_worth_keeping {
             return Ok(CodeBlock::InPieces(
                 vec![OnceCell::new(); index.codes.pieces_in_block()].into(),
             ));

@@ -11,8 +11,11 @@ use freshet_format::Damaged;
 use freshet_governor::{hold, release};
 use freshet_model::{Measure, Metric, Vector};
 
+use crate::codes::RoundedQuery;
 use crate::frame::{inverse_length, normalizer};
-use crate::kernels::floats;
+use crate::index::Index;
+use crate::kernels::{floats, prefetch};
+use crate::recycled::Recycled;
 use crate::sieve_floors::SieveFloors;
 use crate::standing::Floors;
 use crate::{Neighbor, Part};
@@ -172,6 +175,16 @@ impl TopK {
             }
         };
         Measure::of_distance(distance).to_f64()
+    }
+
+    /// The query as the codes of an `index` are scored against it.
+    pub fn query_in(&self, Index { directory, .. }: &Index) -> RoundedQuery {
+        prefetch(&directory.frame.center[..]);
+        let (mut query, mut point) = (RoundedQuery::default(), Recycled::<f32>::default());
+        point.resize(directory.code_shape().dimensions(), 0.0);
+        let space = (&directory.frame, directory.rotation);
+        query.set_vector(space, &self.query.0, self.query_scale, &mut point);
+        query
     }
 
     /// What gives the rows of a `segment` their floors, if they may be sifted.

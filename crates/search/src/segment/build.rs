@@ -15,6 +15,9 @@ use crate::key::Key;
 use crate::postings::Postings;
 use crate::row::StoredRow;
 
+/// Fewer codes do not pay for a request and a file of their own.
+const MIN_CODE_PART_BYTES: u64 = 1 << 20;
+
 /// What one entry or one segment says of an id.
 pub(super) struct Version<'a> {
     pub id: Key<'a>,
@@ -89,10 +92,18 @@ pub(super) fn build(
     let mut writer = BlockWriter::new(object);
     writer.reserve(generous_size(schema, &stored));
     let table = indexes.vectors.write_rows(&mut writer);
+    let detail_offset = writer.offset();
+    indexes.vectors.write_detail(&mut writer);
     let index_offset = writer.offset();
+    indexes.vectors.write_bulk(&mut writer);
+    let front_offset = writer.offset();
     let table = table.finish(&mut writer);
     indexes.write_front(&mut writer);
-    let always = index_offset..writer.offset();
+    let always = front_offset..writer.offset();
+    let has_detail = detail_offset < index_offset;
+    // Members that know of no second rotation know of no code part either.
+    let is_divided = matches!(rotation, Rotation::DrawnTwice(_))
+        && (has_detail || always.end - index_offset >= MIN_CODE_PART_BYTES);
     let tombstones = Postings::new(tombstones.into_iter().map(|id| (id, 0)).collect());
     let tombstones = Dictionary::write(&tombstones, &mut writer)?;
     let ids = Postings::new(ids.into_iter().zip(row_numbers.iter().copied()).collect());
@@ -108,8 +119,9 @@ pub(super) fn build(
         bytes: writer.offset(),
         rows,
         tombstones: directory.tombstones.end().ordinal,
-        detail_offset: None,
+        detail_offset: has_detail.then_some(detail_offset),
         index_offset,
+        codes_end: is_divided.then_some(always.end),
         directory: directory_block,
         front: front::choose(
             &directory.ids,

@@ -58,6 +58,9 @@ pub struct SegmentInfo {
     pub detail_offset: Option<u64>,
     /// Where the index part starts, which comes last.
     pub index_offset: u64,
+    /// Where its codes end, if they are worth caching apart from the rest of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub codes_end: Option<u64>,
     /// The object's last block, which says where the others are.
     pub directory: BlockRef,
     /// What is worth reading when it is opened.
@@ -76,12 +79,19 @@ pub struct SegmentInfo {
 impl SegmentInfo {
     /// The blocks that hold full vectors and attributes, of which a query reads a few records.
     pub fn row_part(&self) -> Range<u64> {
-        0..self.detail_part().start
+        0..self.detail_offset.unwrap_or(u64::MAX).min(self.index_offset)
     }
 
-    /// The blocks that make a search of long vectors cheaper, and that it can do without.
+    /// The blocks that make a search of long vectors cheaper, and that it can do without. A segment that has no
+    /// [code part](Self::code_part) may have an earlier version's there, which nothing reads.
     pub fn detail_part(&self) -> Range<u64> {
-        self.detail_offset.unwrap_or(u64::MAX).min(self.index_offset)..self.index_offset
+        let start = if self.codes_end.is_some() { self.row_part().end } else { self.index_offset };
+        start..self.index_offset
+    }
+
+    /// The start of the index part, which every search by vector scans. It may be empty.
+    pub fn code_part(&self) -> Range<u64> {
+        self.index_offset..self.codes_end.unwrap_or(0).min(self.bytes).max(self.index_offset)
     }
 
     /// The blocks that queries search: centroids, codes, ids, filter indexes and the directory.

@@ -59,7 +59,7 @@ impl Segment {
     /// About the most memory that it adds to a merge under `schema`, if so many of its rows are `hidden`.
     pub fn merge_bytes(&self, schema: &Schema, hidden: u32) -> u64 {
         let rows = self.merge_bytes_for_rows(schema, self.rows().saturating_sub(hidden));
-        self.info.index_offset
+        self.info.row_part().end
             + rows
             + self.new_text_bytes(schema, 0..self.rows())
             + self.merge_bytes_for_tombstones()

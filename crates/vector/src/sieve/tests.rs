@@ -73,7 +73,8 @@ fn failures_on_the_edge(dimensions: usize, spread: f32, way: f32, trials: usize)
     let fails = |&row: &usize| {
         let mut best = TopK::new(Metric::Cosine, Vector(point(numbers[row], way).into()), 1);
         best.offer(crate::Part::Segment(0), 0, &fixture.vectors[numbers[row]]).unwrap();
-        let target = Target::new(0, index, &Everything(ROWS as u32), &best, &reader);
+        let words = Default::default();
+        let target = Target::new(0, index, (&Everything(ROWS as u32), &words), &best, &reader);
         let (mut distances, mut listed) = (Vec::new(), Listed::default());
         target.measure(&Vec::from_iter(0..index.directory.clusters()), &mut distances).unwrap();
         listed

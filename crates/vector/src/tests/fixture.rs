@@ -183,6 +183,8 @@ impl Fixture {
                 table.push(&record, &[], &mut writer);
             }
             table.flush(&mut writer);
+            builder.write_detail(&mut writer);
+            builder.write_bulk(&mut writer);
             let index_offset = writer.offset();
             let table = RowTable::open(object, *rows as u32, table.finish(&mut writer)).unwrap();
             builder.write_front(&mut writer);
@@ -299,6 +301,10 @@ impl Fixture {
     fn fetch(&self, reader: &Reader) -> Vec<(BlockKey, Block)> {
         let mut fetched = Vec::new();
         for (object, RecordRef { block, record }) in reader.take_missing_records() {
+            if record == block {
+                fetched.push((block.key(object), self.blocks[&block.key(object)].clone()));
+                continue;
+            }
             let place = |offset: u64| (offset - block.offset) as usize - HEADER_BYTES;
             let stored =
                 &self.blocks[&block.key(object)][place(record.offset)..place(record.range().end)];

@@ -9,6 +9,7 @@ mod long;
 mod needles;
 mod paging;
 mod recall;
+mod refinement;
 mod rotation;
 mod storage;
 mod tail;

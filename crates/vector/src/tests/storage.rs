@@ -137,6 +137,24 @@ fn codes_that_are_not_in_memory_pass_through_a_window() {
 }
 
 #[test]
+fn codes_on_disk_come_in_whole_blocks_a_few_at_a_time_unless_the_filter_is_thin() {
+    let mut fixture = topics_in_one_segment(50_000, 768);
+    let (query, blocks) = (&topics(1, 768, 5)[0], fixture.segments[0].0.codes.block_count());
+    fixture.tier = Tier::Disk;
+    for modulus in [1, 10, 500] {
+        let filter = |position: usize| position.is_multiple_of(modulus);
+        fixture.cached = fixture.blocks.clone();
+        let warm = fixture.search(query, 10, false, &filter).unwrap();
+        fixture.cached = Arc::new(fixture.fronts.clone());
+        let cold = fixture.search(query, 10, false, &filter).unwrap();
+        assert_eq!((cold.rows, cold.filled_words), (warm.rows, warm.filled_words));
+        assert!(cold.rounds.iter().sum::<usize>() < blocks + 400, "{:?}", cold.rounds);
+        assert!(cold.pinned_bytes < 4 << 20, "{} bytes", cold.pinned_bytes);
+        assert_eq!(cold.fetched_bytes < 1 << 20, modulus == 500, "{} bytes", cold.fetched_bytes);
+    }
+}
+
+#[test]
 fn centroids_have_four_bits_unless_clusters_are_tight() {
     let width = |vectors: Vec<Vec<f32>>| {
         let fixture = Fixture::new(attribute(128, Metric::EuclideanSquared), vectors, &[10_000]);

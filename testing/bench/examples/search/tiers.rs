@@ -23,6 +23,7 @@ const BUCKET_GAP_BYTES: u64 = 128 << 10;
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum State {
     RowsOnDisk,
+    DetailOnDisk,
     CodesOnDisk,
     RowsInBucket,
 }
@@ -60,9 +61,13 @@ impl Memory {
             let info = segment.info();
             let codes =
                 if let State::CodesOnDisk = state { info.front.codes.clone() } else { 0..0 };
+            let start = match state {
+                State::RowsOnDisk | State::RowsInBucket => info.row_part().end,
+                State::DetailOnDisk | State::CodesOnDisk => info.index_offset,
+            };
             let is_kept = |key: &BlockKey| {
                 key.object == info.contents
-                    && (info.index_offset..info.bytes).contains(&key.offset)
+                    && (start..info.bytes).contains(&key.offset)
                     && !codes.contains(&key.offset)
             };
             let kept = table.blocks.iter().filter(|(key, _)| is_kept(key));
@@ -88,11 +93,17 @@ impl Memory {
             }
             let mut ranges = Vec::new();
             for (object, RecordRef { block, record }) in reader.take_missing_records() {
+                ranges.push((object, record.range()));
+                if record == block {
+                    let mut stored = Vec::new();
+                    Block::store(block.key(object), &table.blocks[&block.key(object)], &mut stored);
+                    reader.pin([(block.key(object), Block::copy_of(&stored[HEADER_BYTES..]))]);
+                    continue;
+                }
                 let start = (record.offset - block.offset) as usize - HEADER_BYTES;
                 let stored = &table.blocks[&block.key(object)][start..];
                 let stored = stored.get(..HEADER_BYTES + record.payload_bytes as usize);
                 reader.pin(Block::split(record.key(object), stored.context("no such record")?)?);
-                ranges.push((object, record.range()));
             }
             for (object, block) in reader.take_missing() {
                 reader.pin([(block.key(object), table.blocks[&block.key(object)].clone())]);

@@ -25,6 +25,7 @@ fn segments(sizes: impl IntoIterator<Item = u64>) -> Vec<Placement> {
         rows: 1,
         tombstones: 0,
         detail_offset: None,
+        codes_end: None,
         index_offset: bytes,
         directory: BlockRef { offset: 0, payload_bytes: 0 },
         front: Default::default(),

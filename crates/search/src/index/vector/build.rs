@@ -61,6 +61,16 @@ impl<'a> VectorsBuilder<'a> {
         table.flush(writer);
         table
     }
+
+    /// Writes the segment's detail part, which may be empty.
+    pub fn write_detail(&mut self, writer: &mut BlockWriter) {
+        self.indexes.iter_mut().for_each(|index| index.write_detail(writer));
+    }
+
+    /// Writes the codes that are too large for the front.
+    pub fn write_bulk(&mut self, writer: &mut BlockWriter) {
+        self.indexes.iter_mut().for_each(|index| index.write_bulk(writer));
+    }
 }
 
 impl Builder for VectorsBuilder<'_> {
@@ -78,7 +88,7 @@ impl Builder for VectorsBuilder<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Vec<Option<Directory>>, Damaged> {
-        // What is prefetched comes before all the large codes, so that it joins into one range.
+        // What is prefetched comes before all the sieves, so that it joins into one range.
         for index in self.indexes.iter_mut().skip(1) {
             let start = writer.offset();
             index.write_mapping(row_numbers, writer);
@@ -88,11 +98,11 @@ impl Builder for VectorsBuilder<'_> {
             prefetches
                 .extend(ranges.map(|range| Prefetch { benefit: Benefit::StartsSearch, range }));
         }
-        let back = writer.offset();
         let layout = Vec::from_iter(self.indexes.into_iter().map(|index| index.write_back(writer)));
         // A head is read before it is known which vector a query will search, so the first is presumed.
-        let codes = || layout.iter().take(1).flat_map(Directory::code_blocks);
-        if let Some(block) = codes().next().filter(|block| block.offset >= back) {
+        let codes =
+            || layout.iter().take(1).filter(|it| it.has_bulk()).flat_map(Directory::code_blocks);
+        if let Some(block) = codes().next() {
             let block_bytes = (block.range().end - block.offset) as u32;
             prefetches
                 .push(Prefetch { benefit: Benefit::Bulk { block_bytes }, range: cover(codes()) });

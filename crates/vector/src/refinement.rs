@@ -1,0 +1,100 @@
+//! A *refinement* adds a second bit to each dimension of a code that has one, which halves its error.
+//!
+//! One bit is the cheapest to scan and to keep in memory, but leaves five times the answer's rows to be
+//! read in full. So the rows that their codes admit are tested again with both bits, and most then fail.
+//!
+//! Like the [sieve](crate::sieve), refinements only save time: they are used if they are in memory, and
+//! never fetched. Otherwise a row's refinement is made again from its full vector, by the steps that
+//! built it. Either way the row gets the same [floors](crate::standing), and a search the same answer.
+
+use std::borrow::Cow;
+use std::iter::repeat_n;
+
+use freshet_format::{Block, ReadError, Reader};
+
+use crate::codes::{Codes, RoundedQuery, weight_of_code};
+use crate::errors::Errors;
+use crate::index::Index;
+use crate::kernels::Batch;
+use crate::paged_array::PagedArray;
+use crate::recycled::Recycled;
+use crate::shortlist::{Cutoff, Entry};
+
+/// One query's use of one segment's refinements.
+pub struct Refiner<'a> {
+    index: &'a Index,
+    array: PagedArray,
+    query: &'a RoundedQuery,
+    errors: Errors,
+    reader: &'a Reader,
+}
+
+impl<'a> Refiner<'a> {
+    /// `None` if the segment has no refinements.
+    pub fn new(index: &'a Index, query: &'a RoundedQuery, reader: &'a Reader) -> Option<Self> {
+        let (array, errors) = (index.directory.refinements()?, Errors::refined(index, query)?);
+        Some(Self { index, array, query, errors, reader })
+    }
+
+    /// Refines those `entries` whose refinements are in memory. Their codes have these `scales`.
+    /// Only those that `cutoff` then admits may be kept.
+    pub fn refine_at_hand(
+        &self,
+        entries: &mut [Entry],
+        scales: impl Iterator<Item = f32>,
+        cutoff: Cutoff,
+    ) -> Result<(), ReadError> {
+        let Self { index, array, reader, .. } = *self;
+        let shape = index.directory.code_shape();
+        // Neighbours mostly share a block.
+        let mut runs: Vec<(Option<Cow<'_, Block>>, usize)> = Vec::new();
+        for run in
+            entries.chunk_by(|it, next| array.block_number(it.row) == array.block_number(next.row))
+        {
+            runs.push((reader.find(index.object, array.block_of(run[0].row)?)?, run.len()));
+        }
+        let blocks = || runs.iter().flat_map(|(block, rows)| repeat_n(block.as_deref(), *rows));
+        let (mut batch, mut scores) = (Batch::new(shape), Recycled::<f32>::default());
+        for (&Entry { row, .. }, block) in entries.iter().zip(blocks()) {
+            if let Some(block) = block {
+                batch.push(array.view(shape, row, block), &[row]);
+                scores.push(0.0);
+            }
+        }
+        batch.score(self.query.weights(), &mut scores);
+        let found = entries.iter_mut().zip(scales).zip(blocks()).filter(|(_, it)| it.is_some());
+        for (((entry, code_scale), _), (&score, &scale)) in
+            found.zip(scores.iter().zip(batch.scales()))
+        {
+            let refined = self.combine((entry, code_scale), (score, scale));
+            // Most are about to be dropped, and need no floors.
+            *entry = if cutoff.admits(&refined) { refined.with_floors_of(entry) } else { refined };
+        }
+        Ok(())
+    }
+
+    /// The same for one `entry`, from its full `vector`.
+    pub fn refine_anew(&self, entry: &Entry, vector: &[f32]) -> Result<Entry, ReadError> {
+        let Self { index, reader, .. } = *self;
+        let (directory, shape) = (&index.directory, index.directory.code_shape());
+        let (mut centroid, mut residual) = (Recycled::default(), Recycled::default());
+        index.decode_centroid(directory.cluster_of(entry.row) as u32, &mut centroid, reader)?;
+        let extra_distance = directory.residual(vector, &centroid, &mut residual);
+        let [mut code, mut refinement] = [(); 2].map(|()| Codes::with_capacity(shape, 1));
+        code.push_row(&residual, &centroid, extra_distance, Some(&mut refinement));
+        let (mut batch, mut score) = (Batch::new(shape), [0.0]);
+        batch.push(refinement.rows(), &[0]);
+        batch.score(self.query.weights(), &mut score);
+        Ok(self
+            .combine((entry, code.last().scale), (score[0], refinement.last().scale))
+            .with_floors_of(entry))
+    }
+
+    /// The entry that both bits give, from that of the code and the score of the refinement.
+    fn combine(&self, (entry, code_scale): (&Entry, f32), (score, scale): (f32, f32)) -> Entry {
+        let Some(centroid_distance) = entry.unrefined else { return *entry };
+        let of_code = weight_of_code(code_scale, scale) * (entry.estimate - centroid_distance);
+        let estimate = centroid_distance + of_code + score;
+        self.errors.entry(entry.segment, entry.row, estimate, scale)
+    }
+}
