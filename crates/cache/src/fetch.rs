@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_bucket::queue::{Cost, Permit, Priority, Ticket};
 use freshet_bucket::read_cost;
-use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
+use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef};
 use freshet_host::Instant;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use tokio::sync::oneshot;
@@ -29,9 +29,10 @@ use crate::holdings::Arrival;
 use crate::part::{FileName, Part, length};
 use crate::patience::{Patience, Unbegun};
 use crate::read::{Accepted, Read, Run, verify};
-use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
+use crate::runs::{BUCKET_GAP_BYTES, disk_runs, runs, span};
 use crate::single_flight::{Load, Offer, Wanted};
 use crate::tiers::count_loaded;
+use crate::view::SegmentView;
 
 /// A drive that cannot keep up leaves its excess to the bucket, which answers sooner than this.
 const MAX_DISK_QUEUEING: Duration = Duration::from_millis(500);
@@ -215,7 +216,7 @@ async fn enter_bucket(
 }
 
 fn disk_cost<'a>(groups: impl Iterator<Item = &'a Group>) -> Option<Cost> {
-    let runs = groups.flat_map(|group| runs(&group.pieces, DISK_GAP_BYTES));
+    let runs = groups.flat_map(|group| disk_runs(&group.pieces));
     runs.map(|run| Cost::of_bytes(length(&span(run)))).reduce(Cost::add)
 }
 
@@ -233,7 +234,7 @@ impl Group {
     /// Whether it goes into the block cache when it is read from disk. Whole blocks of rows are read
     /// by scans, which the disk serves well enough.
     fn is_kept(&self) -> bool {
-        self.part == Part::Index && !self.are_records
+        self.part != Part::Rows && !self.are_records
     }
 }
 
@@ -272,8 +273,7 @@ pub(crate) async fn read_ahead(
 ) -> Result<Fetched, FetchError> {
     let (mut fetched, mut loads) = (Fetched::default(), Vec::new());
     for (object, mut range) in ranges {
-        let index = entry.view().segments.get(&object).map(|it| it.part(Part::Index).tier);
-        if index.is_some_and(|tier| tier != Tier::Bucket) {
+        if entry.view().segments.get(&object).is_some_and(SegmentView::is_searchable) {
             continue;
         }
         fetched.blocks.extend(take_at_hand(entry, object, &mut range));
@@ -357,7 +357,7 @@ fn disk_reads(groups: &[Group]) -> Vec<Read> {
     let mut reads = Vec::with_capacity(groups.iter().map(|group| group.pieces.len()).sum());
     for Group { file, pieces, .. } in groups {
         let file = file.as_ref().expect("these groups are on disk");
-        reads.extend(runs(pieces, DISK_GAP_BYTES).map(|run| Read::of_run(file.clone(), run)));
+        reads.extend(disk_runs(pieces).map(|run| Read::of_run(file.clone(), run)));
     }
     reads
 }
@@ -385,7 +385,7 @@ fn sort_out(
     let mut found = found.into_iter();
     for group in groups {
         let start = intact.len();
-        let of_group = found.by_ref().take(runs(&group.pieces, DISK_GAP_BYTES).count());
+        let of_group = found.by_ref().take(disk_runs(&group.pieces).count());
         intact.extend(of_group.filter_map(|it| it?.into_blocks()).flatten());
         let wanted = group.pieces.iter().map(|piece| piece.key(group.segment));
         if !intact[start..].iter().map(|(key, _)| *key).eq(wanted) {

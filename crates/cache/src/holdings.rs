@@ -180,10 +180,11 @@ impl Holdings {
         let sum = |counts: fn(&CachedPart) -> bool| {
             Part::ALL.map(|part| self.bytes(part, counts)).into_iter().fold(0, u64::saturating_add)
         };
-        let [index_bytes, detail_bytes, row_bytes] = Part::ALL.map(|it| self.bytes(it, |_| true));
+        let [code_bytes, detail_bytes, index_bytes, row_bytes] =
+            Part::ALL.map(|it| self.bytes(it, |_| true));
         Residency {
             state,
-            index_bytes,
+            index_bytes: index_bytes.saturating_add(code_bytes),
             row_bytes: row_bytes.saturating_add(detail_bytes),
             memory_bytes: sum(|part| part.memory.is_some()),
             disk_bytes: sum(|part| part.file.is_some()),
@@ -222,9 +223,9 @@ impl CachedSegment {
 
     pub(crate) fn state(&self) -> State {
         match Part::ALL.map(|part| self.part(part).tier()) {
-            [Tier::Bucket, ..] => State::Cold,
+            [Tier::Bucket, ..] | [_, _, Tier::Bucket, _] => State::Cold,
             [.., Tier::Bucket] => State::Index,
-            [Tier::Memory, Tier::Memory, Tier::Memory] => State::Memory,
+            [Tier::Memory, Tier::Memory, Tier::Memory, Tier::Memory] => State::Memory,
             _ => State::Disk,
         }
     }

@@ -238,7 +238,12 @@ fn rank(holdings: &Holdings, part: Part) -> u64 {
     let queries_a_byte = holdings.heat.0 / holdings.bytes(part, |_| true).max(1) as f64;
     // The bits of a float that is not negative sort as it does.
     let idleness = u32::MAX - (queries_a_byte as f32).to_bits();
-    (part as u64) << u32::BITS | u64::from(idleness)
+    let urgency: u64 = match part {
+        Part::Codes | Part::Index => 0,
+        Part::Detail => 1,
+        Part::Rows => 2,
+    };
+    urgency << u32::BITS | u64::from(idleness)
 }
 
 /// Where one part of a namespace's segments belongs.

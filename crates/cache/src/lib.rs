@@ -1,7 +1,7 @@
 //! Segments in memory and on a local disk, over the bucket.
 //!
-//! A segment has up to three [parts](Part): a small index that every query searches, detail that
-//! makes the search cheaper, and rows of which a query reads a few dozen.
+//! A segment has up to four [parts](Part): codes that every search by vector scans, detail that makes
+//! that search cheaper, an index of everything else, and rows of which a query reads a few dozen.
 //!
 //! Memory and disk each hold whole parts, for whole namespaces, and go to
 //! the namespaces with the most recent use for their bytes. What a query lacks in memory is read in

@@ -10,30 +10,34 @@ use freshet_model::Name;
 /// Files take whole pages, which is also the unit in which they are written.
 pub(crate) const PAGE_BYTES: u64 = 4096;
 
-/// One of the three runs of blocks that make up a segment. A tier holds a part whole or not at all.
+/// One of the runs of blocks that make up a segment, by how much time each saves for a byte of memory.
+/// A tier holds a part whole or not at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Part {
-    /// What a query searches: centroids, codes, ids and filter indexes. About a twentieth.
-    Index,
-    /// Finer codes, which spare a query half its reads of rows. Only long vectors have them.
+    /// What every search by vector scans: codes and centroids. A small segment has them in its index.
+    Codes,
+    /// What spares a search of long vectors most of their codes and rows, if it is in memory.
     Detail,
+    /// What queries look a few blocks up in: ids, filter indexes and text indexes.
+    Index,
     /// Full vectors and attributes, of which a query reads a few dozen records.
     Rows,
 }
 
 impl Part {
-    pub(crate) const ALL: [Self; 3] = [Self::Index, Self::Detail, Self::Rows];
+    pub(crate) const ALL: [Self; 4] = [Self::Codes, Self::Detail, Self::Index, Self::Rows];
 
     /// The part that holds `offset`, given the `range` of each. One that is not known has none.
     pub(crate) fn at<'a>(offset: u64, range: impl Fn(Self) -> &'a Range<u64>) -> Self {
         let holds = |part: &Self| range(*part).contains(&offset);
-        [Self::Rows, Self::Detail].into_iter().find(holds).unwrap_or(Self::Index)
+        [Self::Rows, Self::Codes, Self::Detail].into_iter().find(holds).unwrap_or(Self::Index)
     }
 
     pub(crate) fn label(self) -> &'static str {
         match self {
-            Self::Index => "index",
+            Self::Codes => "codes",
             Self::Detail => "detail",
+            Self::Index => "index",
             Self::Rows => "rows",
         }
     }
@@ -48,6 +52,8 @@ pub struct SegmentRef {
     pub key: Arc<str>,
     /// Its index part.
     pub index: Range<u64>,
+    /// Its code part, which may be empty.
+    pub codes: Range<u64>,
     /// Its detail part, which may be empty.
     pub detail: Range<u64>,
     /// Its row part.
@@ -57,6 +63,7 @@ pub struct SegmentRef {
 impl SegmentRef {
     pub(crate) fn range(&self, part: Part) -> Range<u64> {
         match part {
+            Part::Codes => self.codes.clone(),
             Part::Index => self.index.clone(),
             Part::Detail => self.detail.clone(),
             Part::Rows => self.rows.clone(),

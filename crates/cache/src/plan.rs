@@ -29,6 +29,8 @@ const INCUMBENT_WEIGHT: f64 = 2.0;
 /// A query saves about this many times as much by finding its index in a tier as by finding its
 /// rows there. Being small as well, indexes nearly always come first.
 const INDEX_WEIGHT: f64 = 16.0;
+/// The same for its codes, of which it would otherwise read megabytes (journal/beyond-memory.md).
+const CODES_WEIGHT: f64 = 128.0;
 
 /// Uses count for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(120);
@@ -43,8 +45,9 @@ const RENT_BYTES: u64 = 64 << 20;
 pub(crate) enum Level {
     #[default]
     Nothing,
-    Index,
+    Codes,
     Detail,
+    Index,
     Everything,
 }
 
@@ -52,8 +55,9 @@ impl Level {
     /// The lowest level that includes `part`.
     pub(crate) fn of(part: Part) -> Self {
         match part {
-            Part::Index => Self::Index,
+            Part::Codes => Self::Codes,
             Part::Detail => Self::Detail,
+            Part::Index => Self::Index,
             Part::Rows => Self::Everything,
         }
     }
@@ -83,8 +87,8 @@ impl Rent {
     /// Whether `bytes` of the part are worth downloading. One query never pays for rows.
     pub(crate) fn pays_for(self, part: Part, bytes: u64) -> bool {
         let uses = match part {
-            Part::Index => self.queries.saturating_add(self.writes),
-            Part::Detail | Part::Rows => self.queries.saturating_sub(1),
+            Part::Codes | Part::Detail | Part::Index => self.queries.saturating_add(self.writes),
+            Part::Rows => self.queries.saturating_sub(1),
         };
         uses.saturating_mul(RENT_BYTES) >= bytes.max(1)
     }
@@ -156,7 +160,11 @@ impl Candidate {
 
     /// What keeping the part is worth for each byte. Never more than for a part that comes before it.
     pub(crate) fn value(&self, part: Part) -> f64 {
-        let weight = if part == Part::Index { INDEX_WEIGHT } else { 1.0 };
+        let weight = match part {
+            Part::Codes => CODES_WEIGHT,
+            Part::Detail | Part::Index => INDEX_WEIGHT,
+            Part::Rows => 1.0,
+        };
         let bonus = if self.place.level.includes(part) { INCUMBENT_WEIGHT } else { 1.0 };
         self.heat.0 * weight * bonus / self.bytes_up_to(part).max(1) as f64
     }
@@ -168,7 +176,7 @@ impl Candidate {
     }
 
     fn has(&self, part: Part) -> bool {
-        part != Part::Detail || self.bytes(part) > 0
+        part >= Part::Index || self.bytes(part) > 0
     }
 }
 
@@ -197,7 +205,7 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
         let candidate = &candidates[index];
         let share = if candidate.place.level.includes(part) { KEEP_SHARE } else { ADMIT_SHARE };
         let share =
-            if part == Part::Index && !has_rows { share + INDEXES_ONLY_SHARE } else { share };
+            if part != Part::Rows && !has_rows { share + INDEXES_ONLY_SHARE } else { share };
         let with_it = used_bytes.saturating_add(candidate.bytes(part));
         let mut earlier = Part::ALL[..part as usize].iter().filter(|&&it| candidate.has(it));
         let has_earlier = earlier.all(|&it| levels[index].includes(it));

@@ -38,7 +38,7 @@ impl State {
 pub struct Residency {
     /// Where its segments are.
     pub state: State,
-    /// The size of its segments' index parts.
+    /// The size of its segments' index and code parts.
     pub index_bytes: u64,
     /// The size of their other parts: the rows, and the detail.
     pub row_bytes: u64,

@@ -70,6 +70,11 @@ impl SegmentView {
         &self.parts[part as usize]
     }
 
+    /// Whether a search needs nothing but rows from the bucket.
+    pub(crate) fn is_searchable(&self) -> bool {
+        [Part::Codes, Part::Index].into_iter().all(|part| self.part(part).tier != Tier::Bucket)
+    }
+
     /// The part that holds `offset`.
     pub(crate) fn part_at(&self, offset: u64) -> Part {
         Part::at(offset, |part| &self.part(part).range)

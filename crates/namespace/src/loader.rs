@@ -21,6 +21,8 @@ use crate::spread::blocks::{Holders, Missing};
 const MAX_ROUNDS: usize = 1 << 20;
 /// A usual query reads the disk two or three times. One that goes on must queue for a thread again.
 const MAX_ROUNDS_IN_PLACE: usize = 6;
+/// It may pin this much meanwhile. That needs no turn, since the threads bound how many do.
+const MAX_BYTES_IN_PLACE: u64 = 2 * MAX_UNCHARGED_BYTES;
 /// A query waits this long for a turn at the bucket, and is then refused. Longer queues would leave it
 /// too little time for its other rounds.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(2);
@@ -354,12 +356,12 @@ fn reading_in_place<T>(
     mut step: impl FnMut(&Reader) -> Result<T, ReadError>,
 ) -> impl FnMut(&Reader) -> Result<T, ReadError> {
     let read_missing = move |reader: &Reader| {
-        if reader.pinned_bytes() + reader.missing_cost() > MAX_UNCHARGED_BYTES {
-            return false;
-        }
-        let records = reader.take_missing_records();
-        let blocks = reader.take_missing();
-        let Some(fetched) = cache.fetch_in_place(&blocks, &records, max_waiting) else {
+        let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
+        let wanted = blocks.iter().map(|it| it.1).chain(records.iter().map(|it| it.1.record));
+        let wanted_bytes: u64 = wanted.map(|block| u64::from(block.payload_bytes)).sum();
+        let fits = reader.pinned_bytes() + wanted_bytes <= MAX_BYTES_IN_PLACE;
+        let fetch = || cache.fetch_in_place(&blocks, &records, max_waiting);
+        let Some(fetched) = fits.then(fetch).flatten() else {
             reader.restore_missing(blocks, records);
             return false;
         };
@@ -385,6 +387,13 @@ fn reading_in_place<T>(
 /// A segment of the namespace `name`, as the cache knows it.
 pub(crate) fn segment_ref(name: &Name, info: &SegmentInfo) -> SegmentRef {
     let key = paths::segment(name, info).into();
-    let (index, detail, rows) = (info.index_part(), info.detail_part(), info.row_part());
-    SegmentRef { id: info.contents, key, index, detail, rows }
+    let (codes, rows) = (info.code_part(), info.row_part());
+    SegmentRef {
+        id: info.contents,
+        key,
+        index: codes.end..info.bytes,
+        codes,
+        detail: info.detail_part(),
+        rows,
+    }
 }

@@ -21,8 +21,9 @@ use tokio::sync::oneshot;
 
 use super::directory::{Aligned, Directory};
 use super::ring::{self, Ring, Transfer};
-use crate::part::FileName;
+use crate::part::{FileName, PAGE_BYTES};
 use crate::read::{Accepted, Read};
+use crate::runs::MAX_DISK_RUN_BYTES;
 
 /// With a few dozen reads each, these fill a drive's queue.
 const RING_THREADS: usize = 16;
@@ -33,8 +34,10 @@ const READS_PER_PLAIN_JOB: usize = 4;
 /// Callers bound what they have in flight, so only a drive that hangs can fill the queue.
 const MAX_QUEUED_JOBS: usize = 16 << 10;
 
-/// Each thread keeps a buffer of this size, which holds a wave of rows. A larger batch gets its own.
+/// Each thread keeps a buffer of this size, which holds a wave of rows. A larger read gets its own, whose
+/// pages cost more to fault in and clear than the read does.
 const KEPT_BUFFER_BYTES: usize = 512 << 10;
+const _: () = assert!(MAX_DISK_RUN_BYTES + 2 * PAGE_BYTES <= KEPT_BUFFER_BYTES as u64);
 /// Several times what a busy drive takes over a wave of rows.
 const MAX_WAIT_IN_PLACE: Duration = Duration::from_millis(20);
 
@@ -52,6 +55,7 @@ struct Job {
 pub(super) struct Readers {
     jobs: Sender<Job>,
     has_rings: bool,
+    alignment: usize,
 }
 
 impl Readers {
@@ -63,7 +67,7 @@ impl Readers {
             let run = move || serve(&directory, &queue, has_rings);
             std::thread::Builder::new().name("disk-read".into()).spawn(run)?;
         }
-        Ok(Self { jobs, has_rings })
+        Ok(Self { jobs, has_rings, alignment: directory.alignment() })
     }
 
     pub(super) fn has_rings(&self) -> bool {
@@ -76,7 +80,8 @@ impl Readers {
         let (mut reads, mut replies) = (reads.into_iter(), Vec::new());
         while reads.len() > 0 {
             let (reply, receiver) = oneshot::channel();
-            let job = Job { reads: reads.by_ref().take(reads_per_job).collect(), reply };
+            let length = batch_length(reads.as_slice(), reads_per_job, self.alignment);
+            let job = Job { reads: reads.by_ref().take(length).collect(), reply };
             self.jobs.try_send(job).map_err(|_| io::Error::other("the drive is not keeping up"))?;
             replies.push(receiver);
         }
@@ -98,14 +103,14 @@ fn serve(directory: &Directory, queue: &Receiver<Job>, has_ring: bool) {
         let found = Batch::plan(&reads, directory.alignment(), open).map(|mut batch| {
             batch.count();
             if let Some(buffer) = ring.as_mut().and_then(|ring| batch.read_through(ring, None)) {
-                return batch.accept(&reads, buffer);
+                return batch.accept(&reads, buffer).collect();
             }
             // No file is blamed for a ring's failure, so each read is tried once more by itself.
             if kept.as_ref().len() < batch.buffer_bytes {
                 kept = Aligned::new(batch.buffer_bytes);
             }
             batch.read_one_by_one(kept.as_mut());
-            batch.accept(&reads, kept.as_ref())
+            batch.accept(&reads, kept.as_ref()).collect()
         });
         let _ = reply.send(found);
         if kept.as_ref().len() > KEPT_BUFFER_BYTES {
@@ -115,18 +120,36 @@ fn serve(directory: &Directory, queue: &Receiver<Job>, has_ring: bool) {
     }
 }
 
-/// Makes the reads on this thread, unless they are many, need a file opened, fail or take long.
-pub(super) fn read_in_place(directory: &Directory, reads: &[Read]) -> Option<Found> {
+/// Makes the reads on this thread, unless they are large, need a file opened, fail or take long.
+pub(super) fn read_in_place(directory: &Directory, mut reads: &[Read]) -> Option<Found> {
     let open = |name: &FileName| directory.if_open(name).map(Some).ok_or(());
-    let mut batch = Batch::plan(reads, directory.alignment(), open).ok()?;
-    if reads.len() > ring::MAX_READS || batch.buffer_bytes > KEPT_BUFFER_BYTES {
-        return None;
+    let mut found = Vec::with_capacity(reads.len());
+    while !reads.is_empty() {
+        let first =
+            reads.split_off(..batch_length(reads, ring::MAX_READS, directory.alignment()))?;
+        let mut batch = Batch::plan(first, directory.alignment(), open).ok()?;
+        if batch.buffer_bytes > KEPT_BUFFER_BYTES {
+            return None;
+        }
+        OWN_RING.with_borrow_mut(|ring| {
+            let buffer = batch.read_through(ring.as_mut()?, Some(MAX_WAIT_IN_PLACE))?;
+            batch.count();
+            found.extend(batch.accept(first, buffer));
+            Some(())
+        })?;
     }
-    OWN_RING.with_borrow_mut(|ring| {
-        let buffer = batch.read_through(ring.as_mut()?, Some(MAX_WAIT_IN_PLACE))?;
-        batch.count();
-        Some(batch.accept(reads, buffer))
-    })
+    Some(found)
+}
+
+/// How many of the first `reads` fit a kept buffer, but at least one and at `most` so many.
+fn batch_length(reads: &[Read], most: usize, alignment: usize) -> usize {
+    let mut bytes = 0;
+    let fits = |Read { range, .. }: &&Read| {
+        let start = range.start as usize / alignment * alignment;
+        bytes += (range.end as usize).next_multiple_of(alignment) - start;
+        bytes <= KEPT_BUFFER_BYTES
+    };
+    reads.iter().take(most).take_while(fits).count().max(1)
 }
 
 /// Reads that share one buffer.
@@ -189,12 +212,12 @@ impl Batch {
         }
     }
 
-    fn accept(self, reads: &[Read], buffer: &[u8]) -> Found {
-        let accept = |(read, wanted): (&Read, Option<(usize, Range<usize>)>)| {
+    fn accept(self, reads: &[Read], buffer: &[u8]) -> impl Iterator<Item = Option<Accepted>> {
+        let accept = move |(read, wanted): (&Read, Option<(usize, Range<usize>)>)| {
             let (_, bytes) = wanted.filter(|(transfer, _)| self.transfers[*transfer].is_done)?;
             read.accept(&buffer[bytes])
         };
-        reads.iter().zip(self.wanted).map(accept).collect()
+        reads.iter().zip(self.wanted).map(accept)
     }
 }
 

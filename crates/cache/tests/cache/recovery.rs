@@ -76,6 +76,30 @@ async fn detail_is_in_memory_where_the_rows_do_not_fit_and_again_after_a_restart
 }
 
 #[tokio::test(start_paused = true)]
+async fn codes_are_in_memory_where_the_whole_index_does_not_fit_and_again_after_a_restart() {
+    let machine = Machine::new(1024 * MIB);
+    let index = std::iter::repeat_n(100_000, 400);
+    let segment = Segment::plant(&machine.store, "a", 1, 20 * MIB, index).await.with_codes(100);
+    for is_restart in [false, true] {
+        let cache = machine.start(32 * MIB).await;
+        if is_restart {
+            take(&machine.store.gets);
+            cache.preload().await;
+        } else {
+            segment.warm(&cache).await;
+            machine.wait(60_000).await;
+        }
+        let residency = segment.open(&cache).residency();
+        assert_eq!((residency.state, residency.disk_bytes), (State::Disk, segment.bytes));
+        assert_eq!(residency.memory_bytes, segment.place.codes.end - segment.place.codes.start);
+        assert_eq!(residency.index_bytes, segment.bytes - segment.place.codes.start);
+        assert_eq!(segment.scan(&cache).await, 0);
+        assert!(!is_restart || take(&machine.store.gets) == 0);
+        cache.close().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn more_queries_than_the_drive_can_serve_do_not_starve_the_fill_that_ends_them() {
     let machine = Machine::new(1024 * MIB);
     let segment = Segment::typical(&machine.store, "a", 1, 100).await;

@@ -57,6 +57,7 @@ impl Segment {
             id,
             key: key.into(),
             index: rows.end..bytes,
+            codes: rows.end..rows.end,
             detail: rows.end..rows.end,
             rows,
         };
@@ -75,6 +76,13 @@ impl Segment {
         let start = self.records[blocks * RECORDS_PER_BLOCK].block.offset;
         self.place.detail = start..self.place.rows.end;
         self.place.rows.end = start;
+        self
+    }
+
+    /// The same segment, with the first `blocks` of its index as its codes.
+    pub fn with_codes(mut self, blocks: usize) -> Self {
+        self.place.codes.end = self.index_blocks[blocks].offset;
+        self.place.index.start = self.place.codes.end;
         self
     }
 
