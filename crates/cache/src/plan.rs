@@ -252,7 +252,7 @@ mod tests {
         Candidate {
             place,
             heat: Heat(heat),
-            bytes: [GIB / 20, 0, GIB],
+            bytes: [0, 0, GIB / 20, GIB],
             tenant: Tenant(1),
             standby: None,
         }
@@ -267,12 +267,13 @@ mod tests {
     }
 
     #[test]
-    fn detail_comes_after_the_indexes_and_before_the_rows() {
-        let long = |heat| Candidate { bytes: [GIB / 20, GIB / 20, GIB], ..busy(heat, Nothing) };
-        let candidates = [long(10.0), long(30.0)];
-        assert_eq!(allot(GIB / 8, &candidates), [Index, Index]);
-        assert_eq!(allot(GIB / 5, &candidates), [Index, Level::Detail]);
-        assert_eq!(allot(3 * GIB / 2, &candidates), [Level::Detail, Everything]);
+    fn all_codes_come_before_the_rest_of_any_index_and_that_before_the_rows() {
+        let bytes = [GIB / 20, GIB / 20, GIB / 20, GIB];
+        let candidates = [10.0, 30.0].map(|heat| Candidate { bytes, ..busy(heat, Nothing) });
+        assert_eq!(allot(GIB / 8, &candidates), [Level::Codes; 2]);
+        assert_eq!(allot(GIB / 5, &candidates), [Level::Codes, Level::Detail]);
+        assert_eq!(allot(GIB * 3 / 10, &candidates), [Level::Detail, Index]);
+        assert_eq!(allot(2 * GIB, &candidates), [Index, Everything]);
     }
 
     #[test]
