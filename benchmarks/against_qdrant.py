@@ -48,9 +48,9 @@ TUNING_REPEATS = 2
 class Freshet:
     """The `search` example, which exports the rows and then answers a class of queries on demand."""
 
-    def __init__(self, options, folder):
+    def __init__(self, options, folder, *source):
         arguments = ["--segments", options.rows, "--dimensions", options.dimensions]
-        arguments += ["--samples", options.samples, "--peer", folder]
+        arguments += ["--samples", options.samples, "--peer", folder, *source]
         self.process = subprocess.Popen(
             [options.binary, *map(str, arguments)],
             stdin=subprocess.PIPE,
