@@ -69,7 +69,9 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         if is_upgraded {
             upgrade::found_without_newest_feature(&world, &plan).await;
         }
-        let workload = Arc::new(Workload::prepare(&world, plan).await);
+        let mut workload = Workload::prepare(&world, plan).await;
+        workload.counters = counters.clone();
+        let workload = Arc::new(workload);
         let plan = &workload.client.fleet.plan;
         let end = world.now() + plan.length;
         let faults = async {

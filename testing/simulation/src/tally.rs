@@ -94,8 +94,8 @@ pub fn unreached_marks(tally: &Tally) -> Vec<String> {
 }
 
 /// Records the counters of every process on one thread.
-#[derive(Default)]
-pub struct Counters(Mutex<BTreeMap<Key, Arc<AtomicU64>>>);
+#[derive(Clone, Default)]
+pub struct Counters(Arc<Mutex<BTreeMap<Key, Arc<AtomicU64>>>>);
 
 impl Counters {
     /// Those that have moved, each by its name and the values of its labels.

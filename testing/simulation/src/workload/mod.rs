@@ -25,6 +25,7 @@ use crate::Plan;
 use crate::client::{Attempt, CALM_PATIENCE, Client, RESEND_LIMIT};
 use crate::fleet::Fleet;
 use crate::reference::{Answer, Batch, Contents, Operation, Query, State, TEMPLATE_STAMP};
+use crate::tally::Counters;
 use crate::wire::{BALLAST_ID, Call};
 use crate::world::{Dice, World};
 
@@ -100,6 +101,8 @@ pub(crate) struct Workload {
     pub(crate) frozen: Mutex<Vec<(String, Arc<Contents>)>>,
     acknowledged: Mutex<Vec<Acknowledged>>,
     pasts: Mutex<undo::Pasts>,
+    /// Those of the whole run.
+    pub(crate) counters: Counters,
     /// What writers are doing, and until when.
     streak: Mutex<(Action, Duration)>,
     /// When the clients began.
@@ -154,6 +157,7 @@ impl Workload {
             namespaces,
             frozen: Mutex::new(vec![(TEMPLATE.into(), template)]),
             acknowledged: Mutex::default(),
+            counters: Counters::default(),
             pasts: Mutex::default(),
             streak: Mutex::new((Action::Upsert, Duration::ZERO)),
             began: world.now(),

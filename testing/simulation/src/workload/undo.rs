@@ -17,6 +17,7 @@ use crate::wire::{self, Call};
 use crate::world::ms;
 
 const READ: Operation = Operation::Read(Query::All);
+const HARMLESS_DOUBTS: &str = "freshet_follower_doubts_total harmless";
 const MAX_FROZEN: usize = 8;
 
 /// What clients know of each namespace's past.
@@ -41,9 +42,11 @@ struct Sight {
 }
 
 impl Past {
-    fn add(&mut self, new: Sight) {
+    /// A follower that `may_have_doubted` some entries answers from before them, if they change none of the rows.
+    fn add(&mut self, new: Sight, may_have_doubted: bool) {
         for old in &self.sights {
-            let is_in_order = old.ended > new.began || old.stamp <= new.stamp;
+            let is_excused = may_have_doubted && old.rows == new.rows;
+            let is_in_order = old.ended > new.began || old.stamp <= new.stamp || is_excused;
             assert!(is_in_order, "a commit stamp went back: {old:?}, and then {new:?}");
             let is_one_state = old.stamp != new.stamp || old.rows == new.rows;
             assert!(is_one_state, "two states have one commit stamp: {old:?} and {new:?}");
@@ -61,6 +64,8 @@ impl Workload {
     /// Reads every row, and remembers that with its commit stamp.
     pub(super) async fn read_with_stamp(&self, node: usize, namespace: &str) {
         let (client, began) = (&self.client, self.client.moment());
+        let harmless_doubts = || self.counters.tally().get(HARMLESS_DOUBTS).copied();
+        let doubts_before = harmless_doubts();
         let reply = client.send(node, Call::of(namespace, &READ), None, CALM_PATIENCE).await;
         let Attempt::Answered((200, reply)) = reply else { return };
         let rows = wire::answer(namespace, &READ, 200, &reply).expect("the reply has rows");
@@ -68,7 +73,10 @@ impl Workload {
         let stamp = stamp.and_then(parse_datetime).expect("the reply has a stamp");
         client.record(namespace, READ, began, Some(rows.clone()));
         self.with_past(namespace, |it| {
-            it.add(Sight { began, ended: client.moment(), stamp, rows })
+            it.add(
+                Sight { began, ended: client.moment(), stamp, rows },
+                harmless_doubts() > doubts_before,
+            )
         });
     }
 
