@@ -14,6 +14,7 @@ use freshet_storage::verify::scrub::Scrubber;
 use crate::Settings;
 use crate::fold_budget::FoldBudget;
 use crate::holds::Holds;
+use crate::inline_budget::InlineBudget;
 use crate::pins::Pins;
 use crate::recall::Budget;
 use crate::receipts::inherited::InheritedReceipts;
@@ -62,6 +63,8 @@ pub struct Context {
     pub(crate) id_pins: Pins,
     pub(crate) audit_budget: Budget,
     pub(crate) fold_budget: FoldBudget,
+    /// For parsing and binding writes where they arrive.
+    pub inline_writes: InlineBudget,
     pub(crate) inherited_receipts: InheritedReceipts,
     pub(crate) recent_changes: RecentChanges,
 }
@@ -102,6 +105,7 @@ impl Context {
             id_pins,
             audit_budget: Budget::default(),
             fold_budget: FoldBudget::default(),
+            inline_writes: InlineBudget::default(),
             inherited_receipts,
         }
     }

@@ -507,7 +507,12 @@ impl Owner {
         };
         // A small gzipped body can inflate a thousandfold.
         if body.len() <= SMALL_BODY_BYTES && !gzipped {
-            return metered(body, 0);
+            let budget = &self.namespaces.context().inline_writes;
+            if !is_write {
+                return metered(body, 0);
+            } else if budget.has_room(&self.host) {
+                return budget.spend(&self.host, || metered(body, 0));
+            }
         }
         let (body, gzipped) = (body.clone(), *gzipped);
         let mut inflated_memory = self.body_memory(*tenant).beside(body_bytes);

@@ -16,6 +16,7 @@ use futures::future::{BoxFuture, Shared};
 
 use crate::call::Call;
 use crate::context::Context;
+use crate::inline_budget::InlineBudget;
 
 /// Binding less than this takes less time than handing it to another thread.
 const INLINE_BIND_BYTES: u64 = 256 << 10;
@@ -41,7 +42,8 @@ pub(super) async fn bind(
     held_bytes: u64,
 ) -> Outcome {
     let (memory, has_format_5) = (reserve(context, held_bytes), has_format_5(context));
-    let bound = bind_within(&context.host, name, request, schema, memory).await?;
+    let bound =
+        bind_within((&context.host, &context.inline_writes), name, request, schema, memory).await?;
     if let Some((old, bound)) = schema.as_ref().zip(bound.as_ref()) {
         let has_format_6 = || context.cluster.view().roster.is_on(FORMAT_6);
         check_dropped_vectors(old, &bound.batch.schema, has_format_6)?;
@@ -102,7 +104,7 @@ fn reserve(context: &Context, held_bytes: u64) -> Reservation {
 }
 
 async fn bind_within(
-    host: &Host,
+    (host, budget): (&Host, &InlineBudget),
     name: &Name,
     request: &Arc<WriteRequest>,
     schema: &Option<Arc<Schema>>,
@@ -113,7 +115,8 @@ async fn bind_within(
     let free_bytes = if may_grow { UNCHARGED_REQUEST_BYTES } else { u64::MAX };
     // The size leaves out filters, and a short one can take long to compile.
     let inline = || within(INLINE_BIND_TIME, free_bytes, || request.bind(name, schema.as_ref()));
-    if let Some(batch) = (request.logical_bytes() < INLINE_BIND_BYTES).then(inline).flatten() {
+    let is_brief = request.logical_bytes() < INLINE_BIND_BYTES && budget.has_room(host);
+    if let Some(batch) = is_brief.then(|| budget.spend(host, inline)).flatten() {
         return Ok(batch?.map(|batch| Bound { batch: Arc::new(batch), _memory: None }));
     }
     let (request, name, schema) = (request.clone(), name.clone(), schema.clone());
@@ -134,10 +137,10 @@ impl FirstBinding {
     /// Binds nothing yet.
     pub fn new(context: &Context, call: &Call, request: Arc<WriteRequest>) -> Self {
         let (host, name) = (context.host.clone(), call.name.clone());
-        let memory = reserve(context, call.held_bytes);
+        let (memory, budget) = (reserve(context, call.held_bytes), context.inline_writes.clone());
         let has_format_5 = has_format_5(context);
         let bound = async move {
-            let bound = bind_within(&host, &name, &request, &None, memory).await?;
+            let bound = bind_within((&host, &budget), &name, &request, &None, memory).await?;
             fit_format(bound, &request, None, has_format_5)
         };
         Self(bound.boxed().shared())
