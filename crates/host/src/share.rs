@@ -167,6 +167,11 @@ impl Account {
         stages
     }
 
+    /// Adds the times of work that another node has done for it.
+    pub fn include(&self, stages: Stages) {
+        self.stages.lock().0.include(stages);
+    }
+
     /// Takes over the times of an `earlier` run of the same query.
     pub fn follow(&self, mut earlier: Stages) {
         earlier.restart();

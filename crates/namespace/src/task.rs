@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_format::packed;
 use freshet_model::{Id, Row};
-use freshet_search::{Partial, Seat, Statistics};
+use freshet_search::{Bound, Partial, Seat, Statistics};
 use serde::{Deserialize, Serialize};
 
 /// What a part is asked to do for each of a request's queries.
@@ -14,6 +14,10 @@ pub enum Task {
     CountOrSearch(Vec<Seat>),
     /// Search, with the statistics of all the parts.
     Search(Vec<Seat>, Arc<Statistics>),
+    /// Say how near its clusters come to the vector.
+    Locate,
+    /// As `Search`, with approximate searches kept within the bounds that another part has reached.
+    SearchWithin(Vec<Seat>, Vec<Option<Bound>>, Arc<Statistics>),
     /// Read the rows at these positions of the last search.
     Fetch(Vec<Vec<u32>>, Arc<Statistics>),
     /// Read the rows with these ids.
@@ -29,10 +33,28 @@ pub enum Found {
     NeedsSchema,
     /// The counts of the keywords.
     Statistics(Statistics),
+    /// See [`freshet_search::Proximity`].
+    Distance(f32),
     /// One for each query.
     Partials(Vec<Partial>),
     /// Those of each query, in any order.
     Rows(#[serde(with = "packed")] Vec<Vec<Row>>),
+}
+
+impl Task {
+    /// Those of all the parts, unless it comes before they are known.
+    pub(crate) fn statistics(&self) -> Option<&Arc<Statistics>> {
+        match self {
+            Self::CountOrSearch(_) | Self::Locate => None,
+            Self::Search(_, it) | Self::SearchWithin(.., it) => Some(it),
+            Self::Fetch(_, it) | Self::Read(_, it) => Some(it),
+        }
+    }
+
+    /// Whether it is the bulk of a query's work, and not a brief step before or after that.
+    pub(crate) fn is_search(&self) -> bool {
+        matches!(self, Self::CountOrSearch(_) | Self::Search(..) | Self::SearchWithin(..))
+    }
 }
 
 impl Found {
@@ -42,7 +64,7 @@ impl Found {
         match self {
             Self::Partials(partials) => partials.iter().map(Partial::resident_bytes).sum(),
             Self::Rows(rows) => rows.iter().flatten().map(of_row).sum(),
-            Self::Nothing | Self::NeedsSchema | Self::Statistics(_) => 0,
+            Self::Nothing | Self::NeedsSchema | Self::Statistics(_) | Self::Distance(_) => 0,
         }
     }
 }

@@ -37,14 +37,16 @@ mod validate;
 
 use std::ops::Range;
 
-pub use freshet_vector::Rotation;
+pub use freshet_vector::{Bound, Rotation};
 
 pub use delta::Delta;
 pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
 pub use hidden::{Checkpoint, Hidden};
 pub use index::text::{text_bytes, text_room_bytes};
-pub use query::partial::{Counting, Hit, Merged, PartSearch, Partial, Seat, Shortlist, Statistics};
+pub use query::partial::{
+    Counting, Hit, Merged, PartSearch, Partial, Proximity, Seat, Shortlist, Statistics,
+};
 pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{

@@ -89,3 +89,17 @@ pub fn has_any(words: &[u64], rows: Range<usize>) -> bool {
         ref words => words.iter().any(|word| word & from_start & up_to_end != 0),
     }
 }
+
+/// No row at all.
+pub struct NoRows;
+
+impl Candidates for NoRows {
+    fn estimate(&self) -> u32 {
+        0
+    }
+
+    fn fill(&self, _first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
+        words.fill(0);
+        Ok(())
+    }
+}

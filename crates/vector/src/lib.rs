@@ -53,7 +53,7 @@ mod top_k;
 
 pub use all_vectors::AllVectors;
 pub use build::IndexBuilder;
-pub use candidates::Candidates;
+pub use candidates::{Candidates, NoRows};
 pub use home::check_placement;
 pub use index::{Directory, Index};
 pub use kernels::floats::dot;
@@ -66,3 +66,4 @@ pub use regions::{WeightedPoint, divide};
 pub use rotation::Rotation;
 pub use row_counts::RowCounts;
 pub use tail::TailVectors;
+pub use top_k::Bound;

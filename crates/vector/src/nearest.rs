@@ -8,6 +8,7 @@ use freshet_model::{Metric, Vector, VectorAttribute};
 
 use crate::exact::ExactScan;
 use crate::frame::MAX_COORDINATE;
+use crate::home::Start;
 use crate::index::Index;
 use crate::kernels::{floats, prefetch};
 use crate::mapping::Reordered;
@@ -16,8 +17,8 @@ use crate::rerank::Rerank;
 use crate::shortlist::{self, Cutoff};
 use crate::tail::TailScan;
 use crate::target::{Target, Words};
-use crate::top_k::TopK;
-use crate::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
+use crate::top_k::{Bound, TopK};
+use crate::{Candidates, Chunks, Neighbor, NoRows, Part, Parts, TailVectors};
 
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for.
@@ -64,6 +65,29 @@ impl Nearest {
     pub fn starting_at(mut self, start: Option<f64>) -> Self {
         self.best.start = start;
         self
+    }
+
+    /// Leaves out the rows that would lose to those of another search, which has ended with `bound`.
+    /// Call it before the search begins. The two answers must be merged by [standing](Neighbor::standing).
+    pub fn keep_within(&mut self, bound: Bound) {
+        self.best.keep_within(bound);
+    }
+
+    /// That bound, once it has run.
+    pub fn bound(&self) -> Bound {
+        self.best.bound()
+    }
+
+    /// The squared distance from the query to the centroid at which a search of `index` would start.
+    pub fn home_distance(&self, index: &Index, reader: &Reader) -> Result<f32, ReadError> {
+        let (directory, mut start) = (&index.directory, Start::default());
+        if index.dimensions() == self.best.query.0.len() && !directory.is_better_scanned() {
+            let words = Words::default();
+            let target = Target::new(0, index, (&NoRows, &words), &self.best, reader);
+            start
+                .find(&directory.groups, directory.clusters(), |it, out| target.measure(it, out))?;
+        }
+        Ok(start.home().map_or(f32::INFINITY, |(_, distance)| distance))
     }
 
     /// A search for the same query that takes over some of its segments, before either has begun.

@@ -132,6 +132,9 @@ impl Probe {
             let mut progress = SPARE.take().unwrap_or_default();
             progress.tally.reset(best.count, fixed, deviations(targets));
             progress.tally.shortlist.inner_radius = best.inner_radius();
+            if best.is_shared() {
+                progress.tally.shortlist.tighten(Cutoff::of_measured(best));
+            }
             (progress.is_planned, progress.next) = (false, Cursor::default());
             progress.window_end = None;
             progress

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use freshet_format::Damaged;
 use freshet_governor::{hold, release};
 use freshet_model::{Measure, Metric, Vector};
+use serde::{Deserialize, Serialize};
 
 use crate::codes::RoundedQuery;
 use crate::frame::{inverse_length, normalizer};
@@ -53,6 +54,13 @@ pub struct TopK {
 struct SharedBounds {
     limit: AtomicU64,
     nearest: AtomicU64,
+}
+
+/// The same two numbers, as a finished search passes them to searches of other rows for the same answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bound {
+    limit: f64,
+    nearest: f64,
 }
 
 /// A row, at the standing that its usual floor gives it.
@@ -149,6 +157,23 @@ impl TopK {
         let new = || Arc::new(SharedBounds { limit: unbounded(), nearest: unbounded() });
         let shared = Some(self.shared.get_or_insert_with(new).clone());
         Self { start: self.start, shared, ..Self::new(self.metric, self.query.clone(), self.count) }
+    }
+
+    /// What holds for any answer that has these rows to choose from.
+    pub fn bound(&self) -> Bound {
+        Bound { limit: self.limit(), nearest: self.nearest }
+    }
+
+    /// Makes it, before any row is offered, a fork of the search that has ended with `bound`.
+    pub fn keep_within(&mut self, Bound { limit, nearest }: Bound) {
+        self.nearest = nearest;
+        let [limit, nearest] = [limit, nearest].map(|it| AtomicU64::new(it.to_bits()));
+        self.shared = Some(Arc::new(SharedBounds { limit, nearest }));
+    }
+
+    /// Whether other searches may have bounded it.
+    pub fn is_shared(&self) -> bool {
+        self.shared.is_some()
     }
 
     /// Takes in a fork's rows, as if they had been offered here.

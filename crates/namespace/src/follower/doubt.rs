@@ -19,7 +19,7 @@ use freshet_storage::errors::unavailable;
 use super::probe::{InDoubt, Probe};
 use crate::call::Call;
 use crate::failure::Failure;
-use crate::parts::divided;
+use crate::parts;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Live, State};
 
@@ -34,7 +34,7 @@ pub(super) async fn answer(
     request: &QueryRequest,
 ) -> Result<QueryOutcome, Failure> {
     if replica.is_spread() && probe.in_doubt.is_empty() {
-        return divided::query(replica, probe, call, request, false).await;
+        return parts::query(replica, probe, call, request, false).await;
     }
     let (context, name, deadline) = (replica.context(), replica.name(), call.deadline);
     let look = |state: &State| (state.documents.clone(), state.end);

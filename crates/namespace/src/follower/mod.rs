@@ -49,7 +49,7 @@ use crate::call::Call;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::feed::Applied;
-use crate::parts::divided;
+use crate::parts;
 use crate::replica::{Freshness, Replica};
 use crate::state::State;
 
@@ -207,7 +207,7 @@ impl Follower {
         let (proof, answer) = match self.prove_once(call).await {
             Ok(Proof::Confirmed(applied)) => {
                 let freshness = CatchUp { follower: self, applied };
-                ("owner", divided::query(self.replica(), &freshness, call, request, false).await)
+                ("owner", parts::query(self.replica(), &freshness, call, request, false).await)
             }
             Ok(Proof::Probed(probe)) => {
                 *self.last_probed.lock() = self.replica().context().host.now();

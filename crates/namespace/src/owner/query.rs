@@ -12,7 +12,7 @@ use freshet_storage::head::Aspect;
 use crate::call::Call;
 use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
-use crate::parts::divided;
+use crate::parts;
 use crate::replica::{Freshness, Replica};
 use crate::state::State;
 
@@ -28,7 +28,7 @@ pub(super) async fn answer(
         return Err(NoProof::TimedOut.into());
     }
     let unproved = Unproved { tenure, has_read: AtomicBool::new(false) };
-    let outcome = divided::query(&tenure.replica, &unproved, call, request, was_cold).await;
+    let outcome = parts::query(&tenure.replica, &unproved, call, request, was_cold).await;
     if unproved.has_read.into_inner() {
         // A search may outlast the deadline, which limits only the waiting.
         let searched = host.now();

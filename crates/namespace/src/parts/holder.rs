@@ -24,7 +24,7 @@ use crate::replica::bind;
 use crate::spread::layout::{Layout, Placement};
 use crate::spread::messages::{CacheCall, Described, PartCall, PartReply, Report};
 use crate::spread::{Spread, blocks};
-use crate::task::Task;
+use crate::task::{Found, Task};
 use crate::warming::audit_interval;
 
 /// A layout outlasts a change of owner, unless purges are to be prompter than that.
@@ -165,17 +165,19 @@ impl HeldPart {
     }
 
     /// Does the task for `request`, which is parsed from the call's text.
-    pub async fn run(&self, context: &Context, request: &QueryRequest) -> Result<PartReply, Error> {
+    pub async fn run(
+        &self,
+        context: &Context,
+        request: &QueryRequest,
+    ) -> Result<(Found, f64), Error> {
         let Self { name, snapshot, task } = self;
         // The replica has bound it, so a failure is only a difference between two builds.
         let queries = bind(context, request, snapshot).await.map_err(unavailable)?;
         let cache = context.cache.namespace(name);
-        if matches!(task, Task::CountOrSearch(_)) {
+        if task.is_search() {
             cache.note_query();
         }
         let site = Site { context, name, cache: &cache, usage: &Arc::default() };
-        let (found, ratio) =
-            site.perform(snapshot.clone(), &Mutex::default(), queries, task).await?;
-        Ok(PartReply::Found(found, ratio))
+        site.perform(snapshot.clone(), &Mutex::default(), queries, task).await
     }
 }

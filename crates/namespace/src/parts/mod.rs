@@ -4,6 +4,10 @@
 //! several, or some segments of a [spread](crate::spread) one. A replica of the latter [divides](divided)
 //! its snapshot, and each [holder] searches what it is told to.
 
+mod delegation;
 pub(crate) mod divided;
 pub(crate) mod holder;
+mod query;
 pub(crate) mod work;
+
+pub(crate) use self::query::query;

@@ -7,7 +7,9 @@ use freshet_cache::NamespaceCache;
 use freshet_format::{Block, BlockKey, ReadError, Reader};
 use freshet_host::Account;
 use freshet_model::{Error, Name, Output, Projection, Query};
-use freshet_search::{Counting, PartSearch, Search, Seat, Shortlist, Snapshot, Statistics};
+use freshet_search::{
+    Bound, Counting, PartSearch, Proximity, Search, Seat, Shortlist, Snapshot, Statistics,
+};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
 
@@ -79,10 +81,7 @@ impl<'a> Site<'a> {
 
 impl Run<'_> {
     async fn perform(&mut self, task: &Task, queries: Vec<Query>) -> Result<Found, Error> {
-        if let Task::Search(_, statistics)
-        | Task::Fetch(_, statistics)
-        | Task::Read(_, statistics) = task
-        {
+        if let Some(statistics) = task.statistics() {
             let other_words = || unavailable("two nodes divide the query into different words");
             self.snapshot = statistics.apply(&self.snapshot, &queries).ok_or_else(other_words)?;
         }
@@ -94,7 +93,13 @@ impl Run<'_> {
                 counted.await.map(Found::Statistics)
             }
             Task::CountOrSearch(seats) | Task::Search(seats, _) => {
-                self.search(queries, seats).await
+                self.search(queries, seats, &[]).await
+            }
+            Task::SearchWithin(seats, bounds, _) => self.search(queries, seats, bounds).await,
+            Task::Locate => {
+                let proximity = Proximity::new(snapshot, &queries);
+                let located = self.compute(Duration::ZERO, move |reader| proximity.run(reader));
+                located.await.map(Found::Distance)
             }
             Task::Fetch(positions, _) => {
                 let search = |query: usize, positions: &[u32], projection| {
@@ -115,11 +120,18 @@ impl Run<'_> {
         }
     }
 
-    async fn search(&mut self, queries: Vec<Query>, seats: &[Seat]) -> Result<Found, Error> {
+    async fn search(
+        &mut self,
+        queries: Vec<Query>,
+        seats: &[Seat],
+        bounds: &[Option<Bound>],
+    ) -> Result<Found, Error> {
         let (mut partials, mut shortlists) = (Vec::new(), Vec::new());
-        for (query, &seat) in queries.into_iter().zip(seats) {
-            let snapshot = self.snapshot.clone();
-            let new = move |snapshot, query| PartSearch::new(snapshot, query, seat);
+        for (index, (query, &seat)) in queries.into_iter().zip(seats).enumerate() {
+            let (snapshot, bound) = (self.snapshot.clone(), bounds.get(index).copied());
+            let new = move |snapshot, query| {
+                bound.into_iter().fold(PartSearch::new(snapshot, query, seat), PartSearch::within)
+            };
             let mut search = plan(self.site.context, snapshot, query, new).await;
             let (partial, shortlist) =
                 self.compute(search.cost(), move |reader| search.run(reader)).await?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_cache::State;
 use freshet_cluster::{Rpc, Service, Wire};
 use freshet_format::{BlockKey, BlockRef, ObjectId};
-use freshet_governor::Tenant;
+use freshet_governor::{Stages, Tenant};
 use freshet_model::{Error, Name};
 use freshet_search::Delta;
 use serde::{Deserialize, Serialize};
@@ -72,8 +72,8 @@ pub(crate) struct Described {
 /// The answer to a [`PartCall`].
 #[derive(Serialize, Deserialize)]
 pub enum PartReply {
-    /// With the share of the blocks that did not come from the bucket.
-    Found(Found, f64),
+    /// With the share of the blocks that did not come from the bucket, and where the time went.
+    Found(Found, f64, Stages),
     /// The holder no longer has the version that the call builds on.
     UnknownVersion,
     /// As [`Error::Overloaded`].
@@ -87,9 +87,9 @@ pub enum PartReply {
 }
 
 impl PartCall {
-    /// Whether it is its query's first task.
-    pub fn is_first(&self) -> bool {
-        matches!(self.task, Task::CountOrSearch(_))
+    /// Whether a busy holder should refuse it. The other tasks are brief.
+    pub fn may_be_refused(&self) -> bool {
+        self.task.is_search()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use freshet_format::{ReadError, Reader, Round};
 use freshet_governor::Helpers;
-use freshet_vector::{Candidates, Index, Nearest, Parts};
+use freshet_vector::{Candidates, Index, Nearest, NoRows, Parts};
 
 use crate::filter::Matches;
 
@@ -67,17 +67,4 @@ fn search_some(
         (index, if is_its(number) { rows as &dyn Candidates } else { &NoRows })
     });
     search.search_segments(&Parts { segments: &Vec::from_iter(segments), tail: &[] }, reader)
-}
-
-struct NoRows;
-
-impl Candidates for NoRows {
-    fn estimate(&self) -> u32 {
-        0
-    }
-
-    fn fill(&self, _first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
-        words.fill(0);
-        Ok(())
-    }
 }

@@ -41,7 +41,7 @@ use self::computed::Computing;
 use self::cursor::Resuming;
 use self::groups::Groups;
 pub use self::lookup::TestedRows;
-use self::nearest::ByDistance;
+use self::nearest::{ByDistance, ForMerging};
 use self::ordered::ByField;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
@@ -71,6 +71,7 @@ pub struct Search {
     work: Work,
     is_approximate: bool,
     has_begun: bool,
+    for_merging: Option<Box<ForMerging>>,
 }
 
 enum Work {
@@ -122,7 +123,13 @@ impl Search {
     }
 
     fn of(work: Work, snapshot: Snapshot, filter: Option<Filter>) -> Self {
-        Self { scope: Scope::new(snapshot, filter), work, is_approximate: false, has_begun: false }
+        Self {
+            scope: Scope::new(snapshot, filter),
+            work,
+            is_approximate: false,
+            has_begun: false,
+            for_merging: None,
+        }
     }
 
     /// Plans `query` so that all the rows which pass its filter are found before any is ranked.
@@ -362,6 +369,7 @@ impl Search {
                 let ranked;
                 (ranked, page.needs_sorting) = search.run(scope, reader)?;
                 self.is_approximate = search.is_approximate();
+                self.for_merging = search.for_merging.take();
                 (ranked, page)
             }
             Work::Resuming(resuming, page) => (resuming.run(page, scope, reader)?, page),

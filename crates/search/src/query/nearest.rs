@@ -18,7 +18,7 @@ use crate::filter::{Matches, SegmentFilter};
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Chunk, Round, Snapshot, bitmap};
-use freshet_vector::{Candidates, Index, Nearest, Neighbor, Part, Parts, TailVectors};
+use freshet_vector::{Bound, Candidates, Index, Nearest, Neighbor, Part, Parts, TailVectors};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
@@ -42,6 +42,16 @@ pub(super) struct ByDistance {
     tail: Option<TailMatches>,
     /// Set while the search is divided.
     forks: Option<Box<Forks>>,
+    /// Set if its answer is to be merged with those of other parts.
+    pub for_merging: Option<Box<ForMerging>>,
+}
+
+/// What a finished search tells other parts.
+#[derive(Default)]
+pub(super) struct ForMerging {
+    pub bound: Option<Bound>,
+    /// That of each row, in the order of the answer.
+    pub standings: Vec<f64>,
 }
 
 impl ByDistance {
@@ -66,7 +76,14 @@ impl ByDistance {
             has_counted_matches: false,
             tail: None,
             forks: None,
+            for_merging: None,
         })
+    }
+
+    /// Makes it one part of a search, whose other parts may have reached a `bound`.
+    pub fn join(&mut self, bound: Option<Bound>) {
+        bound.into_iter().for_each(|bound| self.nearest.keep_within(bound));
+        self.for_merging = Some(Box::default());
     }
 
     pub fn is_approximate(&self) -> bool {
@@ -95,6 +112,10 @@ impl ByDistance {
         let is_reordered = found.iter().any(|it| it.standing != it.distance);
         if is_reordered {
             found.sort_by_key(Neighbor::rank);
+        }
+        if let Some(kept) = &mut self.for_merging {
+            let standings = found.iter().map(|it| it.standing).collect();
+            **kept = ForMerging { bound: Some(self.nearest.bound()), standings };
         }
         let rows = found.into_iter().map(|found @ Neighbor { part, row, distance, .. }| {
             let part = place_among_all(part, self.attribute, &scope.snapshot);

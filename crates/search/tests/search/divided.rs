@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freshet_model::{Answer, Output, Query, ScalarType, Vector};
 use freshet_search::{
-    Counting, Delta, Merged, PartSearch, Partial, Seat, Shortlist, Snapshot, Statistics,
+    Counting, Delta, Merged, PartSearch, Partial, Proximity, Seat, Shortlist, Snapshot, Statistics,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -20,19 +20,25 @@ use crate::table::Table;
 pub struct Holders {
     told: BTreeMap<u128, Vec<(Snapshot, Snapshot)>>,
     random: StdRng,
+    move_chance: f64,
     /// How many parts have been described as a difference from another, with no new segment.
     pub differences: usize,
 }
 
 impl Holders {
     pub fn new(seed: u64) -> Self {
-        Self { told: BTreeMap::new(), random: StdRng::seed_from_u64(seed), differences: 0 }
+        Self {
+            told: BTreeMap::new(),
+            random: StdRng::seed_from_u64(seed),
+            move_chance: 0.1,
+            differences: 0,
+        }
     }
 
     /// Most segments stay with their holders, each of which learns its part from any that it had before.
     fn divide(&mut self, table: &Table, snapshot: &Snapshot) -> Vec<Snapshot> {
         let (own, others) = snapshot.divide(|info| {
-            let has_moved = self.random.random_bool(0.1);
+            let has_moved = self.random.random_bool(self.move_chance);
             Some((info.contents.0 + u128::from(has_moved)) % 4).filter(|holder| *holder != 0)
         });
         let mut parts = vec![own];
@@ -58,14 +64,22 @@ impl Holders {
             statistics.merge(&sent(table.objects.read(|reader| counting.run(reader))));
         }
         let mut all = Partial::default();
+        let mut bound = None;
+        parts.sort_by_cached_key(|part| {
+            let proximity = Proximity::new(part.clone(), queries);
+            table.objects.read(|reader| proximity.run(reader)).to_bits()
+        });
         for (part, number) in parts.iter_mut().zip(0..) {
             *part = statistics.apply(part, queries).unwrap();
             let mut search = PartSearch::new(
                 part.clone(),
                 query.clone(),
                 Seat { number, follows_cursor: false },
-            );
-            all.merge(sent(table.objects.read(|reader| search.run(reader)).0), query, schema);
+            )
+            .within(sent(bound));
+            let partial = sent(table.objects.read(|reader| search.run(reader)).0);
+            bound = bound.or(partial.bound());
+            all.merge(partial, query, schema);
         }
         let origins = all.renumber(0);
         let (hits, projection) = match (all.finish(query, schema).unwrap(), &query.output) {
@@ -115,10 +129,10 @@ fn holders_give_the_answer_of_one_node_while_rows_change_and_segments_merge_and_
     assert!(returned > 5_000 && differences > 1_000, "{returned} {differences}");
 }
 
-#[test]
-fn approximate_searches_keep_their_recall() {
+/// With so many vectors to search for.
+fn table_of_noise(queries: usize) -> (Table, Vec<Vector>) {
     let mut generator = Generator::new(3, ScalarType::Uint, Some(48), 16_000);
-    let (mut table, mut holders) = (Table::new(generator.schema.clone()), Holders::new(3));
+    let mut table = Table::new(generator.schema.clone());
     let mut documents = generator.changes(16_000, 0.0).0;
     let mut noise = || Vector((0..48).map(|_| generator.random.random::<f32>()).collect());
     // Each batch overwrites a part of the one before.
@@ -130,11 +144,31 @@ fn approximate_searches_keep_their_recall() {
         table.write(documents[batch].into(), Vec::new());
         table.fold_all();
     }
-    let mut found = 0;
-    for vector in (0..20).map(|_| noise()) {
+    (table, (0..queries).map(|_| noise()).collect())
+}
+
+#[test]
+fn approximate_searches_keep_their_recall() {
+    let ((table, vectors), mut holders, mut found) = (table_of_noise(20), Holders::new(3), 0);
+    for vector in vectors {
         let exact = table.query(&nearest(&vector, true, None, 0, 30));
         let answer = holders.query(&table, &table.snapshot, &nearest(&vector, false, None, 0, 30));
         found += answer.rows().iter().filter(|row| exact.rows().contains(row)).count();
     }
     assert!(found as f64 >= 0.99 * 600.0, "{found}");
+}
+
+#[test]
+fn pages_of_an_approximate_search_fit_together_whatever_bound_each_had() {
+    let (table, vectors) = table_of_noise(150);
+    let mut holders = Holders { move_chance: 0.0, ..Holders::new(3) };
+    for vector in vectors {
+        let mut page = |offset, limit| {
+            holders.query(&table, &table.snapshot, &nearest(&vector, false, None, offset, limit))
+        };
+        let mut paged = [0, 10, 20].map(|offset| page(offset, 10).into_rows()).concat();
+        paged
+            .sort_by_key(|row| (row.distance.unwrap().to_f64().to_bits(), row.document.id.clone()));
+        assert_eq!(paged, page(0, 30).into_rows());
+    }
 }

@@ -23,8 +23,7 @@ pub(crate) async fn answer(
 ) -> Result<Bytes, PartReply> {
     let (context, share) =
         (owner.namespaces.context(), Share::new(call.tenant, call.name.as_str()));
-    // To refuse a later task would waste what all the holders have done for the query.
-    if call.is_first() {
+    if call.may_be_refused() {
         owner.admission.admit(share, owner.host.now())?;
     }
     let ((query, _), parsed) = match owner.parse(request, api::parse_query).await {
@@ -38,7 +37,8 @@ pub(crate) async fn answer(
         let memory = context.memory.reserve(Pool::Requests, share.tenant);
         let account = Account::new(memory.beside(parsed.request_bytes()), is_long);
         let work = async {
-            let reply = part.run(context, &query).await?;
+            let (found, ratio) = part.run(context, &query).await?;
+            let reply = PartReply::Found(found, ratio, account.stages(owner.host.now()));
             let held_bytes = account.memory.bytes() as usize;
             let body = sized(&owner.host, Lane::Query, held_bytes, || reply.encode()).await;
             account.memory.resize(body.len() as u64)?;

@@ -25,6 +25,9 @@ pub struct Hit {
     pub(super) keys: Vec<SortKey>,
     /// Its values for `limit.per`.
     pub(super) group: Vec<Option<Scalar>>,
+    /// What its search chose it by, if the parts share a bound. That is a bound on standings, so hits
+    /// must then be merged by these, or a longer page could have a row that a shorter one lacks.
+    pub(super) standing: Option<f64>,
 }
 
 /// A distance, a score or an attribute, such that the lesser key ranks first.
@@ -62,7 +65,12 @@ impl Hit {
     }
 
     fn compare(&self, other: &Self) -> Ordering {
-        (&self.keys, &self.id, self.part).cmp(&(&other.keys, &other.id, other.part))
+        let standings = self.standing.zip(other.standing);
+        let by_keys =
+            || (&self.keys, &self.id, self.part).cmp(&(&other.keys, &other.id, other.part));
+        standings
+            .map_or(Ordering::Equal, |(ours, theirs)| ours.total_cmp(&theirs))
+            .then_with(by_keys)
     }
 
     fn resident_bytes(&self) -> u64 {
@@ -102,6 +110,7 @@ impl Hits {
     pub fn into_page(mut self, ranking: &Ranking, offset: usize) -> Vec<Hit> {
         self.0.drain(..offset.min(self.0.len()));
         if matches!(ranking.ungrouped(), Ranking::Nearest { exact: false, .. }) {
+            self.0.iter_mut().for_each(|hit| hit.standing = None);
             self.0.sort_by(Hit::compare);
         }
         self.0

@@ -10,15 +10,18 @@
 //! Nothing here knows where the parts are. All that passes between them can be sent to another node.
 
 mod hits;
+mod proximity;
 mod search;
 mod statistics;
 
 use freshet_format::{Damaged, packed};
 use freshet_model::{Answer, Id, Output, Query, Schema};
+use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
 
 pub use self::hits::Hit;
 use self::hits::Hits;
+pub use self::proximity::Proximity;
 pub use self::search::{PartSearch, Seat, Shortlist};
 pub use self::statistics::{Counting, Statistics};
 use super::totals::Totals;
@@ -30,6 +33,8 @@ pub struct Partial {
     hits: Hits,
     #[serde(with = "packed")]
     totals: Totals,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bound: Option<Bound>,
 }
 
 /// What the partial answers of all the parts come to.
@@ -41,6 +46,11 @@ pub enum Merged {
 }
 
 impl Partial {
+    /// What other parts may be searched [within](PartSearch::within), if this is the answer of one.
+    pub fn bound(&self) -> Option<Bound> {
+        self.bound
+    }
+
     /// Adds the answer of other parts to one that began as the default. `query` may be bound to the
     /// `schema` of any part.
     pub fn merge(&mut self, other: Self, query: &Query, schema: &Schema) {

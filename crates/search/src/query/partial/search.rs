@@ -7,11 +7,14 @@ use freshet_governor::release;
 use freshet_model::{
     Field, Filter, Float, Id, Output, Projection, Query, Ranking, Row, Scalar, Score, Worth,
 };
+use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::Partial;
 use super::hits::{Hit, Hits, SortKey};
+use super::proximity::bounded_vector;
 use crate::query::Work;
+use crate::query::nearest::ForMerging;
 use crate::query::rows::Reading;
 use crate::query::scored::DocumentScorer;
 use crate::{Search, Snapshot};
@@ -36,6 +39,7 @@ pub struct PartSearch {
     order: Order,
     /// Those of `limit.per`.
     grouped: Vec<Field>,
+    takes_bound: bool,
 }
 
 /// How a row's [`SortKey`]s are found.
@@ -49,6 +53,7 @@ enum Order {
 impl PartSearch {
     /// Plans `query`. If that has keywords, `snapshot` must have the [statistics](super::Statistics::apply) of all parts.
     pub fn new(snapshot: Snapshot, mut query: Query, seat: Seat) -> Self {
+        let takes_bound = bounded_vector(&query).is_some();
         let (mut order, mut grouped) = (Order::Distance, Vec::new());
         if let Output::Rows { ranking, offset, limit, projection } = &mut query.output {
             // Any of the rows before the page may be this part's.
@@ -69,7 +74,17 @@ impl PartSearch {
         if let Some(page) = page {
             (page.is_partial, page.includes_cursor) = (true, seat.follows_cursor);
         }
-        Self { search, part: seat.number, order, grouped }
+        Self { search, part: seat.number, order, grouped, takes_bound }
+    }
+
+    /// Has an approximate search give a [bound](Partial::bound), and keep within that of another part, if
+    /// there is one yet. Call it for all the parts or for none.
+    #[must_use]
+    pub fn within(mut self, bound: Option<Bound>) -> Self {
+        if let (Work::Nearest(search, _), true) = (&mut self.search.work, self.takes_bound) {
+            search.join(bound);
+        }
+        self
     }
 
     /// As [`Search::cost`].
@@ -93,13 +108,16 @@ impl PartSearch {
 
     fn rank(&mut self, reader: &Reader) -> Result<(Partial, Shortlist), ReadError> {
         let rows = self.search.run(reader)?.into_rows();
-        let hits = Vec::from_iter(rows.into_iter().zip(0..).map(|(row, at)| self.hit(row, at)));
+        let mut hits = Vec::from_iter(rows.into_iter().zip(0..).map(|(row, at)| self.hit(row, at)));
+        let ForMerging { bound, standings } =
+            self.search.for_merging.take().map(|it| *it).unwrap_or_default();
+        hits.iter_mut().zip(standings).for_each(|(hit, standing)| hit.standing = Some(standing));
         let ranking = match std::mem::replace(&mut self.search.work, Work::Nothing) {
             Work::Reading(reading) => Some(reading),
             _ => None,
         };
         let shortlist = Shortlist { ids: hits.iter().map(|hit| hit.id.clone()).collect(), ranking };
-        Ok((Partial { hits: Hits(hits), ..Partial::default() }, shortlist))
+        Ok((Partial { hits: Hits(hits), bound, ..Partial::default() }, shortlist))
     }
 
     fn hit(&self, Row { document, distance, .. }: Row, position: u32) -> Hit {
@@ -119,7 +137,7 @@ impl PartSearch {
             }
         };
         let group = self.grouped.iter().copied().map(value).collect();
-        Hit { id: document.id, distance, part: self.part, position, keys, group }
+        Hit { id: document.id, distance, part: self.part, position, keys, group, standing: None }
     }
 }
 

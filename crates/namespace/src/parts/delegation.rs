@@ -1,0 +1,146 @@
+//! Having a holder do one task of a query, or else doing it here, from the bucket.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cluster::{Incarnation, Rpc, Wire};
+use freshet_host::{Account, Lane, Share, planted};
+use freshet_model::{Error, Query};
+use freshet_search::Snapshot;
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+
+use super::work::Site;
+use crate::call::QueryText;
+use crate::context::Context;
+use crate::spread::Spread;
+use crate::spread::messages::{PartCall, PartReply};
+use crate::task::{Found, Task};
+
+/// A part is searched here too if its holder has answered nothing, not even a ping, for this long,
+const MAX_SILENCE: Duration = Duration::from_millis(700);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// or has taken several times as long as grouping all of its rows would.
+const MIN_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_NANOS_PER_ROW: u64 = 250;
+/// Decoding or merging more than this is done in the query lane.
+pub(super) const MAX_INLINE_BYTES: u64 = 32 << 10;
+
+/// What one part has found, and the share of its blocks that did not come from the bucket.
+pub(super) type Outcome = Result<(Found, f64), Error>;
+
+/// One query's dealings with the holders.
+pub(super) struct Delegation {
+    spread: Arc<Spread>,
+    text: QueryText,
+    /// Those that have kept one of its tasks waiting, for which later ones do not wait again.
+    slow: Mutex<Vec<Incarnation>>,
+}
+
+impl Delegation {
+    pub(super) fn new(spread: Arc<Spread>, text: QueryText) -> Self {
+        Self { spread, text, slow: Mutex::default() }
+    }
+
+    pub(super) fn text_bytes(&self) -> u64 {
+        self.text.body.len() as u64
+    }
+
+    /// Has `holder` do the task. If it fails or is slow, the task is done here.
+    pub(super) async fn perform(
+        &self,
+        site: Site<'_>,
+        holder: Incarnation,
+        part: &Snapshot,
+        queries: &[Query],
+        task: &Task,
+    ) -> Outcome {
+        let here = |reason: &'static str| {
+            metrics::counter!("freshet_spread_fallbacks_total", "holder" => reason).increment(1);
+            let mut part = part.clone();
+            if planted("lost-part-left-out") {
+                part = Snapshot::empty(part.schema().clone());
+            }
+            Box::pin(
+                async move { site.perform(part, &Mutex::default(), queries.to_vec(), task).await },
+            )
+        };
+        let asking = pin!(self.ask(site, holder, part, task));
+        let waiting = pin!(async {
+            if !self.slow.lock().contains(&holder) {
+                until_slow(site.context, holder, part).await;
+                self.slow.lock().push(holder);
+            }
+        });
+        let asking = match select(asking, waiting).await {
+            Either::Left((Some(outcome), _)) => return outcome,
+            Either::Left((None, _)) => return here("failed").await,
+            Either::Right(((), asking)) => asking,
+        };
+        match select(asking, here("slow")).await {
+            Either::Left((Some(Ok(found)), _)) | Either::Right((Ok(found), _)) => Ok(found),
+            Either::Left((_, here)) => here.await,
+            Either::Right((failed, asking)) => asking.await.unwrap_or(failed),
+        }
+    }
+
+    /// `None` if another node might do better.
+    async fn ask(
+        &self,
+        site: Site<'_>,
+        holder: Incarnation,
+        part: &Snapshot,
+        task: &Task,
+    ) -> Option<Outcome> {
+        let Context { host, cluster, .. } = site.context;
+        // The second call builds on no version that the first did.
+        for _ in 0..2 {
+            let part = self.spread.sent.lock().describe(holder, part, host.random());
+            let (version, name, tenant) =
+                (part.version, site.name.clone(), Share::current().tenant);
+            let call = PartCall { name, tenant, text: self.text.clone(), part, task: task.clone() };
+            metrics::counter!("freshet_spread_calls_total").increment(1);
+            let body = cluster
+                .call(cluster.way_to(holder), PartCall::SERVICE, call.encode())
+                .await
+                .ok()?;
+            let reply = match body.len() as u64 {
+                ..=MAX_INLINE_BYTES => PartReply::decode(&body),
+                _ => host.compute(Lane::Query, move || PartReply::decode(&body)).await,
+            };
+            return Some(match reply.ok()? {
+                PartReply::Found(found, ratio, stages) => {
+                    self.spread.sent.lock().note_arrival(holder, version);
+                    Account::note_step();
+                    let account = Account::current().inspect(|account| account.include(stages));
+                    let charged = account.map(|it| it.memory.grow(found.resident_bytes()));
+                    charged.transpose().map(|_| (found, ratio)).map_err(Error::from)
+                }
+                PartReply::UnknownVersion => {
+                    self.spread.sent.lock().forget(holder);
+                    continue;
+                }
+                // To read the bucket for every query that a busy holder refuses would only add to the load.
+                PartReply::Overloaded(reason, retry_after) => {
+                    Err(Error::Overloaded { reason, retry_after })
+                }
+                PartReply::Invalid(reason) => Err(Error::Invalid(reason)),
+                PartReply::TooLarge(reason) => Err(Error::TooLarge(reason)),
+                PartReply::Failed => break,
+            });
+        }
+        None
+    }
+}
+
+/// Ends once `holder` is silent, or has had ample time to search `part`.
+async fn until_slow(context: &Context, holder: Incarnation, part: &Snapshot) {
+    let Context { host, cluster, .. } = context;
+    let asked = host.now();
+    let limit =
+        asked + MIN_PATIENCE + Duration::from_nanos(part.size().rows * PATIENCE_NANOS_PER_ROW);
+    while host.now() < limit.min(cluster.last_heard(holder).max(asked) + MAX_SILENCE) {
+        host.sleep(SILENCE_CHECK_INTERVAL).await;
+    }
+}

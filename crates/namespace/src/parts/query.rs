@@ -1,0 +1,109 @@
+//! A client's query to one namespace, which may be spread.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_model::request::QueryRequest;
+use freshet_model::{Answer, Error, Query, QueryOutcome, Row, Schema};
+use freshet_search::{Hit, Merged, Partial, Seat, Snapshot, check_text_is_indexed};
+
+use super::divided::{Divided, sized, unusable};
+use super::work::Site;
+use crate::call::Call;
+use crate::failure::Failure;
+use crate::replica::{Freshness, Replica, bind, consider_part};
+use crate::state::Live;
+use crate::task::{Found, Task};
+
+/// As [`Replica::query`], whether or not the namespace is spread.
+pub(crate) async fn query(
+    replica: &Arc<Replica>,
+    freshness: &impl Freshness,
+    call: &Call,
+    request: &QueryRequest,
+    was_cold: bool,
+) -> Result<QueryOutcome, Failure> {
+    match Divided::of(replica, call) {
+        None => replica.query(freshness, call.deadline, request, was_cold).await,
+        Some(divided) => {
+            Box::pin(answer_divided(&divided, replica, freshness, call, request, was_cold)).await
+        }
+    }
+}
+
+async fn answer_divided(
+    divided: &Divided,
+    replica: &Arc<Replica>,
+    freshness: &impl Freshness,
+    call: &Call,
+    request: &QueryRequest,
+    was_cold: bool,
+) -> Result<QueryOutcome, Failure> {
+    let Live { snapshot, updated_at, .. } = replica.fresh(freshness, call.deadline).await?;
+    let queries = bind(replica.context(), request, &snapshot).await?;
+    let _hold = replica.context().holds.for_query(&snapshot);
+    replica.cache().note_query();
+    queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
+    let answers = take_steps(divided, Site::of(replica), &snapshot, &queries).await;
+    if matches!(answers, Err(Error::Damaged(_))) {
+        replica.check_not_collected(freshness, call.deadline, &snapshot).await?;
+    }
+    let (answers, ratio) = answers?;
+    let (own, _) = divided.divide(&snapshot);
+    for (asked, query) in request.0.iter().zip(&queries) {
+        consider_part(replica, &own, asked, query);
+    }
+    let (schema, size) = (snapshot.schema().clone(), snapshot.size());
+    let cache_hit_ratio = if was_cold { 0.0 } else { ratio };
+    Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, updated_at })
+}
+
+/// Counts the keywords if there are any, searches, and reads the winners.
+async fn take_steps(
+    divided: &Divided,
+    site: Site<'_>,
+    snapshot: &Snapshot,
+    queries: &[Query],
+) -> Result<(Vec<Answer>, f64), Error> {
+    let perform = async |task| divided.perform(site, snapshot, queries, &task).await;
+    let (seats, mut statistics) = (vec![Seat::default(); queries.len()], Arc::default());
+    let (mut found, mut least_ratio) = perform(Task::CountOrSearch(seats.clone())).await?;
+    if let Found::Statistics(counted) = found {
+        statistics = Arc::new(counted);
+        let (searched, ratio) = perform(Task::Search(seats, statistics.clone())).await?;
+        (found, least_ratio) = (searched, ratio.min(least_ratio));
+    }
+    let Found::Partials(partials) = found else { return Err(unusable()) };
+    let bytes = partials.iter().map(Partial::resident_bytes).sum();
+    let finish = |queries: &[Query], schema: &Schema| {
+        let each = partials.into_iter().zip(queries).map(|(it, query)| it.finish(query, schema));
+        each.collect::<Result<Vec<_>, _>>().map_err(|_| unusable())
+    };
+    let merged = sized(&site.context.host, bytes, (queries, snapshot), finish).await?;
+
+    let winners = merged.iter().zip(queries).map(|(merged, query)| match merged {
+        Merged::Hits(hits) if Hit::lacks_attributes(query) => {
+            hits.iter().map(|it| it.position).collect()
+        }
+        _ => Vec::new(),
+    });
+    let (found, ratio) = perform(Task::Fetch(winners.collect(), statistics)).await?;
+    let Found::Rows(rows) = found else { return Err(unusable()) };
+    let answers = merged
+        .into_iter()
+        .zip(queries)
+        .zip(rows)
+        .map(|((it, query), rows)| complete(it, query, rows));
+    Ok((answers.collect::<Result<_, _>>()?, ratio.min(least_ratio)))
+}
+
+/// Gives each hit its attributes, which are among the `rows`.
+fn complete(merged: Merged, query: &Query, rows: Vec<Row>) -> Result<Answer, Error> {
+    let hits = match merged {
+        Merged::Hits(hits) => hits,
+        Merged::Answer(answer) => return Ok(answer),
+    };
+    let mut rows = BTreeMap::from_iter(rows.into_iter().map(|row| (row.document.id.clone(), row)));
+    let rows = hits.into_iter().map(|hit| hit.into_row(query, |id| rows.remove(&id)));
+    rows.collect::<Option<_>>().map(Answer::Rows).ok_or_else(unusable)
+}
