@@ -27,6 +27,9 @@ pub(super) async fn answer(
     if ticket.needs_bucket() && cluster.is_in_outage() {
         return Err(NoProof::TimedOut.into());
     }
+    if was_cold {
+        Box::pin(tenure.spreader.await_first_layout()).await;
+    }
     let unproved = Unproved { tenure, has_read: AtomicBool::new(false) };
     let outcome = parts::query(&tenure.replica, &unproved, call, request, was_cold).await;
     if unproved.has_read.into_inner() {

@@ -92,6 +92,16 @@ impl Spreader {
         }
     }
 
+    /// For the query that has opened the namespace: other nodes may still have its segments cached.
+    pub(crate) async fn await_first_layout(&self) {
+        self.start_if_needed();
+        let running = self.running.lock().upgrade().filter(|_| !self.replica.is_spread());
+        if let Some(mut sent) = running.map(|running| running.sent.subscribe()) {
+            let host = &self.replica.context().host;
+            let _ = host.timeout(ROUND, sent.wait_for(|layout| layout.has_holders())).await;
+        }
+    }
+
     /// A bound on one merge job's memory, and so on its segment, such that each node can hold several.
     pub(crate) fn merge_limit_bytes(&self) -> u64 {
         if !self.replica.is_spread() {

@@ -131,3 +131,38 @@ fn a_namespace_that_shrinks_is_gathered_on_its_owner() {
         assert_eq!(parts(client), []);
     });
 }
+
+#[test]
+fn a_namespace_that_was_idle_is_found_on_its_holders_by_the_first_query() {
+    let with_early_release = |plan: &mut Plan| {
+        with_small_nodes(plan);
+        plan.settings.idle_release = ms(30_000);
+    };
+    tell(with_early_release, async |client| {
+        create_spread(client).await;
+        let is_released = || client.fleet.holders(NAME).is_empty();
+        client.fleet.world.wait_for(ms(900_000), is_released).await.unwrap();
+        // The nodes forget the layout.
+        sleep(ms(31_000)).await;
+        client.perform(NAME, READ).await;
+        let parts = parts(client);
+        assert!(parts.len() > 1 && parts.iter().all(|(_, is_warm)| *is_warm), "{parts:?}");
+    });
+}
+
+#[test]
+fn a_stopping_holder_hands_its_segments_over_warm() {
+    let with_room = |plan: &mut Plan| {
+        with_small_nodes(plan);
+        plan.settings.part_limit_bytes = 32 << 10;
+    };
+    tell(with_room, async |client| {
+        let (_, holder) = create_spread(client).await;
+        client.fleet.stop(holder).await;
+        let parts = parts(client);
+        assert!(
+            parts.len() > 1 && parts.iter().all(|(node, is_warm)| node.is_some() && *is_warm),
+            "{parts:?}"
+        );
+    });
+}
