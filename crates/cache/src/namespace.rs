@@ -104,10 +104,13 @@ impl NamespaceCache {
         }
     }
 
-    /// Ends that. What belonged here stays, like the segments of any namespace that has been closed.
+    /// Ends that. If the namespace is closed here, what belonged here stays until a head lacks it.
+    /// An open one is never checked against the head, so it keeps just what its replica lists.
     pub fn forget_whereabouts(&self) {
-        for segment in self.0.holdings_mut().segments.values_mut() {
-            segment.is_listed |= std::mem::take(&mut segment.placed).is_wanted(false);
+        let mut holdings = self.0.holdings_mut();
+        let is_closed = !holdings.is_held();
+        for segment in holdings.segments.values_mut() {
+            segment.is_listed |= std::mem::take(&mut segment.placed).is_wanted(false) && is_closed;
         }
     }
 

@@ -108,6 +108,7 @@ async fn expire(context: Weak<Context>, name: Name, spread: Arc<Spread>) {
             if current.1 + age <= context.host.now() {
                 // A layout that is being adopted at this moment must not be left with nothing to end it.
                 current.0 = Arc::new(Layout { serial: (u32::MAX, u64::MAX), ..Layout::default() });
+                (*spread.sent.lock(), *spread.received.lock()) = Default::default();
                 context.cache.namespace(&name).forget_whereabouts();
                 return context.spreads.remove(&name);
             }
