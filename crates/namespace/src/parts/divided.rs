@@ -106,11 +106,12 @@ impl Divided {
         Ok((sum, ratio))
     }
 
-    /// Parts that are cold would each wait for the bucket several times, and had better do so together.
+    /// A bound spares most reads of rows. If those are in memory, its two further steps cost more than
+    /// that saves. And parts that are cold had better wait for the bucket together.
     fn shares_bound(&self, queries: &[Query]) -> bool {
         let mut held =
             self.layout.segments.iter().filter(|it| it.is_published && it.holder.is_some());
-        Proximity::matters_to(queries) && held.any(|it| it.state > State::Cold)
+        Proximity::matters_to(queries) && held.any(|it| matches!(it.state, State::Index | State::Disk))
     }
 
     /// Searches the portion whose clusters are nearest to the vector, and then the others within its bound.
