@@ -72,6 +72,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The rest of the query language](query-language.md)
 - [Percentiles and distinct values](percentiles.md)
 - [Partial answers, and one query over many namespaces](partial-answers.md)
+- [One namespace over many nodes](spread-namespaces.md)
 - [Expressions, groups and patterns over many rows](expressions.md)
 - [Timing every feature: an index for patterns, and the best rows first](every-feature.md)
 - [Dropping a vector, and editing arrays](dropping-a-vector.md)

@@ -63,6 +63,8 @@ Under a load average of 100, and with no priority over it, the warm vector query
 
 ## How a spread namespace should use this
 
+This was the plan. [What was built](spread-namespaces.md) differs: holders follow no log, and keep nothing for a query.
+
 - A part is a `Snapshot`, so a holder's part is one with only its segments, and the owner's has the tail. `Seat::number` may be anything, since ids are unique, and `follows_cursor` is false.
 - The owner coordinates. It proves its snapshot fresh once, and its first step names the position and the segments that the holder is to search. The holder waits until it has applied that position, and must hide exactly the rows that were hidden *at* it: a later overwrite is in no part.
   That is one more optional field of `Step`, beside `handle`. Later steps, `HeldParts` and `Release` serve as they are.

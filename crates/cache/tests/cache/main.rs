@@ -8,3 +8,4 @@ mod map_disk;
 mod recovery;
 mod residency;
 mod segment;
+mod whereabouts;

@@ -111,7 +111,8 @@ impl Divided {
     fn shares_bound(&self, queries: &[Query]) -> bool {
         let mut held =
             self.layout.segments.iter().filter(|it| it.is_published && it.holder.is_some());
-        Proximity::matters_to(queries) && held.any(|it| matches!(it.state, State::Index | State::Disk))
+        Proximity::matters_to(queries)
+            && held.any(|it| matches!(it.state, State::Index | State::Disk))
     }
 
     /// Searches the portion whose clusters are nearest to the vector, and then the others within its bound.
