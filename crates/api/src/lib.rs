@@ -32,15 +32,15 @@ pub use copy::{check_undeletion, render_ending, render_poll, render_started};
 pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
-pub use list::{ListRequest, parse_list};
+pub use list::{Include, ListRequest, parse_include, parse_list, render_list, render_overviews};
 pub use metadata::parse_metadata_update;
 pub use openapi::openapi;
-pub use purge::{parse_purge_settings, render_purge};
+pub use purge::{parse_purge_settings, render_backups, render_purge};
 pub use query::{ReplyOptions, check_length, parse_query, parse_recall};
 pub use reply::{
     QueryReply, Returned, RowId, Timing, describe_recall, render_branch, render_delete,
-    render_error, render_ids, render_list, render_metadata, render_purged_cache, render_query,
-    render_recall, render_schema, render_warm, render_write,
+    render_error, render_ids, render_metadata, render_purged_cache, render_query, render_recall,
+    render_schema, render_warm, render_write,
 };
 pub use reply_size::is_brief_reply;
 pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};

@@ -1,10 +1,12 @@
-//! The parameters of a listing. A cursor is the last name of the page before.
+//! The parameters of a listing, and its reply. A cursor is the last name of the page before.
 
 use freshet_model::request::excerpt;
-use freshet_model::request::limits::MAX_PAGE_SIZE;
-use freshet_model::{Error, Name, refuse};
+use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
+use freshet_model::{Error, Name, NamePage, Overview, refuse};
+use serde_json::{Value, json};
 
 use crate::json::count;
+use crate::purge::time_or_null;
 
 pub const DEFAULT_PAGE_SIZE: usize = 100;
 
@@ -28,16 +30,83 @@ pub fn parse_list(query_string: &str) -> Result<ListRequest, Error> {
             "cursor" if value.is_empty() => request.after = None,
             "cursor" if Name::new(&value).is_ok() => request.after = Some(value.into()),
             "cursor" => refuse!("`cursor` must be the `next_cursor` of an earlier page"),
-            "page_size" => match value.parse() {
-                Ok(size) => request.limit = count("page_size", size, MAX_PAGE_SIZE)?,
-                Err(_) => refuse!(
-                    "`page_size` must be from 1 to {MAX_PAGE_SIZE}, not '{}'",
-                    excerpt(&value)
-                ),
-            },
+            "page_size" => request.limit = size("page_size", &value, MAX_PAGE_SIZE)?,
+            "limit" => request.limit = size("limit", &value, MAX_LISTED_NAMES)?,
             // The SDKs add parameters of their own.
             _ => {}
         }
     }
     Ok(request)
+}
+
+fn size(name: &str, value: &str, most: usize) -> Result<usize, Error> {
+    match value.parse() {
+        Ok(size) => count(name, size, most),
+        Err(_) => refuse!("`{name}` must be from 1 to {most}, not '{}'", excerpt(value)),
+    }
+}
+
+/// What a listing says besides names. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Include {
+    /// Nothing.
+    Nothing,
+    /// Sizes and properties.
+    Usage,
+    /// Also the names of deleted namespaces.
+    Deleted,
+}
+
+/// Finds that in the same query string.
+pub fn parse_include(query_string: &str) -> Result<Include, Error> {
+    let mut include = Include::Nothing;
+    for (_, value) in form_urlencoded::parse(query_string.as_bytes()).filter(|it| it.0 == "include")
+    {
+        for word in value.split(',') {
+            include = include.max(match word {
+                "usage" => Include::Usage,
+                "deleted" => Include::Deleted,
+                _ => refuse!("`include` must be `usage` or `deleted`, not '{}'", excerpt(word)),
+            });
+        }
+    }
+    Ok(include)
+}
+
+/// The reply to a listing.
+pub fn render_list(page: &NamePage) -> Vec<u8> {
+    render(page, page.names.iter().map(|name| json!({"id": name})).collect())
+}
+
+/// The same with an overview of each name, or the error of its head.
+pub fn render_overviews(page: &NamePage, overviews: &[Result<Overview, Error>]) -> Vec<u8> {
+    let entry = |(name, overview): (&Name, &Result<Overview, Error>)| match overview {
+        Ok(overview) => describe(name, overview),
+        Err(error) => json!({"id": name, "error": error.to_string()}),
+    };
+    render(page, page.names.iter().zip(overviews).map(entry).collect())
+}
+
+fn describe(name: &Name, overview: &Overview) -> Value {
+    if overview.is_deleted {
+        let [deleted_at, purged_at] = [overview.deleted_at, overview.purged_at].map(time_or_null);
+        return json!({"id": name, "deleted": true, "deleted_at": deleted_at, "purged_at": purged_at});
+    }
+    let mut entry = json!({
+        "id": name,
+        "approx_row_count": overview.rows,
+        "approx_logical_bytes": overview.logical_bytes,
+        "stored_bytes": overview.stored_bytes,
+        "updated_at": time_or_null(overview.updated_at),
+        "read_only": overview.properties.read_only,
+    });
+    if let Some(branching) = &overview.properties.branching {
+        entry["branching"] = json!(branching);
+    }
+    entry
+}
+
+fn render(page: &NamePage, entries: Value) -> Vec<u8> {
+    let cursor = page.names.last().filter(|_| page.more).map(|it| ("next_cursor", json!(it)));
+    Value::from_iter([("namespaces", entries)].into_iter().chain(cursor)).to_string().into_bytes()
 }

@@ -24,9 +24,22 @@ pub fn parse_purge_settings(body: &[u8]) -> Result<PurgeChange, Error> {
 }
 
 /// The reply to any request about purging.
-pub fn render_purge(&PurgeStatus { within, deadline, is_purging }: &PurgeStatus) -> Vec<u8> {
-    let deadline = deadline.map(|time| format_datetime(time).to_string());
-    let reply =
-        json!({"within_seconds": within.as_secs(), "deadline": deadline, "is_purging": is_purging});
+pub fn render_purge(status: &PurgeStatus) -> Vec<u8> {
+    let reply = json!({
+        "within_seconds": status.within.as_secs(),
+        "deadline": time_or_null(status.deadline),
+        "is_purging": status.is_purging,
+        "deleted_at": time_or_null(status.deleted_at),
+        "purged_at": time_or_null(status.purged_at),
+    });
     reply.to_string().into_bytes()
+}
+
+/// The reply that says where the cluster has been backed up to, which no purge reaches.
+pub fn render_backups(locations: &[String]) -> Vec<u8> {
+    json!({"locations": locations}).to_string().into_bytes()
+}
+
+pub(crate) fn time_or_null(time: Option<i64>) -> serde_json::Value {
+    time.map(|time| format_datetime(time).to_string()).into()
 }

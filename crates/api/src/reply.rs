@@ -10,8 +10,8 @@ use base64::engine::general_purpose::STANDARD;
 use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, NamePage,
-    Precision, QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector, WriteOutcome,
+    Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Precision,
+    QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector, WriteOutcome,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -226,16 +226,6 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
 /// The reply to reading or updating a schema.
 pub fn render_schema(schema: &Schema) -> Vec<u8> {
     render(&describe(schema).into())
-}
-
-/// The reply to a listing.
-pub fn render_list(page: &NamePage) -> Vec<u8> {
-    let namespaces: Vec<_> = page.names.iter().map(|name| json!({"id": name})).collect();
-    let mut reply = json!({"namespaces": namespaces});
-    if let Some(last) = page.names.last().filter(|_| page.more) {
-        reply["next_cursor"] = last.as_str().into();
-    }
-    render(&reply)
 }
 
 /// The reply to a warm hint.

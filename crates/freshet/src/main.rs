@@ -59,6 +59,8 @@ enum Command {
     Export(freshet_tools::export::Arguments),
     /// Show a cluster's nodes and open namespaces.
     Status(freshet_tools::status::Arguments),
+    /// Delete and purge every namespace under a prefix, for good, and list what was spared.
+    Erase(freshet_tools::erase::Arguments),
     /// Add up requests and billed bytes, by key, namespace or time.
     Usage(records::usage::Arguments),
     /// Print the audit log that nodes keep in the bucket.
@@ -105,6 +107,7 @@ fn main() -> anyhow::Result<()> {
         Command::Import(arguments) => freshet_tools::import::run(arguments),
         Command::Export(arguments) => freshet_tools::export::run(arguments),
         Command::Status(arguments) => freshet_tools::status::run(arguments),
+        Command::Erase(arguments) => freshet_tools::erase::run(arguments),
         Command::Usage(arguments) => records::usage::run(arguments),
         Command::Audit(arguments) => records::audit::run(arguments),
         Command::Fence(arguments) => fence::run(arguments),

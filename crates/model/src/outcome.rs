@@ -190,6 +190,12 @@ pub struct PurgeStatus {
     pub deadline: Option<i64>,
     /// Whether a purge that was asked for has yet to finish.
     pub is_purging: bool,
+    /// The commit stamp of the namespace's deletion, unless it exists or an earlier build deleted it.
+    #[serde(default)]
+    pub deleted_at: Option<i64>,
+    /// When a purge on request found nothing left of the deleted namespace.
+    #[serde(default)]
+    pub purged_at: Option<i64>,
 }
 
 /// What was asked for a pinned namespace, and what it has.
@@ -243,4 +249,25 @@ pub struct NamePage {
     pub names: Vec<Name>,
     /// Whether more follow the last.
     pub more: bool,
+}
+
+/// What can be said of a name without opening its namespace.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Overview {
+    /// Live documents.
+    pub rows: u64,
+    /// Their approximate size.
+    pub logical_bytes: u64,
+    /// The size of its segments and its backlog, without its past.
+    pub stored_bytes: u64,
+    /// When its documents or schema last changed.
+    pub updated_at: Option<i64>,
+    /// Whether it is read-only, and where it came from.
+    pub properties: crate::Properties,
+    /// It was a namespace, and is none now.
+    pub is_deleted: bool,
+    /// See [`PurgeStatus::deleted_at`].
+    pub deleted_at: Option<i64>,
+    /// See [`PurgeStatus::purged_at`].
+    pub purged_at: Option<i64>,
 }

@@ -346,7 +346,7 @@ impl State {
             properties,
             pinned_replicas,
             has_remains: head.has_remains(),
-            was_deleted: head.deleted_at.is_some(),
+            was_deleted: head.is_deleted(),
             end: epoch.start(),
             generation,
             revision,

@@ -18,6 +18,7 @@ mod controller;
 mod copy;
 mod follower_rpc;
 mod namespaces;
+mod overview;
 mod peer;
 mod placement;
 mod registry;

@@ -11,8 +11,9 @@ use freshet_governor::{Governor, Stage};
 use freshet_host::{Account, Host, Instant};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
-    CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning,
-    PinningStatus, PurgeChange, PurgeStatus, QueryOutcome, Recall, Schema, Size, WriteOutcome,
+    CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Overview,
+    Pinning, PinningStatus, PurgeChange, PurgeStatus, QueryOutcome, Recall, Schema, Size,
+    WriteOutcome,
 };
 use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Part, PartStatus, Settings, answer_cache_call,
@@ -37,7 +38,7 @@ use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
 use crate::release_request;
-use crate::{controller, copy};
+use crate::{controller, copy, overview};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -398,7 +399,8 @@ impl Namespaces {
 
     /// Says how the purging of deleted rows stands.
     pub async fn purge_status(&self, call: &Call) -> Result<PurgeStatus, Failure> {
-        self.open(call).await?.for_request().purge_status(call).await
+        let opened = self.open(call).await;
+        self.or_deleted(call, opened).await?.for_request().purge_status(call).await
     }
 
     /// Changes when deleted rows are purged, and then says how that stands.
@@ -409,15 +411,26 @@ impl Namespaces {
         identity: Identity,
     ) -> Result<PurgeStatus, Failure> {
         let mut opened = self.open_to_change(call, identity).await;
-        // A head that keeps nothing does not show whether the garbage of its deletion has gone.
-        if let (Err(Failure::Error(Error::NotFound(_))), PurgeChange::Now) = (&opened, change)
-            && let Some(saved) = SavedHead::read(&self.registry.context.bucket, &call.name).await?
-            && saved.head.deleted_at.is_some()
-        {
-            let intent = Intent { creation: Creation::Always, ..Intent::existing(call.may_claim) };
-            opened = self.registry.open(&call.name, intent, call.deadline).await;
+        if change == PurgeChange::Now {
+            opened = self.or_deleted(call, opened).await;
         }
         opened?.for_request().change_purging(call, identity, change).await
+    }
+
+    /// Opens a deleted namespace whose head keeps nothing, which other requests are spared.
+    async fn or_deleted(
+        &self,
+        call: &Call,
+        opened: Result<Arc<Owned>, Failure>,
+    ) -> Result<Arc<Owned>, Failure> {
+        if let Err(Failure::Error(Error::NotFound(_))) = &opened
+            && let Some(saved) = SavedHead::read(&self.registry.context.bucket, &call.name).await?
+            && saved.head.is_deleted()
+        {
+            let intent = Intent { creation: Creation::Always, ..Intent::existing(call.may_claim) };
+            return self.registry.open(&call.name, intent, call.deadline).await;
+        }
+        opened
     }
 
     /// Opens the namespace, and starts bringing the rest of it into the caches.
@@ -446,6 +459,14 @@ impl Namespaces {
         context.cluster.check_no_outage()?;
         let listing = list::list(&context.host, &context.bucket, wanted, after, limit);
         context.cluster.unless_outage(Box::pin(listing)).await?
+    }
+
+    /// Describes each of `names` without opening it. Any node can.
+    pub async fn overviews(&self, names: &[Name]) -> Result<Vec<Result<Overview, Error>>, Error> {
+        let Context { host, cluster, .. } = &*self.registry.context;
+        let gathering = Box::pin(overview::gather(&self.registry, names));
+        let gathered = cluster.wait_for_bucket(host.now() + overview::MAX_TIME, gathering).await;
+        gathered.unwrap_or_else(|| Err(unavailable("the namespaces' heads could not be read")))
     }
 
     /// How many `wanted` names there are, up to `limit`.
@@ -547,6 +568,9 @@ impl Namespaces {
                 handover::still_waiting(registry, &name, token).await?
             }
             Message::StandBy(copies) => controller::standby::keep(registry, copies),
+            Message::Sizes(names) => {
+                return Ok(Reply::Sizes(overview::sizes_here(registry, &names)));
+            }
             Message::Measure => return larger_node::measure(registry),
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
             Message::Describe { name, may_claim, asker } => {

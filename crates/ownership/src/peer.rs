@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Rpc, Service, Standing};
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
-use freshet_model::{Error, Name};
+use freshet_model::{Error, Name, Size};
 use freshet_namespace::{
     Asker, Confirmation, Confirmations, Context, Description, News, Pull, Rewind, no_longer_owner,
 };
@@ -48,6 +48,8 @@ pub(crate) enum Message {
         #[serde(default)]
         trusts_clocks: bool,
     },
+    /// Say how much each of these holds, if you have it open.
+    Sizes(Vec<Name>),
     /// Send what your feed has for me.
     Pull(Name, Pull),
     /// Follow some namespaces for the next few seconds if you have room, and stop following others.
@@ -78,6 +80,8 @@ pub(crate) enum Reply {
     Confirmed(Confirmation),
     News(News),
     Reports(Reports),
+    /// Each comes with the commit stamp of the last change.
+    Sizes(Vec<Option<(Size, i64)>>),
     /// The source of a copy cannot be described until it is repaired.
     Damaged(String),
     /// The bytes that the node has for requests.

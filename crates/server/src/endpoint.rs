@@ -94,6 +94,7 @@ pub(crate) enum Endpoint {
     QueryAcross,
     List,
     Status,
+    Backups,
 }
 
 impl Endpoint {
@@ -103,7 +104,10 @@ impl Endpoint {
                 ("/v1/namespaces", "GET") => Ok(Self::List),
                 ("/v2/query", "POST") => Ok(Self::QueryAcross),
                 ("/admin/status", "GET") => Ok(Self::Status),
-                ("/v1/namespaces" | "/v2/query" | "/admin/status", _) => Err(wrong_method()),
+                ("/admin/backups", "GET") => Ok(Self::Backups),
+                ("/v1/namespaces" | "/v2/query" | "/admin/status" | "/admin/backups", _) => {
+                    Err(wrong_method())
+                }
                 _ => Err(no_such_path()),
             };
         };
@@ -121,6 +125,7 @@ impl Endpoint {
             Self::Namespace(_, Operation::PurgeCache) => Access::Write,
             Self::Namespace(..) | Self::QueryAcross | Self::List => Access::Read,
             Self::Status => Access::Monitor,
+            Self::Backups => Access::Admin,
         }
     }
 
@@ -130,6 +135,7 @@ impl Endpoint {
             Self::QueryAcross => "query_across",
             Self::List => "list",
             Self::Status => "status",
+            Self::Backups => "backups",
         }
     }
 }

@@ -1,22 +1,67 @@
 //! Lists the namespaces that a key may see. Neither the names nor the cursor tell of any other.
 
-use freshet_api::ListRequest;
+use freshet_api::{self as api, Include, ListRequest};
+use freshet_model::request::limits::MAX_PAGE_SIZE;
 use freshet_model::{Error, Name, NamePage};
 use freshet_ownership::Namespaces;
+use freshet_storage::backup_notes;
+use freshet_storage::errors::unreachable;
 use freshet_storage::list::Wanted;
 
-use crate::keys::Grant;
+use crate::keys::{Access, Grant};
+use crate::reply::Reply;
+
+/// Answers the list call that has this `query` string.
+pub(crate) async fn answer(
+    namespaces: &Namespaces,
+    grant: &Grant,
+    query: &str,
+) -> Result<Reply, Error> {
+    let (mut request, include) = (api::parse_list(query)?, api::parse_include(query)?);
+    if include == Include::Nothing {
+        return Ok(Reply::ok(api::render_list(&list(namespaces, grant, &request).await?)));
+    }
+    let with_deleted = include == Include::Deleted;
+    if with_deleted && grant.access != Access::Admin {
+        return Ok(Reply::forbidden());
+    }
+    request.limit = request.limit.min(MAX_PAGE_SIZE);
+    let page = find(namespaces, grant, &request, with_deleted).await?;
+    let mut overviews = namespaces.overviews(&page.names).await?;
+    if with_deleted && namespaces.context().bucket.keeps_versions().await.map_err(unreachable)? {
+        overviews.iter_mut().flatten().for_each(|overview| overview.purged_at = None);
+    }
+    Ok(Reply::ok(api::render_overviews(&page, &overviews)))
+}
+
+/// Says where the cluster has been backed up to.
+pub(crate) async fn backups(namespaces: &Namespaces) -> Result<Reply, Error> {
+    let context = namespaces.context();
+    let locations =
+        context.cluster.unless_outage(backup_notes::locations(&context.bucket)).await??;
+    Ok(Reply::ok(api::render_backups(&locations)))
+}
 
 pub(crate) async fn list(
     namespaces: &Namespaces,
     grant: &Grant,
     request: &ListRequest,
 ) -> Result<NamePage, Error> {
+    find(namespaces, grant, request, false).await
+}
+
+async fn find(
+    namespaces: &Namespaces,
+    grant: &Grant,
+    request: &ListRequest,
+    with_deleted: bool,
+) -> Result<NamePage, Error> {
     let after = request.after.as_deref();
     let is_passed =
         |prefix: &str| after.is_some_and(|after| after > prefix && !after.starts_with(prefix));
     let prefixes = Vec::from_iter(prefixes(grant, &request.prefix).filter(|it| !is_passed(it)));
-    let wanted = Wanted { prefixes: &prefixes, filter: &|name| grant.covers(name) };
+    let filter = |name: &Name| grant.covers(name);
+    let wanted = Wanted { with_deleted, ..Wanted::new(&prefixes, &filter) };
     namespaces.list(wanted, after, request.limit).await
 }
 
@@ -27,9 +72,7 @@ pub(crate) async fn count(
     limit: usize,
 ) -> Result<usize, Error> {
     let prefixes = Vec::from_iter(prefixes(grant, ""));
-    namespaces
-        .count(Wanted { prefixes: &prefixes, filter: &|name| grant.covers(name) }, limit)
-        .await
+    namespaces.count(Wanted::new(&prefixes, &|name| grant.covers(name)), limit).await
 }
 
 /// The prefixes of the names that the key may see and that start with `wanted`, in order.

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use freshet_client::{Client, Reply};
 use freshet_host::Backoff;
 use freshet_model::Name;
-use freshet_model::request::limits::MAX_PAGE_SIZE;
+use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -26,7 +28,7 @@ const MAX_DOUBT: Duration = Duration::from_secs(240);
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
 
 /// A load balancer's own page can have any status, and can be JSON.
-const NOT_A_NODE: &str = "something other than a node answered (HTTP 200)";
+pub(crate) const NOT_A_NODE: &str = "something other than a node answered (HTTP 200)";
 
 /// The flags that say where a cluster is.
 #[derive(clap::Args)]
@@ -87,10 +89,10 @@ impl Remote {
     /// `None` if there is no such namespace.
     pub async fn metadata(&self, name: &Name) -> Result<Option<Value>> {
         let reply = self.get(&format!("/v2/namespaces/{name}/metadata")).await?;
-        let body = json_of(&reply);
-        if reply.status == 404 && body["status"] == "error" && body["error"].is_string() {
+        if is_absence(&reply) {
             return Ok(None);
         }
+        let body = json_of(&reply);
         accepted(reply)?;
         ensure!(body["schema"].is_object() && body["approx_row_count"].is_u64(), NOT_A_NODE);
         Ok(Some(body))
@@ -107,20 +109,39 @@ impl Remote {
 
     /// The names that start with `prefix`.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Name>> {
+        #[derive(Deserialize)]
+        struct Entry {
+            id: Name,
+        }
+        let entries: Vec<Entry> =
+            self.entries(prefix, &format!("limit={MAX_LISTED_NAMES}")).await?;
+        Ok(entries.into_iter().map(|entry| entry.id).collect())
+    }
+
+    /// All that the list call gives for `prefix`, with one more `parameter`.
+    pub async fn entries<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+        parameter: &str,
+    ) -> Result<Vec<T>> {
         let escaped = |text: &str| utf8_percent_encode(text, NON_ALPHANUMERIC).to_string();
-        let first = format!("/v1/namespaces?page_size={MAX_PAGE_SIZE}&prefix={}", escaped(prefix));
+        let prefix = escaped(prefix);
+        let first = format!("/v1/namespaces?page_size={MAX_PAGE_SIZE}&prefix={prefix}&{parameter}");
         let (mut names, mut path) = (Vec::new(), first.clone());
         loop {
             let page: Value =
                 serde_json::from_slice(&accepted(self.get(&path).await?)?).context(NOT_A_NODE)?;
-            for entry in page["namespaces"].as_array().context(NOT_A_NODE)? {
-                names.push(Name::new(entry["id"].as_str().context(NOT_A_NODE)?)?);
-            }
+            names.extend(Vec::<T>::deserialize(&page["namespaces"]).context(NOT_A_NODE)?);
             let Some(cursor) = page["next_cursor"].as_str() else { return Ok(names) };
             let next = format!("{first}&cursor={}", escaped(cursor));
             ensure!(next != path, "the list of namespaces does not advance");
             path = next;
         }
+    }
+
+    /// Makes a change that has no body.
+    pub async fn change(&self, method: &str, path: &str) -> Result<Reply> {
+        self.settle(&self.with_new_key(), method, path, Bytes::new()).await
     }
 
     fn with_new_key(&self) -> Client {
@@ -238,6 +259,12 @@ fn is_passing(reply: &Reply) -> bool {
 /// The body of a success, or else the node's reason.
 pub(crate) fn accepted(reply: Reply) -> Result<Bytes> {
     if reply.status == 200 { Ok(reply.body) } else { Err(refusal(&reply)) }
+}
+
+/// Whether a node has said that the namespace does not exist.
+pub(crate) fn is_absence(reply: &Reply) -> bool {
+    let is_a_nodes = |body: Value| body["status"] == "error" && body["error"].is_string();
+    reply.status == 404 && is_a_nodes(json_of(reply))
 }
 
 /// Null if the body is not JSON.

@@ -7,10 +7,10 @@ mod replies;
 mod requests;
 mod shapes;
 
-use freshet_model::request::limits::MAX_PAGE_SIZE;
+use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
 use serde_json::{Map, Value, json};
 
-use self::shapes::{integer_up_to, named, string};
+use self::shapes::{integer_up_to, named, one_of, string};
 use crate::list::DEFAULT_PAGE_SIZE;
 
 const FAILURES: [(&str, &str); 10] = [
@@ -62,7 +62,7 @@ fn paths() -> Value {
         operation(id, summary, body, reply, &["namespace", "Idempotency-Key"])
     };
     let pin = |id| read(id, "Change a namespace's settings.", Some("MetadataUpdate"), "Metadata");
-    let page = ["prefix", "page_size", "cursor"];
+    let page = ["prefix", "page_size", "limit", "cursor", "include"];
     json!({
         "/v1/namespaces": {
             "get": operation("list", "List namespaces in byte order.", None, "Page", &page),
@@ -130,6 +130,8 @@ fn parameters() -> Value {
         "token": parameter("token", "path", string(), "What starting the copy gave."),
         "prefix": parameter("prefix", "query", string(), "Only names that start with this."),
         "page_size": parameter("page_size", "query", page_size, "At most this many names."),
+        "limit": parameter("limit", "query", integer_up_to(MAX_LISTED_NAMES), "In place of `page_size`, for longer pages."),
+        "include": parameter("include", "query", one_of(&["usage", "deleted"]), "Sizes, or also deleted namespaces."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
         "Idempotency-Key": parameter(
             "Idempotency-Key", "header", string(), "A repeat with the same key is not applied again."

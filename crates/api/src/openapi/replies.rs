@@ -132,10 +132,6 @@ fn metadata() -> Value {
         ("measured", either(&[number(), null()]), "The mean for recent `ANN` queries; null until the present owner has audited one."),
         ("audits", unsigned(), "How many queries have been audited."),
     ]);
-    let branching = record([
-        ("parent", named("Name"), "The namespace that it was branched from."),
-        ("depth", unsigned(), "1 if that was no branch itself."),
-    ]);
     let required = [
         "schema", "approx_row_count", "approx_logical_bytes", "created_at", "updated_at",
         "last_write_at", "encryption", "index",
@@ -154,7 +150,7 @@ fn metadata() -> Value {
         ("awaits_first_upsert", boolean(), "Only if it is true: any vector can then still be added."),
         ("read_only", boolean(), "Only if it is true."),
         ("retention_seconds", unsigned(), "Only if it was set for this namespace."),
-        ("branching", branching, "Only if it was made as a branch."),
+        ("branching", branching(), "Only if it was made as a branch."),
         ("sharding", named("Sharding"), "Only if that was asked for."),
     ])
 }
@@ -174,6 +170,13 @@ fn background_copy() -> Value {
     ])
 }
 
+fn branching() -> Value {
+    record([
+        ("parent", named("Name"), "The namespace that it was branched from."),
+        ("depth", unsigned(), "1 if that was no branch itself."),
+    ])
+}
+
 fn time() -> Value {
     with(string(), "format", "date-time")
 }
@@ -184,13 +187,28 @@ fn purge() -> Value {
         ("within_seconds", unsigned(), "Deleted and overwritten rows leave the bucket within this time."),
         ("deadline", either(&[time(), null()]), "When that runs out for the oldest that is indexed."),
         ("is_purging", boolean(), "Whether a purge that was asked for has yet to finish."),
+        ("deleted_at", either(&[time(), null()]), "When the namespace was deleted, if it is."),
+        ("purged_at", either(&[time(), null()]), "When a purge on request then found nothing left of it."),
     ])
 }
 
 #[rustfmt::skip]
 fn page() -> Value {
+    let entry = object(&["id"], [
+        ("id", named("Name"), "Its name. The other fields need `include`."),
+        ("approx_row_count", unsigned(), "Live documents."),
+        ("approx_logical_bytes", unsigned(), "Their size."),
+        ("stored_bytes", unsigned(), "Its segments and its backlog."),
+        ("updated_at", either(&[time(), null()]), "When its documents or schema last changed."),
+        ("read_only", boolean(), "Whether it is held."),
+        ("branching", branching(), "Only if it was made as a branch."),
+        ("deleted", boolean(), "Only if it is true. It then has no sizes."),
+        ("deleted_at", either(&[time(), null()]), "When it was deleted."),
+        ("purged_at", either(&[time(), null()]), "When a purge on request found nothing left of it."),
+        ("error", string(), "In place of all those, if it is damaged."),
+    ]);
     object(&["namespaces"], [
-        ("namespaces", array(record([("id", named("Name"), "Its name.")])), "In byte order."),
+        ("namespaces", array(entry), "In byte order."),
         ("next_cursor", string(), "Only while more remain."),
     ])
 }

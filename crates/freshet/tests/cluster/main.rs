@@ -15,6 +15,7 @@ mod dev_command;
 mod doctor;
 mod durability;
 mod emulator;
+mod erasure;
 mod failover;
 mod fencing;
 mod fixture;

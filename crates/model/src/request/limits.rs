@@ -39,6 +39,8 @@ pub const MAX_QUERY_TEXT_CHARS: usize = 8192;
 pub const MAX_FINAL_SIGMAS: usize = 6;
 /// Names in a page of the listing.
 pub const MAX_PAGE_SIZE: usize = 1000;
+/// The same with `limit`. A bucket takes over a second to list, so only longer pages can be faster.
+pub const MAX_LISTED_NAMES: usize = 20_000;
 
 /// `And`, `Or` and `Not` inside one another.
 pub const MAX_FILTER_DEPTH: usize = 32;

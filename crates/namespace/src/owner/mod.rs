@@ -241,7 +241,8 @@ impl Owner {
             Some(status) => status,
             None => purge::status_after_change(&self.tenure, call.deadline).await?,
         };
-        Ok(PurgeStatus { is_purging: status.is_purging || can_never_finish, ..status })
+        let purged_at = status.purged_at.filter(|_| !can_never_finish);
+        Ok(PurgeStatus { is_purging: status.is_purging || can_never_finish, purged_at, ..status })
     }
 
     /// Compares approximate with exact search, on one snapshot.

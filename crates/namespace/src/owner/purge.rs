@@ -2,10 +2,10 @@
 
 use freshet_format::ObjectId;
 use freshet_host::Instant;
-use freshet_model::{Error, PurgeChange, PurgeStatus, refuse};
+use freshet_model::{Error, Overview, PurgeChange, PurgeStatus, refuse};
 use freshet_storage::errors::{not_found, unavailable, unreachable};
-use freshet_storage::head::Aspect;
-use freshet_storage::retention::purging::{Purging, wait_ms};
+use freshet_storage::head::{Aspect, Head};
+use freshet_storage::retention::purging::wait_ms;
 
 use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
@@ -25,11 +25,11 @@ pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(
     Ok(())
 }
 
-/// What the head says of purging, and the state that goes with it. No proof vouches for them yet.
-async fn read(tenure: &Tenure, deadline: Instant) -> Result<(Purging, State), Error> {
+/// The head, and the state that goes with it. No proof vouches for them yet.
+async fn read(tenure: &Tenure, deadline: Instant) -> Result<(Head, State), Error> {
     let saved = tenure.context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
     let saved = saved.ok_or_else(|| unavailable("the namespace's head is being changed"))?;
-    Ok((saved.head.purging.clone(), tenure.replica.read(State::clone)?))
+    Ok((saved.head.clone(), tenure.replica.read(State::clone)?))
 }
 
 /// How purging will stand after `change`. Call it while writes are paused, so that no other change comes between.
@@ -38,24 +38,24 @@ pub(crate) async fn foresee(
     change: PurgeChange,
     deadline: Instant,
 ) -> Result<PurgeStatus, Error> {
-    let (mut purging, State { documents, .. }) = read(tenure, deadline).await?;
+    let (mut head, State { documents, .. }) = read(tenure, deadline).await?;
     if let PurgeChange::Within(time) = change {
-        purging.within = time;
+        head.purging.within = time;
     }
-    let status = describe(tenure, &purging, &documents.with_hidden_rows());
+    let status = describe(tenure, &head, &documents.with_hidden_rows());
     Ok(PurgeStatus { is_purging: status.is_purging || change == PurgeChange::Now, ..status })
 }
 
 /// How purging stands, with every change that has been acknowledged.
 pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
-    let (purging, State { documents, has_remains, .. }) = read(tenure, deadline).await?;
+    let (head, State { documents, has_remains, was_deleted, .. }) = read(tenure, deadline).await?;
     tenure.before_reply(Aspect::Settings, deadline).await?;
     let with_hidden_rows = documents.with_hidden_rows();
-    if documents.existing()?.is_none() && !has_remains {
+    if documents.existing()?.is_none() && !has_remains && !was_deleted {
         return Err(not_found(&tenure.name).into());
     }
-    let status = describe(tenure, &purging, &with_hidden_rows);
-    if !status.is_purging && can_never_finish(tenure).await? {
+    let status = describe(tenure, &head, &with_hidden_rows);
+    if (!status.is_purging || status.purged_at.is_some()) && can_never_finish(tenure).await? {
         return Err(Error::Invalid(KEEPS_VERSIONS.into()).into());
     }
     Ok(status)
@@ -75,18 +75,19 @@ pub(crate) async fn status_after_change(
     let saved =
         saved.map_err(|_| Error::Unsettled("the new status could not be read back".into()))?;
     let summary = tenure.replica.summary_after_update()?;
-    let status = describe(tenure, &saved.head.purging, &summary.with_hidden_rows);
+    let status = describe(tenure, &saved.head, &summary.with_hidden_rows);
     drop(saved);
     tenure.await_floor_after_change(deadline).await?;
     Ok(status)
 }
 
-fn describe(tenure: &Tenure, purging: &Purging, with_hidden_rows: &[ObjectId]) -> PurgeStatus {
+fn describe(tenure: &Tenure, head: &Head, with_hidden_rows: &[ObjectId]) -> PurgeStatus {
     let (host, settings) = (&tenure.context.host, &tenure.context.settings);
+    let (purging, Overview { deleted_at, purged_at, .. }) = (&head.purging, head.overview());
     let dates = purging.dates_of(with_hidden_rows, host.wall_time());
     let within = purging.within(settings.purge_within);
     let oldest = dates.into_iter().map(|(_, since)| since).min();
     let deadline = oldest
         .map(|since| since.saturating_add(wait_ms(within).saturating_mul(2)).max(host.wall_time()));
-    PurgeStatus { within, deadline, is_purging: purging.request.is_some() }
+    PurgeStatus { within, deadline, is_purging: purging.request.is_some(), deleted_at, purged_at }
 }

@@ -23,6 +23,7 @@ use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::claims::{Claims, LogEnds};
 use freshet_storage::head::failed_opens::FailedOpens;
+use freshet_storage::head::hints::SizeHint;
 use freshet_storage::head::old_entries::OldEntries;
 use freshet_storage::head::{Aspect, Head, SavedHead, Unloaded};
 use freshet_storage::paths;
@@ -280,6 +281,10 @@ impl Tenure {
         let is_aside =
             |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside { .. }));
         let is_opened = self.replica.read(is_aside) == Ok(false);
+        let size = |state: &State| match &state.documents {
+            Documents::Live(live) => Some(SizeHint::new(live.snapshot.size(), live.updated_at)),
+            _ => None,
+        };
         let mut claims = saved.head.claims.clone();
         claims.note_inherited_end(self.inherited_end);
         let mut log_ends = self.log_ends.clone();
@@ -294,6 +299,7 @@ impl Tenure {
             } else {
                 saved.head.failed_opens.clone()
             },
+            size: self.replica.read(size).ok().flatten().or(saved.head.size),
             age: self.age(),
             applied,
             unloaded,

@@ -218,7 +218,7 @@ impl Replica {
                 state.properties.clone_from(&head.properties);
                 state.pinned_replicas = head.pinned_replicas;
                 state.has_remains = head.has_remains();
-                state.was_deleted = head.deleted_at.is_some();
+                state.was_deleted = head.is_deleted();
             }
             update.install(state, after)
         })?;

@@ -7,6 +7,7 @@ pub mod checkpoint;
 pub mod claims;
 pub mod contents;
 pub mod failed_opens;
+pub mod hints;
 pub mod mirroring;
 pub mod old_entries;
 pub mod past;
@@ -21,7 +22,7 @@ use freshet_cluster::{Incarnation, PulseMark};
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
 use freshet_host::planted;
-use freshet_model::{Error, MetadataUpdate, Name, Properties};
+use freshet_model::{Error, MetadataUpdate, Name, Overview, Properties};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,7 @@ use crate::head::checkpoint::CheckpointInfo;
 use crate::head::claims::{Claims, LogEnds};
 pub use crate::head::contents::Contents;
 use crate::head::failed_opens::FailedOpens;
+use crate::head::hints::{Erasure, SizeHint};
 use crate::head::mirroring::{Mirroring, RecordedEnds};
 use crate::head::old_entries::OldEntries;
 use crate::head::restore_points::{RestorePoint, RestorePoints};
@@ -40,7 +42,7 @@ pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
 use crate::retention::copies::{Copies, FinishedCopy};
 use crate::retention::loan::Loan;
-use crate::retention::purging::Purging;
+use crate::retention::purging::{PurgeRequest, Purging};
 
 /// Each open epoch costs a takeover one seal. A head with more than this is not one of ours.
 const MAX_OPEN_EPOCHS: u32 = 1 << 20;
@@ -139,6 +141,12 @@ pub struct Head {
     /// The commit stamp of its latest deletion.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted_at: Option<i64>,
+    /// The latest purge of a deleted namespace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erasure: Option<Erasure>,
+    /// For the list call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub size: Option<SizeHint>,
     /// The latest copy into it that ran in the background.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filled_by: Option<FinishedCopy>,
@@ -281,6 +289,8 @@ impl Head {
             copies: Copies::default(),
             restore_points: RestorePoints::default(),
             deleted_at: None,
+            erasure: None,
+            size: None,
             filled_by: None,
             restored_from: None,
             unknown: Unknown::NONE,
@@ -300,7 +310,7 @@ impl Head {
             self.restore_points.end_absence(if is_new { created_at } else { updated_at });
         }
         self.contents = contents;
-        self.checkpoint = None;
+        (self.checkpoint, self.erasure, self.size) = (None, None, None);
         // A purge that was asked for is not done until the old contents have been collected.
         self.purging = Purging { request: self.purging.request.take(), ..Purging::default() };
         self.pinned_replicas = 0;
@@ -430,6 +440,32 @@ impl Head {
     /// The commit stamp of the latest change that it knows of. The log may have later ones.
     pub fn stamp(&self) -> i64 {
         self.contents.as_ref().map(|it| it.updated_at).or(self.deleted_at).unwrap_or(0)
+    }
+
+    /// Whether it has been a namespace, and is none now.
+    pub fn is_deleted(&self) -> bool {
+        self.contents.is_none() && self.generation != Generation::default()
+    }
+
+    /// What it says to those who list it, or ask about its purging.
+    pub fn overview(&self) -> Overview {
+        let erasure = self.erasure.filter(|it| it.generation == self.generation);
+        Overview {
+            properties: self.properties.clone(),
+            is_deleted: self.is_deleted(),
+            deleted_at: self.deleted_at.filter(|_| self.is_deleted()),
+            purged_at: erasure.map(|it| it.purged_at),
+            ..self.contents.as_ref().map(|it| hints::measure(it, self.size)).unwrap_or_default()
+        }
+    }
+
+    /// Ends the purge on request, whose garbage has gone. One that was made meanwhile has yet to be indexed, and stays.
+    pub fn finish_purge(&mut self, now: i64) {
+        let ended = self.purging.request.take_if(|it| matches!(it, PurgeRequest::Rewrite(_)));
+        if ended.is_some() && self.is_deleted() && self.overview().purged_at.is_none() {
+            let purged_at = now.max(self.stamp());
+            self.erasure = Some(Erasure { generation: self.generation, purged_at });
+        }
     }
 
     /// The restore point from which a deleted namespace can be brought back at this time of day.

@@ -19,8 +19,8 @@ use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
-pub use self::scan::PAGE_KEYS;
 use self::scan::{Candidate, SHORT_PAGE_TIME, Scan};
+pub use self::scan::{PAGE_KEYS, Wanted};
 use crate::errors::{unavailable, unreachable};
 use crate::head::{Aspect, SavedHead};
 use crate::lineage::current_head::{is_foreign, look_for_head, read_current_head};
@@ -35,21 +35,6 @@ const MAX_LISTING_TIME: Duration = Duration::from_secs(45);
 
 /// A namespace's log and segments are bounded far below this many keys, seals included.
 const MAX_PAGES: usize = 10_000;
-
-/// The names that a listing is of.
-#[derive(Clone, Copy)]
-pub struct Wanted<'a> {
-    /// Each starts with one of these. They are in order, and none starts with another.
-    pub prefixes: &'a [&'a str],
-    /// And each passes this.
-    pub filter: &'a (dyn Fn(&Name) -> bool + Sync),
-}
-
-impl<'a, const N: usize> From<&'a [&'a str; N]> for Wanted<'a> {
-    fn from(prefixes: &'a [&'a str; N]) -> Self {
-        Self { prefixes, filter: &|_| true }
-    }
-}
 
 /// Up to `limit` of the `wanted` names that come after `after`. A listing that is slow gives the names
 /// that it has found so far.
@@ -80,18 +65,21 @@ pub async fn count(
 async fn find_names(
     host: &Host,
     bucket: &Bucket,
-    Wanted { prefixes, filter }: Wanted<'_>,
+    names_wanted: Wanted<'_>,
     after: Option<&str>,
     limit: usize,
     patience: Duration,
 ) -> Result<NamePage, Error> {
     let (began, mut names) = (host.now(), Vec::new());
-    for prefix in prefixes {
-        let mut scan = Scan::new(host, bucket, prefix, filter, after);
+    for prefix in names_wanted.prefixes {
+        let mut scan = Scan::new(host, bucket, prefix, names_wanted, after);
         while !scan.has_ended() {
             let deadline = began + if names.is_empty() { MAX_LISTING_TIME } else { patience };
             let wanted = limit + 1 - names.len();
-            let next = async { find_existing(bucket, scan.next(wanted).await?, wanted).await };
+            let next = async {
+                find_existing(bucket, scan.next(wanted).await?, wanted, names_wanted.with_deleted)
+                    .await
+            };
             match host.until(deadline, next).await {
                 Ok(existing) => names.extend(existing?),
                 Err(_) if names.is_empty() => return Err(too_slow()),
@@ -116,10 +104,12 @@ async fn find_existing(
     bucket: &Bucket,
     candidates: Vec<Candidate>,
     limit: usize,
+    with_deleted: bool,
 ) -> Result<Vec<Name>, Error> {
     let judge = |Candidate { name, head_says, floor_says, is_noted }| async move {
         let is_listed = match (head_says, floor_says) {
             (Some(true), Some(true) | None) => true,
+            (Some(false), _) if with_deleted && was_deleted(bucket, &name).await? => true,
             (Some(false), Some(false)) if Floor::confirms_deletion(bucket, &name).await? => false,
             _ => may_exist(bucket, &name).await?,
         };
@@ -129,6 +119,14 @@ async fn find_existing(
     let judged = stream::iter(candidates).map(judge).buffered(CONCURRENT_READS);
     let existing = judged.try_filter_map(|name| future::ready(Ok::<_, Error>(name)));
     existing.take(limit).try_collect().await
+}
+
+/// False for a name that has been claimed, but never was a namespace.
+async fn was_deleted(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+    match SavedHead::read(&bucket.replaying(), name).await {
+        Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
+        saved => Ok(saved?.is_some_and(|saved| saved.head.is_deleted())),
+    }
 }
 
 /// A namespace whose head cannot be believed is listed unless its floor says that it was deleted, so

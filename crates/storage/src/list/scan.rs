@@ -30,6 +30,30 @@ const MAX_SPANS_AT_ONCE: usize = 64;
 /// A round lists at most this many pages for each that has been listed, which bounds those listed in vain.
 const GROWTH: usize = 8;
 
+/// The names that a listing is of.
+#[derive(Clone, Copy)]
+pub struct Wanted<'a> {
+    /// Each starts with one of these. They are in order, and none starts with another.
+    pub prefixes: &'a [&'a str],
+    /// And each passes this.
+    pub filter: &'a (dyn Fn(&Name) -> bool + Sync),
+    /// Namespaces that have been deleted count too.
+    pub with_deleted: bool,
+}
+
+impl<'a> Wanted<'a> {
+    /// Those that exist.
+    pub fn new(prefixes: &'a [&'a str], filter: &'a (dyn Fn(&Name) -> bool + Sync)) -> Self {
+        Self { prefixes, filter, with_deleted: false }
+    }
+}
+
+impl<'a, const N: usize> From<&'a [&'a str; N]> for Wanted<'a> {
+    fn from(prefixes: &'a [&'a str; N]) -> Self {
+        Self::new(prefixes, &|_| true)
+    }
+}
+
 /// A name that may be a namespace's.
 pub(super) struct Candidate {
     pub name: Name,
@@ -53,7 +77,7 @@ struct Source<'a> {
     host: &'a Host,
     bucket: &'a Bucket,
     prefix: &'a str,
-    filter: &'a (dyn Fn(&Name) -> bool + Sync),
+    wanted: Wanted<'a>,
 }
 
 /// What has been found in a range of names, and what is left of it to list.
@@ -75,11 +99,11 @@ impl<'a> Scan<'a> {
         host: &'a Host,
         bucket: &'a Bucket,
         prefix: &'a str,
-        filter: &'a (dyn Fn(&Name) -> bool + Sync),
+        wanted: Wanted<'a>,
         after: Option<&str>,
     ) -> Self {
         let spans = [Span { after: after.map(String::from), ..Span::default() }].into();
-        let source = Source { host, bucket, prefix, filter };
+        let source = Source { host, bucket, prefix, wanted };
         Self { source, spans, pages_listed: 0, candidates_found: 0 }
     }
 
@@ -160,11 +184,12 @@ impl Span {
         self.after = last.cloned();
 
         let (found_before, note_bytes) = (self.found.len(), name_note_bytes());
-        for name in listed.into_iter().filter(source.filter) {
+        for name in listed.into_iter().filter(source.wanted.filter) {
             let [head, floor, note] =
                 [&heads, &floors, &notes].map(|it| it.get(name.as_str()).copied());
             let [head_says, floor_says] = [head, floor].map(|size| size.map(Head::exists_by_size));
-            if head_says != Some(false) || floor != Some(DELETED_FLOOR_BYTES) {
+            let is_deleted = head_says == Some(false) && floor == Some(DELETED_FLOOR_BYTES);
+            if !is_deleted || source.wanted.with_deleted {
                 let is_noted = note == Some(note_bytes);
                 self.found.push(Candidate { name, head_says, floor_says, is_noted });
             }

@@ -22,7 +22,7 @@ const LINE_INTERVAL: Duration = Duration::from_secs(10);
 /// The flag that says how many namespaces to move at once.
 #[derive(Clone, Copy, clap::Args)]
 pub(crate) struct Jobs {
-    /// If there are several namespaces, how many to move at once.
+    /// If there are several namespaces, how many to work on at once.
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
 }
@@ -59,7 +59,8 @@ impl Jobs {
                 Err(_) => {}
             }
             let (done, rows) = (bar.position(), HumanCount(rows.position()));
-            bar.set_message(format!("{done} of {total} namespaces, {rows} rows"));
+            let rows = if rows.0 > 0 { format!(", {rows} rows") } else { String::new() };
+            bar.set_message(format!("{done} of {total} namespaces{rows}"));
             if bar.is_hidden() && last_line.elapsed() >= LINE_INTERVAL {
                 last_line = Instant::now();
                 eprintln!("{label}: {}", bar.message());

@@ -120,10 +120,7 @@ impl Publication {
                     }
                     head.checkpoint = Some(info);
                 }
-                // A request that was made meanwhile has yet to be indexed, and stays.
-                Replaces::PurgeRequest => {
-                    head.purging.request.take_if(|it| matches!(it, PurgeRequest::Rewrite(_)));
-                }
+                Replaces::PurgeRequest => head.finish_purge(now),
             }
             outputs.extend(products.into_iter().map(|product| product.output));
             outputs.extend(receipts.map(|(_, file)| file));

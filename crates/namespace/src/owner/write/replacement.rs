@@ -4,9 +4,11 @@ use freshet_format::ObjectId;
 use freshet_model::{Error, Properties, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
+use freshet_storage::head::hints::SizeHint;
 use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::copies::FinishedCopy;
 use freshet_storage::retention::loan::Loan;
+use freshet_storage::retention::purging::PurgeRequest;
 
 use crate::owner::collect::Output;
 use crate::receipts::identity::Identity;
@@ -49,6 +51,10 @@ impl Replacement {
         let Documents::Live(live) = &mut self.documents else {
             head.replace_contents(None);
             head.deleted_at = Some(stamp);
+            // A purge that is running may have looked for garbage already, so it begins again.
+            if let Some(request) = &mut head.purging.request {
+                *request = PurgeRequest::Index(head.position);
+            }
             return Ok(());
         };
         (live.created_at, live.updated_at) = (stamp, stamp);
@@ -62,6 +68,7 @@ impl Replacement {
             (live.created_at, within) = (past.contents.created_at, past.purging.within);
         }
         head.replace_contents(Some(live.contents()));
+        head.size = Some(SizeHint::new(live.snapshot.size(), stamp));
         (head.pinned_replicas, head.purging.within) = (pinned_replicas, within);
         head.properties = Properties { retention, ..self.properties.clone() };
         head.purging.tombstones_since.clone_from(&self.hidden_since);

@@ -1,0 +1,100 @@
+//! Erasing a client's namespaces with proof, and listing sizes, as an administrator would.
+
+use serde_json::{Value, json};
+
+use crate::access::{Tenants, send};
+use crate::fixture::{Cluster, gauge, until_true};
+use crate::tool::tool;
+
+const ROWS: &str = r#"{"upsert_rows":[{"id":1,"text":"one"},{"id":2,"text":"two"}]}"#;
+
+async fn call(cluster: &Cluster, method: &str, path: &str, body: &str) -> Value {
+    send(&cluster.client(0), method, path, body).await.ok().unwrap()
+}
+
+#[tokio::test]
+async fn erasing_a_prefix_purges_its_past_too_and_lists_what_it_spared() {
+    let cluster = Cluster::start(2, &["--grace=1s", "--retention=7d"]).await;
+    let hold = r#"{"branch_from_namespace":"acme-a","read_only":true}"#;
+    for (name, body) in
+        [("acme-a", ROWS), ("acme-old", ROWS), ("acme2", ROWS), ("acme-held", hold), ("z", hold)]
+    {
+        call(&cluster, "POST", &format!("/v2/namespaces/{name}"), body).await;
+    }
+    call(&cluster, "DELETE", "/v2/namespaces/acme-old", "").await;
+    let status = call(&cluster, "GET", "/v1/namespaces/acme-old/purge", "").await;
+    assert!(status["deleted_at"].is_string() && status["purged_at"].is_null(), "{status}");
+
+    let spared = "spared acme-held: it is under a legal hold\n\
+                  spared z: it is a legal hold of acme-a, outside the prefix\n";
+    let planned = tool(&cluster, "erase --prefix acme- --dry-run").await.ok().stdout;
+    assert_eq!(planned, format!("would erase acme-a\nwould erase acme-old\n{spared}"));
+    tool(&cluster, "erase --prefix acne-").await.failed("has ever had the prefix");
+    tool(&cluster, "erase --prefix=").await.failed("a value is required");
+    let report = tool(&cluster, "erase --prefix acme- --wait").await.ok().stdout;
+    assert!(report.ends_with(spared), "{report}");
+    for name in ["acme-a", "acme-old"] {
+        let left = cluster.objects(&format!("namespaces/{name}/")).await.unwrap();
+        assert!(left.iter().all(|(key, bytes)| *bytes == 128 || key.contains("/receipts/")));
+        let status = call(&cluster, "GET", &format!("/v1/namespaces/{name}/purge"), "").await;
+        let [deleted, purged] = ["deleted_at", "purged_at"].map(|it| status[it].as_str().unwrap());
+        assert!(report.contains(&format!("erased {name}: deleted {deleted}, purged {purged}")));
+    }
+    let again = tool(&cluster, "erase --prefix acme-").await.ok().stdout;
+    assert!(again.len() == report.len() && again.lines().all(|it| report.contains(it)), "{again}");
+    for name in ["acme2", "acme-held", "z"] {
+        let path = format!("/v2/namespaces/{name}/query");
+        assert_eq!(call(&cluster, "POST", &path, r#"{"top_k":5}"#).await["rows"][1]["id"], 2);
+    }
+
+    // The proof is of one deletion, and not of the name.
+    call(&cluster, "POST", "/v2/namespaces/acme-a", ROWS).await;
+    assert!(call(&cluster, "GET", "/v1/namespaces/acme-a/purge", "").await["deleted_at"].is_null());
+    call(&cluster, "DELETE", "/v2/namespaces/acme-a", "").await;
+    assert!(call(&cluster, "GET", "/v1/namespaces/acme-a/purge", "").await["purged_at"].is_null());
+}
+
+#[tokio::test]
+async fn only_an_admin_key_can_erase_or_see_deleted_names() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a-").await;
+    tenants.create(&["a-1", "b-1"]).await;
+    let erase = format!("erase --prefix a- --api-key {key}");
+    tool(&tenants.cluster, &erase).await.failed("takes an admin key");
+    let client = tenants.client(0, &key);
+    assert_eq!(send(&client, "GET", "/admin/backups", "").await.status, 403);
+    assert_eq!(send(&client, "GET", "/v1/namespaces?include=size", "").await.status, 400);
+    let listed = send(&client, "GET", "/v1/namespaces?include=usage", "").await.ok().unwrap();
+    assert_eq!(listed["namespaces"].as_array().unwrap().len(), 1, "{listed}");
+}
+
+#[tokio::test]
+async fn the_list_call_gives_the_sizes_of_open_and_idle_namespaces_and_opens_none() {
+    let cluster = Cluster::start(2, &["--idle-release=1s"]).await;
+    for body in [ROWS, ROWS, r#"{"deletes":[2]}"#] {
+        call(&cluster, "POST", "/v2/namespaces/a", body).await;
+    }
+    let metadata =
+        call(&cluster, "PATCH", "/v1/namespaces/a/metadata", r#"{"read_only":true}"#).await;
+    let check = async || {
+        for client in cluster.clients() {
+            let page = send(&client, "GET", "/v1/namespaces?include=usage", "").await.ok().unwrap();
+            for field in ["approx_row_count", "approx_logical_bytes", "updated_at", "read_only"] {
+                assert_eq!(page["namespaces"][0][field], metadata[field], "{field}");
+            }
+            assert_ne!(page["namespaces"][0]["stored_bytes"], json!(0));
+        }
+    };
+    check().await;
+    for client in cluster.clients() {
+        let is_closed = async || gauge(&client, "freshet_open_namespaces").await == Some(0.0);
+        until_true("it is released", is_closed).await;
+    }
+    until_true("a listing leaves the head as it was", async || {
+        let before = cluster.objects("heads/").await.unwrap();
+        check().await;
+        let status = call(&cluster, "GET", "/admin/status", "").await;
+        status["namespaces"] == json!([]) && before == cluster.objects("heads/").await.unwrap()
+    })
+    .await;
+}

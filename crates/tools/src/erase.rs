@@ -1,0 +1,184 @@
+//! `freshet erase`: deletes and purges every namespace under a prefix, and says what it has spared.
+//!
+//! It also purges those that were deleted earlier, which may keep their past. So if it is killed between
+//! a deletion and its purge, running it again finishes the work.
+
+use std::collections::BTreeSet;
+use std::io::IsTerminal;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use freshet_host::Backoff;
+use freshet_model::Name;
+use serde::Deserialize;
+
+use crate::many::Jobs;
+use crate::remote::{Connection, NOT_A_NODE, Remote, accepted, is_absence};
+
+const POLLS: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(5));
+
+/// The flags of `freshet erase`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Erase every namespace whose name starts with this. End it with your separator: `acme` also
+    /// matches `acme2`.
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    prefix: String,
+    /// Only say what would be erased and spared.
+    // It shows what a prefix matches, which is no gain that could be measured. It is off because the
+    // command is for erasing. Turn it on first, in scripts. See journal/erasure.md.
+    #[arg(long)]
+    dry_run: bool,
+    /// How long to wait for each purge. It goes on after that, and running this again reports on it.
+    #[arg(long, value_name = "SECONDS", num_args = 0..=1)]
+    #[arg(default_value = "3600", default_missing_value = "3600")]
+    wait: u32,
+    #[command(flatten)]
+    jobs: Jobs,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// A name, as the list call describes it.
+#[derive(Deserialize)]
+struct Entry {
+    id: Name,
+    #[serde(default)]
+    read_only: bool,
+    branching: Option<Branching>,
+    #[serde(flatten)]
+    dates: Dates,
+}
+
+#[derive(Deserialize)]
+struct Branching {
+    parent: Name,
+}
+
+#[derive(Deserialize)]
+struct Dates {
+    deleted_at: Option<String>,
+    purged_at: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Purge {
+    is_purging: bool,
+    #[serde(flatten)]
+    dates: Dates,
+}
+
+impl Dates {
+    /// The line that says that `name` is erased, if it is.
+    fn proof(&self, name: &Name) -> Option<String> {
+        let (deleted, purged) = (self.deleted_at.as_deref(), self.purged_at.as_ref()?);
+        Some(format!("erased {name}: deleted {}, purged {purged}", deleted.unwrap_or("earlier")))
+    }
+}
+
+/// It succeeds only if a last listing shows every name under the prefix to be purged, or held.
+pub fn run(Arguments { prefix, dry_run, wait, jobs, connection }: Arguments) -> Result<()> {
+    connection.run(async |remote| {
+        let entries = survey(&remote, &prefix).await?;
+        ensure!(!entries.is_empty(), "no namespace has ever had the prefix {prefix:?}");
+        let proofs = entries.iter().filter_map(|it| it.dates.proof(&it.id));
+        proofs.for_each(|line| println!("{line}"));
+        let doomed = unerased(&entries);
+        if dry_run {
+            doomed.iter().for_each(|name| println!("would erase {name}"));
+            return report_spared(&remote, &prefix).await;
+        }
+        confirm(&prefix, &doomed)?;
+        let wait = Duration::from_secs(wait.into());
+        let job = |name, _| erase(remote.clone(), name, wait);
+        let erased = jobs.run("erasing", doomed, job).await;
+        report_spared(&remote, &prefix).await.and(erased)?;
+        match &unerased(&survey(&remote, &prefix).await?)[..] {
+            [] => Ok(()),
+            [name, ..] => {
+                bail!("{name} was created meanwhile: stop its writers, and run this again")
+            }
+        }
+    })
+}
+
+async fn survey(remote: &Remote, prefix: &str) -> Result<Vec<Entry>> {
+    remote.entries(prefix, "include=deleted").await.context("listing, which takes an admin key")
+}
+
+fn unerased(entries: &[Entry]) -> Vec<Name> {
+    let left = entries.iter().filter(|it| !it.read_only && it.dates.purged_at.is_none());
+    left.map(|it| it.id.clone()).collect()
+}
+
+/// Asks first, if somebody is there to answer.
+fn confirm(prefix: &str, names: &[Name]) -> Result<()> {
+    if let (Some(first), Some(last), true) =
+        (names.first(), names.last(), std::io::stdin().is_terminal())
+    {
+        let count = names.len();
+        eprint!(
+            "To erase {count} namespaces for good, from {first} to {last}, type the prefix again: "
+        );
+        let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(answer.trim() == prefix, "nothing was erased");
+    }
+    Ok(())
+}
+
+async fn erase(remote: Remote, name: Name, wait: Duration) -> Result<()> {
+    let deleted = remote.change("DELETE", &format!("/v2/namespaces/{name}")).await?;
+    if !is_absence(&deleted) {
+        accepted(deleted).context("deleting")?;
+    }
+    let (path, began, mut polls) = (format!("/v1/namespaces/{name}/purge"), Instant::now(), POLLS);
+    let mut reply = remote.change("POST", &path).await?;
+    loop {
+        let body = accepted(reply).context("purging")?;
+        let Purge { is_purging, dates } = serde_json::from_slice(&body).context(NOT_A_NODE)?;
+        if let Some(line) = dates.proof(&name) {
+            println!("{line}");
+            return Ok(());
+        }
+        ensure!(is_purging, "it has been created again, or its node has not been upgraded");
+        ensure!(began.elapsed() < wait, "it is deleted, but its purge is still running");
+        tokio::time::sleep(polls.next_pause()).await;
+        reply = remote.get(&path).await?;
+    }
+}
+
+/// A branch may have any name, so this goes through all namespaces.
+async fn report_spared(remote: &Remote, prefix: &str) -> Result<()> {
+    let is_inside = |name: &Name| name.as_str().starts_with(prefix);
+    let (inside, mut outside): (Vec<Entry>, Vec<Entry>) = remote
+        .entries("", "include=usage")
+        .await?
+        .into_iter()
+        .partition(|it: &Entry| is_inside(&it.id));
+    for hold in inside.iter().filter(|it| it.read_only) {
+        println!("spared {}: it is under a legal hold", hold.id);
+    }
+    let (mut descendants, mut known) = (BTreeSet::new(), None);
+    while known.replace(descendants.len()) != Some(descendants.len()) {
+        outside.retain(|Entry { id, read_only, branching, .. }| {
+            let Some(Branching { parent }) = branching else { return false };
+            if !is_inside(parent) && !descendants.contains(parent) {
+                return true;
+            }
+            let kind = if *read_only { "legal hold" } else { "branch" };
+            println!("spared {id}: it is a {kind} of {parent}, outside the prefix");
+            descendants.insert(id.clone());
+            false
+        });
+    }
+    #[derive(Deserialize)]
+    struct Backups {
+        locations: Vec<String>,
+    }
+    let backups = accepted(remote.get("/admin/backups").await?).context("asking for backups")?;
+    for place in serde_json::from_slice::<Backups>(&backups).context(NOT_A_NODE)?.locations {
+        println!("spared any backups in {place:?}: remove them with `freshet backups erase`");
+    }
+    Ok(())
+}
