@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cleanup::census;
 use crate::cleanup::dead_pulses;
+use crate::cleanup::live_keys;
 use crate::cleanup::sweep::Sweeper;
 use crate::controller::handover;
 use crate::controller::larger_node;
@@ -96,6 +97,7 @@ impl Namespaces {
         host.detach(freshet_namespace::audit_cache(registry.context.clone()));
         host.detach(sweeper.clone().run());
         host.detach(census::run(registry.context.clone()));
+        host.detach(live_keys::run(registry.context.clone()));
         host.detach(dead_pulses::run(registry.context.clone()));
         Self { registry, sweeper, local_indexer }
     }
@@ -457,7 +459,8 @@ impl Namespaces {
     ) -> Result<NamePage, Error> {
         let context = &self.registry.context;
         context.cluster.check_no_outage()?;
-        let listing = list::list(&context.host, &context.bucket, wanted, after, limit);
+        let listing =
+            list::list(&context.host, &context.bucket, self.with_index(wanted), after, limit);
         context.cluster.unless_outage(Box::pin(listing)).await?
     }
 
@@ -473,8 +476,15 @@ impl Namespaces {
     pub async fn count(&self, wanted: list::Wanted<'_>, limit: usize) -> Result<usize, Error> {
         let context = &self.registry.context;
         context.cluster.check_no_outage()?;
-        let counting = list::count(&context.host, &context.bucket, wanted, limit);
+        let counting = list::count(&context.host, &context.bucket, self.with_index(wanted), limit);
         context.cluster.unless_outage(Box::pin(counting)).await?
+    }
+
+    fn with_index<'a>(&self, wanted: list::Wanted<'a>) -> list::Wanted<'a> {
+        list::Wanted {
+            have_live_keys: self.context().cluster.view().roster.has_live_keys,
+            ..wanted
+        }
     }
 
     /// Each open namespace for which `counts` holds, with the replicas that are pinned.

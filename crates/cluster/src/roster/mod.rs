@@ -171,6 +171,9 @@ pub struct Roster {
     /// Whether a build without [`CORRECTIONS`] created the cluster. Its namespaces may have no floor.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_upgraded: bool,
+    /// Whether it has had [`FORMAT_6`] from the start, so that the list call's index has every namespace.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_live_keys: bool,
     /// The sponsors of members, and of evicted nodes that are not known to be fenced.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sponsorships: Vec<Sponsorship>,
@@ -232,6 +235,7 @@ impl Roster {
             nonce: 0,
             features: BTreeSet::new(),
             was_upgraded: false,
+            has_live_keys: false,
             sponsorships: Vec::new(),
             former_members: Vec::new(),
             unknown: Unknown::NONE,

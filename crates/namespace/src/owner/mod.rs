@@ -12,6 +12,7 @@ pub(crate) mod fence;
 pub(crate) mod head_change;
 pub(crate) mod index;
 pub(crate) mod leaving;
+mod live_keys;
 pub(crate) mod part;
 pub(crate) mod planted;
 pub(crate) mod purge;

@@ -39,6 +39,7 @@ use crate::owner::backlog::Backlog;
 use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
 use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
+use crate::owner::live_keys::LiveKeys;
 use crate::owner::renewals::Renewals;
 use crate::owner::spreader::Spreader;
 use crate::replica::{Freshness, Replica};
@@ -69,6 +70,7 @@ pub struct Tenure {
     pub(crate) head: AsyncMutex<SavedHead>,
     pub(crate) backlog: Mutex<Backlog>,
     pub(crate) feed: Feed,
+    pub(crate) live_keys: LiveKeys,
     pub(crate) floor: Arc<FloorKeeper>,
     pub(crate) fence: Fence,
     pub(crate) renewals: Renewals,
@@ -124,6 +126,11 @@ impl Tenure {
             name: replica.name().clone(),
             incarnation,
             epoch: saved.head.epoch,
+            live_keys: LiveKeys::new(
+                replica.context().clone(),
+                replica.name().clone(),
+                &saved.head,
+            ),
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
             renewals: Renewals::new(&saved.head.copies, age),
@@ -320,6 +327,9 @@ impl Tenure {
     /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so
     /// the tenure ends and nothing is cleaned up.
     pub(crate) async fn swap_head(&self, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
+        if head.contents.is_some() && head.replacements() != saved.head.replacements() {
+            self.live_keys.store_next().await.inspect_err(|_| self.end(Ending::Untidy))?;
+        }
         assert_eq!(head.revision, saved.head.revision.wrapping_add(1), "it revises the saved head");
         let (key, body) = (paths::head(&self.name), head.encode());
         self.sent_generation.store(head.generation.0, Ordering::SeqCst);
@@ -341,6 +351,7 @@ impl Tenure {
         self.fence.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
+        self.live_keys.note_swap(&saved.head, &head, &self.floor);
         *saved = SavedHead { head, tag };
         Ok(())
     }

@@ -2,4 +2,5 @@
 
 pub(crate) mod census;
 pub(crate) mod dead_pulses;
+pub(crate) mod live_keys;
 pub(crate) mod sweep;

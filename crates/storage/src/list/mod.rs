@@ -6,35 +6,42 @@
 //! lost both is still among the used names.
 //!
 //! If the floor disagrees because it lags, it is raised first, or an older head could undo what was listed.
+//!
+//! Where most names are deleted ones, it goes by the [`live_keys`] instead, and reads the heads that they lead to.
 
 mod cuts;
+pub mod live_keys;
+mod mending;
+mod pages;
 mod scan;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Listed};
+use freshet_bucket::Bucket;
 use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
+pub use self::mending::mend_live_keys;
+pub use self::pages::{PAGE_KEYS, list_all, list_between, pages};
+pub use self::scan::Wanted;
 use self::scan::{Candidate, SHORT_PAGE_TIME, Scan};
-pub use self::scan::{PAGE_KEYS, Wanted};
 use crate::errors::{unavailable, unreachable};
-use crate::head::{Aspect, SavedHead};
+use crate::head::{Aspect, Head, SavedHead};
 use crate::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use crate::lineage::floor::{Floor, SavedFloor};
+use crate::paths;
 
 /// Heads that a listing reads at once.
 pub(crate) const CONCURRENT_READS: usize = 128;
+/// For a long page, which leaves a quarter of the process's turns to those that replay logs.
+const MAX_CONCURRENT_READS: usize = 768;
 
 /// Clients give up after a minute. The SDKs take a page with no names for the last, whatever its cursor,
 /// so this is an error.
 const MAX_LISTING_TIME: Duration = Duration::from_secs(45);
-
-/// A namespace's log and segments are bounded far below this many keys, seals included.
-const MAX_PAGES: usize = 10_000;
 
 /// Up to `limit` of the `wanted` names that come after `after`. A listing that is slow gives the names
 /// that it has found so far.
@@ -65,28 +72,32 @@ pub async fn count(
 async fn find_names(
     host: &Host,
     bucket: &Bucket,
-    names_wanted: Wanted<'_>,
+    wanted: Wanted<'_>,
     after: Option<&str>,
     limit: usize,
     patience: Duration,
 ) -> Result<NamePage, Error> {
     let (began, mut names) = (host.now(), Vec::new());
-    for prefix in names_wanted.prefixes {
-        let mut scan = Scan::new(host, bucket, prefix, names_wanted, after);
-        while !scan.has_ended() {
+    for prefix in wanted.prefixes {
+        let (mut scan, mut candidates) =
+            (Scan::new(host, bucket, prefix, wanted, after), Vec::new());
+        let mut has_ended = false;
+        while !has_ended {
             let deadline = began + if names.is_empty() { MAX_LISTING_TIME } else { patience };
-            let wanted = limit + 1 - names.len();
-            let next = async {
-                find_existing(bucket, scan.next(wanted).await?, wanted, names_wanted.with_deleted)
-                    .await
-            };
-            match host.until(deadline, next).await {
-                Ok(existing) => names.extend(existing?),
+            // The next round is listed while this one is judged, unless this one may fill the page.
+            let lacking = limit.saturating_sub(names.len() + candidates.len());
+            let may_suffice = scan.has_ended() || lacking == 0 && !candidates.is_empty();
+            let listing =
+                async { if may_suffice { Ok(Vec::new()) } else { scan.next(lacking + 1).await } };
+            let judging = add_existing(bucket, wanted, candidates, &mut names, limit + 1);
+            match host.until(deadline, future::try_join(listing, judging)).await {
+                Ok(round) => (candidates, ()) = round?,
                 Err(_) if names.is_empty() => return Err(too_slow()),
                 Err(_) => return Ok(NamePage { names, more: true }),
             }
+            has_ended = scan.has_ended() && candidates.is_empty();
             // To learn whether another name follows a whole page of keys would take as long again.
-            if names.len() > limit || names.len() == limit && !scan.has_ended() {
+            if names.len() > limit || names.len() == limit && !has_ended {
                 names.truncate(limit);
                 return Ok(NamePage { names, more: true });
             }
@@ -99,26 +110,40 @@ fn too_slow() -> Error {
     unavailable("too many deleted namespaces to list: give a longer prefix")
 }
 
-/// The first `limit` of the `candidates` that are namespaces.
-async fn find_existing(
+/// Adds those of the `candidates` that are `wanted` to `names`, until that has `limit`.
+async fn add_existing(
     bucket: &Bucket,
+    wanted: Wanted<'_>,
     candidates: Vec<Candidate>,
+    names: &mut Vec<Name>,
     limit: usize,
-    with_deleted: bool,
-) -> Result<Vec<Name>, Error> {
-    let judge = |Candidate { name, head_says, floor_says, is_noted }| async move {
+) -> Result<(), Error> {
+    let (room, reads) = (limit - names.len(), &bucket.replaying());
+    let judge = |Candidate { name, head_says, floor_says, is_noted, has_live_key }| async move {
         let is_listed = match (head_says, floor_says) {
             (Some(true), Some(true) | None) => true,
-            (Some(false), _) if with_deleted && was_deleted(bucket, &name).await? => true,
+            _ if has_live_key && has_live_head(reads, &name).await? => true,
+            (Some(false), _) if wanted.with_deleted && was_deleted(bucket, &name).await? => true,
             (Some(false), Some(false)) if Floor::confirms_deletion(bucket, &name).await? => false,
             _ => may_exist(bucket, &name).await?,
         };
         let is_listed = is_listed && (is_noted || !is_foreign(bucket, &name).await?);
-        Ok(is_listed.then_some(name))
+        Ok::<_, Error>(is_listed.then_some(name))
     };
-    let judged = stream::iter(candidates).map(judge).buffered(CONCURRENT_READS);
-    let existing = judged.try_filter_map(|name| future::ready(Ok::<_, Error>(name)));
-    existing.take(limit).try_collect().await
+    let at_once = room.clamp(CONCURRENT_READS, MAX_CONCURRENT_READS);
+    let mut judged = stream::iter(candidates).map(judge).buffered(at_once);
+    while names.len() < limit
+        && let Some(name) = judged.try_next().await?
+    {
+        names.extend(name);
+    }
+    Ok(())
+}
+
+/// What a listing of heads would have shown.
+async fn has_live_head(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+    let head = bucket.get(&paths::head(name)).await.map_err(unreachable)?;
+    Ok(head.is_some_and(|it| Head::exists_by_size(it.body.len() as u64)))
 }
 
 /// False for a name that has been claimed, but never was a namespace.
@@ -154,30 +179,4 @@ async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
         Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
         exists => exists,
     }
-}
-
-/// Every object under `prefix`.
-pub async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Error> {
-    list_between(bucket, prefix, None, None).await
-}
-
-/// Those of them whose keys come `after` one key and are no later than the `last`.
-pub async fn list_between(
-    bucket: &Bucket,
-    prefix: &str,
-    after: Option<&str>,
-    last: Option<&str>,
-) -> Result<Vec<Listed>, Error> {
-    let mut all: Vec<Listed> = Vec::new();
-    for _ in 0..MAX_PAGES {
-        let after = all.last().map(|last| last.key.as_str()).or(after);
-        let mut page = bucket.list(prefix, after, PAGE_KEYS).await.map_err(unreachable)?;
-        page.retain(|object| last.is_none_or(|last| *object.key <= *last));
-        let is_last = page.len() < PAGE_KEYS;
-        all.extend(page);
-        if is_last {
-            break;
-        }
-    }
-    Ok(all)
 }

@@ -3,6 +3,7 @@
 //! A deleted namespace keeps its head for ever, so most names may be such. A bucket lists one page after
 //! another, but can start anywhere. So while pages yield too few names, the rest is [cut](super::cuts) into
 //! spans, which are listed side by side. The spans always cover it all, so a poor cut costs only a request.
+//! If nearly all are deleted, it goes on by the [live keys](super::live_keys), in the same way.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,17 +11,16 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
-use futures::future::{try_join_all, try_join3};
+use futures::future::try_join_all;
 
 use super::cuts::cuts_after;
+use super::live_keys;
+use super::pages::PAGE_KEYS;
 use crate::errors::{unavailable, unreachable};
 use crate::head::Head;
 use crate::lineage::current_head::name_note_bytes;
 use crate::lineage::floor::DELETED_FLOOR_BYTES;
 use crate::paths;
-
-/// The most that a bucket lists in one request.
-pub const PAGE_KEYS: usize = 1000;
 
 /// Reads are held for 10 s, and this leaves time for the reply. It also bounds the wait for one page of keys.
 pub(super) const SHORT_PAGE_TIME: Duration = Duration::from_secs(9);
@@ -29,6 +29,9 @@ pub(super) const SHORT_PAGE_TIME: Duration = Duration::from_secs(9);
 const MAX_SPANS_AT_ONCE: usize = 64;
 /// A round lists at most this many pages for each that has been listed, which bounds those listed in vain.
 const GROWTH: usize = 8;
+/// If fewer than one name in this many is live, a read for each of those is faster than listing the rest.
+const SPARSE_ONE_IN: usize = 4;
+const HEAD_FOLDERS: [&str; 3] = [paths::HEADS, paths::FLOORS, paths::NAMES];
 
 /// The names that a listing is of.
 #[derive(Clone, Copy)]
@@ -39,12 +42,14 @@ pub struct Wanted<'a> {
     pub filter: &'a (dyn Fn(&Name) -> bool + Sync),
     /// Namespaces that have been deleted count too.
     pub with_deleted: bool,
+    /// The roster says that every namespace has its live keys, so the bucket need not be asked.
+    pub have_live_keys: bool,
 }
 
 impl<'a> Wanted<'a> {
     /// Those that exist.
     pub fn new(prefixes: &'a [&'a str], filter: &'a (dyn Fn(&Name) -> bool + Sync)) -> Self {
-        Self { prefixes, filter, with_deleted: false }
+        Self { prefixes, filter, with_deleted: false, have_live_keys: false }
     }
 }
 
@@ -62,6 +67,16 @@ pub(super) struct Candidate {
     pub floor_says: Option<bool>,
     /// It has the note that a first claim leaves.
     pub is_noted: bool,
+    /// It was found by that, so nothing is known of its head or its floor.
+    pub has_live_key: bool,
+}
+
+/// What one page has brought.
+struct Yield {
+    names: usize,
+    /// Those whose heads do not show a deletion.
+    live: usize,
+    candidates: usize,
 }
 
 pub(super) struct Scan<'a> {
@@ -70,6 +85,9 @@ pub(super) struct Scan<'a> {
     spans: VecDeque<Span>,
     pages_listed: usize,
     candidates_found: usize,
+    /// The last round showed few live names.
+    is_sparse: bool,
+    may_turn_to_live_keys: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +96,7 @@ struct Source<'a> {
     bucket: &'a Bucket,
     prefix: &'a str,
     wanted: Wanted<'a>,
+    lists_live_keys: bool,
 }
 
 /// What has been found in a range of names, and what is left of it to list.
@@ -103,8 +122,31 @@ impl<'a> Scan<'a> {
         after: Option<&str>,
     ) -> Self {
         let spans = [Span { after: after.map(String::from), ..Span::default() }].into();
-        let source = Source { host, bucket, prefix, wanted };
-        Self { source, spans, pages_listed: 0, candidates_found: 0 }
+        let source = Source { host, bucket, prefix, wanted, lists_live_keys: false };
+        Self {
+            source,
+            spans,
+            pages_listed: 0,
+            candidates_found: 0,
+            is_sparse: false,
+            may_turn_to_live_keys: !wanted.with_deleted,
+        }
+    }
+
+    /// Of all names, which never goes by the live keys.
+    pub fn of_heads(host: &'a Host, bucket: &'a Bucket) -> Self {
+        Self { may_turn_to_live_keys: false, ..Self::new(host, bucket, "", (&[""]).into(), None) }
+    }
+
+    /// Goes on from the last name that it has given, if every namespace has those keys.
+    async fn turn_to_live_keys(&mut self) -> Result<(), Error> {
+        if self.source.wanted.have_live_keys || live_keys::are_complete(self.source.bucket).await? {
+            let first = self.spans.pop_front();
+            self.spans =
+                first.map(|it| Span { after: it.after, ..Span::default() }).into_iter().collect();
+            (self.source.lists_live_keys, self.pages_listed, self.candidates_found) = (true, 0, 0);
+        }
+        Ok(())
     }
 
     pub fn has_ended(&self) -> bool {
@@ -113,9 +155,15 @@ impl<'a> Scan<'a> {
 
     /// Lists for one round, and gives the candidates that come next, which may be none or more than are `wanted`.
     pub async fn next(&mut self, wanted: usize) -> Result<Vec<Candidate>, Error> {
+        if self.is_sparse && std::mem::take(&mut self.may_turn_to_live_keys) {
+            self.turn_to_live_keys().await?;
+        }
         let likely_pages = wanted.saturating_mul(self.pages_listed) / self.candidates_found.max(1);
         let needed_pages = if self.candidates_found == 0 { usize::MAX } else { likely_pages };
-        let width = needed_pages.min(GROWTH * self.pages_listed).clamp(1, MAX_SPANS_AT_ONCE);
+        // A long page gets spare spans, since many turn out to be short.
+        let spare_pages = 2 * (wanted / PAGE_KEYS).saturating_sub(1);
+        let width = needed_pages.min(GROWTH * self.pages_listed) + spare_pages;
+        let width = width.clamp(1, MAX_SPANS_AT_ONCE);
         self.cut(width);
 
         // What lies beyond enough candidates is left for later, which bounds the memory.
@@ -126,9 +174,11 @@ impl<'a> Scan<'a> {
         });
         let open = near.filter(|span| !span.is_done).take(width);
         let pages = Vec::from_iter(open.map(|span| span.list_page(self.source)));
-        let counts = try_join_all(pages).await?;
-        self.pages_listed += counts.len();
-        self.candidates_found += counts.iter().sum::<usize>();
+        let yields = try_join_all(pages).await?;
+        let sum = |count: fn(&Yield) -> usize| yields.iter().map(count).sum::<usize>();
+        self.pages_listed += yields.len();
+        self.candidates_found += sum(|it| it.candidates);
+        self.is_sparse = sum(|it| it.live) * SPARSE_ONE_IN < sum(|it| it.names);
 
         let mut next = Vec::new();
         while let Some(first) = self.spans.front_mut() {
@@ -161,16 +211,15 @@ impl<'a> Scan<'a> {
 }
 
 impl Span {
-    /// Returns how many candidates the page had.
-    async fn list_page(&mut self, source: Source<'_>) -> Result<usize, Error> {
-        let list = |folder| list_sizes(source, folder, self.after.as_deref());
-        let lists = try_join3(list(paths::HEADS), list(paths::FLOORS), list(paths::NAMES));
-        let lists = source.host.timeout(SHORT_PAGE_TIME, lists).await;
-        let (heads, floors, notes) =
-            lists.map_err(|_| unavailable("the bucket is too slow to list"))??;
-        let full_pages = [&heads, &floors, &notes].into_iter().filter(|it| it.len() == PAGE_KEYS);
-        let last = full_pages.filter_map(|page| page.keys().next_back()).chain(&self.until).min();
-        let mut listed = BTreeSet::from_iter(heads.keys().chain(floors.keys()).chain(notes.keys()));
+    async fn list_page(&mut self, source: Source<'_>) -> Result<Yield, Error> {
+        let folders = if source.lists_live_keys { &live_keys::FOLDERS[..] } else { &HEAD_FOLDERS };
+        let after = self.after.as_deref();
+        let lists = Vec::from_iter(folders.iter().map(|folder| list_sizes(source, folder, after)));
+        let lists = source.host.timeout(SHORT_PAGE_TIME, try_join_all(lists)).await;
+        let lists = lists.map_err(|_| unavailable("the bucket is too slow to list"))??;
+        let full_pages = lists.iter().filter(|page| page.is_full);
+        let last = full_pages.filter_map(|it| it.sizes.keys().next_back()).chain(&self.until).min();
+        let mut listed = BTreeSet::from_iter(lists.iter().flat_map(|page| page.sizes.keys()));
         listed.retain(|name| last.is_none_or(|last| *name <= last));
         let listed = Vec::from_iter(listed.into_iter().filter_map(|name| Name::new(name).ok()));
 
@@ -183,29 +232,45 @@ impl Span {
         self.cuts = cuts.into_iter().flatten().filter(is_inside).take(MAX_SPANS_AT_ONCE).collect();
         self.after = last.cloned();
 
-        let (found_before, note_bytes) = (self.found.len(), name_note_bytes());
-        for name in listed.into_iter().filter(source.wanted.filter) {
-            let [head, floor, note] =
-                [&heads, &floors, &notes].map(|it| it.get(name.as_str()).copied());
+        let (found_before, note_bytes, mut live) = (self.found.len(), name_note_bytes(), 0);
+        let (names, has_live_key) = (listed.len(), source.lists_live_keys);
+        for name in listed {
+            let size = |folder: usize| lists[folder].sizes.get(name.as_str()).copied();
+            let [head, floor, note] = if has_live_key { [None; 3] } else { [0, 1, 2].map(size) };
             let [head_says, floor_says] = [head, floor].map(|size| size.map(Head::exists_by_size));
+            live += usize::from(head_says != Some(false));
             let is_deleted = head_says == Some(false) && floor == Some(DELETED_FLOOR_BYTES);
-            if !is_deleted || source.wanted.with_deleted {
-                let is_noted = note == Some(note_bytes);
-                self.found.push(Candidate { name, head_says, floor_says, is_noted });
+            if (!is_deleted || source.wanted.with_deleted) && (source.wanted.filter)(&name) {
+                let is_noted = has_live_key || note == Some(note_bytes);
+                self.found.push(Candidate { name, head_says, floor_says, is_noted, has_live_key });
             }
         }
-        Ok(self.found.len() - found_before)
+        Ok(Yield { names, live, candidates: self.found.len() - found_before })
     }
 }
 
-/// The sizes of one page of the objects in `folder`, by name.
+/// One page of the objects in a folder.
+struct Sizes {
+    /// By the name of their namespace.
+    sizes: BTreeMap<String, u64>,
+    is_full: bool,
+}
+
 async fn list_sizes(
-    Source { bucket, prefix, .. }: Source<'_>,
+    Source { bucket, prefix, lists_live_keys, .. }: Source<'_>,
     folder: &str,
     after: Option<&str>,
-) -> Result<BTreeMap<String, u64>, Error> {
-    let (prefix, after) = (format!("{folder}{prefix}"), after.map(|it| format!("{folder}{it}")));
-    let page = bucket.list(&prefix, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)?;
-    let size = |it: Listed| Some((it.key.strip_prefix(folder)?.to_owned(), it.bytes));
-    Ok(page.into_iter().filter_map(size).collect())
+) -> Result<Sizes, Error> {
+    let after = after.map(|name| match lists_live_keys {
+        true => live_keys::end_of(folder, name),
+        false => format!("{folder}{name}"),
+    });
+    let page = bucket.list(&format!("{folder}{prefix}"), after.as_deref(), PAGE_KEYS).await;
+    let page = page.map_err(unreachable)?;
+    let size = |it: &Listed| {
+        let file = it.key.strip_prefix(folder)?;
+        let name = if lists_live_keys { file.split_once(live_keys::SEPARATOR)?.0 } else { file };
+        Some((name.to_owned(), it.bytes))
+    };
+    Ok(Sizes { is_full: page.len() == PAGE_KEYS, sizes: page.iter().filter_map(size).collect() })
 }

@@ -218,3 +218,49 @@ async fn a_strangers_objects_are_no_namespace_but_a_ruined_head_with_a_log_is_on
         crate::verify::Verifier { host: &store.host, bucket: &bucket, progress: &|_, _| () };
     assert_eq!(verifier.names().await.unwrap(), ruined);
 }
+
+/// Of `count` names, one in `live_one_in` is a namespace with its live keys. Gives those.
+async fn with_live_keys(count: usize, live_one_in: usize) -> (Arc<Scripted>, Bucket, Vec<Name>) {
+    let (store, bucket) = with_names_that_an_earlier_build_deleted(0).await;
+    let mut live = Vec::new();
+    for number in 0..count {
+        // Some are prefixes of others, and those with a dash or a dot sort before a slash.
+        let name = format!("case{}{}", number / 3, ["", "-", ".x"][number % 3]);
+        let name = Name::new(&name).unwrap();
+        if number % live_one_in > 0 {
+            store.plant(&paths::head(&name), "odd").await;
+            store.plant(&paths::floor(&name), DELETED.encode(&name)).await;
+            continue;
+        }
+        plant_live(&store, name.as_str()).await;
+        for (side, key) in live_keys::keys(&name, 1).iter().enumerate() {
+            // A few have lost one of their two.
+            if live.len() % 100 != side {
+                store.plant(key, "").await;
+            }
+        }
+        live.push(name);
+    }
+    live.sort();
+    (store, bucket, live)
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_pages_miss_no_name_however_many_are_deleted_though_some_live_keys_are_lost() {
+    for (count, live_one_in, limit) in
+        [(30_000, 1, 20_000), (60_000, 2, 20_000), (150_000, 5, 20_000), (100_000, 50, 700)]
+    {
+        let (store, bucket, live) = with_live_keys(count, live_one_in).await;
+        let wanted = Wanted { have_live_keys: true, ..Wanted::from(&["case"]) };
+        let (mut listed, mut more, began) = (Vec::<Name>::new(), true, store.host.now());
+        while more {
+            let after = listed.last().map(Name::as_str);
+            let (page, took) = store.timed(list(&store.host, &bucket, wanted, after, limit)).await;
+            assert!(took <= ms(10_000));
+            more = page.as_ref().unwrap().more;
+            listed.extend(page.unwrap().names);
+        }
+        println!("one in {live_one_in}: {} in {:?}", listed.len(), store.host.now() - began);
+        assert!(listed == live, "{} of {}", listed.len(), live.len());
+    }
+}

@@ -85,6 +85,7 @@ pub(super) async fn run(
             reply_once_proved(tenure, commit.replies);
             continue;
         };
+        let append = with_live_keys(tenure, append);
         let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
         if let Err(error) = tenure.share().scope(applied).await {
             // The replica must stop before anyone takes this entry for settled.
@@ -180,4 +181,16 @@ async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> 
     drop(saved);
     // Should the head be damaged, listing goes by the floor.
     tenure.fence.before_acknowledging(Saved::Creation).await
+}
+
+/// Awaits an entry. If that creates the namespace, its live keys are stored beside it.
+async fn with_live_keys<T>(
+    tenure: &Tenure,
+    append: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    if !matches!(tenure.replica.documents(), Ok(Documents::Absent)) {
+        return append.await;
+    }
+    let (appended, stored) = futures::join!(append, tenure.live_keys.store_next());
+    appended.and_then(|entry| stored.map(|()| entry))
 }

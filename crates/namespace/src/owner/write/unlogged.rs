@@ -97,9 +97,17 @@ impl Writer {
     ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| allowed(state).map(|()| true);
         // The list call believes a head that has no floor at all, so a new name must have one first.
-        if self.tenure.floor.saved_revision().is_none() {
-            self.tenure.floor.catch_up_by(call.deadline).await?;
-        }
+        let Tenure { context, floor, live_keys, .. } = &*self.tenure;
+        let has_floor = floor.saved_revision().is_some();
+        let raised =
+            async { if has_floor { Ok(()) } else { floor.catch_up_by(call.deadline).await } };
+        let stored = async {
+            let stored =
+                context.cluster.wait_for_bucket(call.deadline, live_keys.store_next()).await;
+            stored.unwrap_or_else(|| Err(unavailable("the namespace's name is being saved")))
+        };
+        let (raised, stored) = futures::join!(raised, stored);
+        raised.and(stored)?;
         let change = || Change::Replace(Box::new(replacement()));
         self.change(call, identity, &[], allowed, async { Ok(None) }, change).await
     }

@@ -1,0 +1,48 @@
+//! Listing a range of keys, a page at a time.
+
+use freshet_bucket::{Bucket, Listed};
+use freshet_model::Error;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::errors::unreachable;
+
+/// The most that a bucket lists in one request.
+pub const PAGE_KEYS: usize = 1000;
+
+/// A namespace's log and segments are bounded far below this many keys, seals included.
+const MAX_PAGES: usize = 10_000;
+
+/// The objects under `prefix` that come after `after`, up to and including `until`. Only the last page is short.
+pub fn pages<'a>(
+    bucket: &'a Bucket,
+    prefix: &'a str,
+    after: Option<String>,
+    until: Option<String>,
+) -> BoxStream<'a, Result<Vec<Listed>, Error>> {
+    let next = move |rest: Option<(Option<String>, Option<String>)>| async move {
+        let Some((after, until)) = rest else { return Ok(None) };
+        let mut page =
+            bucket.list(prefix, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)?;
+        page.retain(|it| until.as_ref().is_none_or(|until| it.key <= *until));
+        let rest = page.get(PAGE_KEYS - 1).map(|last| (Some(last.key.clone()), until));
+        Ok(Some((page, rest)))
+    };
+    stream::try_unfold(Some((after, until)), next).boxed()
+}
+
+/// Every object under `prefix`.
+pub async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Error> {
+    list_between(bucket, prefix, None, None).await
+}
+
+/// Those of them whose keys come `after` one key and are no later than the `last`.
+pub async fn list_between(
+    bucket: &Bucket,
+    prefix: &str,
+    after: Option<&str>,
+    last: Option<&str>,
+) -> Result<Vec<Listed>, Error> {
+    let [after, last] = [after, last].map(|key| key.map(String::from));
+    pages(bucket, prefix, after, last).take(MAX_PAGES).try_concat().await
+}
