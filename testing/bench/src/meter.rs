@@ -70,12 +70,19 @@ pub async fn sum_counters<const N: usize>(
     cluster: &LocalCluster,
     counters: [&str; N],
 ) -> Option<[f64; N]> {
-    let scrape = async |node| {
-        let reply = cluster.client(node).with_timeout(SCRAPE_LIMIT).get("/metrics").await.ok()?;
-        String::from_utf8(reply.body.to_vec()).ok()
-    };
-    let texts = join_all((0..cluster.nodes().len()).map(scrape)).await;
-    let text = texts.into_iter().collect::<Option<String>>()?;
+    let nodes = (0..cluster.nodes().len()).map(|node| read_counters(cluster, node, counters));
+    let nodes = join_all(nodes).await.into_iter().collect::<Option<Vec<_>>>()?;
+    Some(std::array::from_fn(|counter| nodes.iter().map(|it| it[counter]).sum()))
+}
+
+/// The same for one node.
+pub async fn read_counters<const N: usize>(
+    cluster: &LocalCluster,
+    node: usize,
+    counters: [&str; N],
+) -> Option<[f64; N]> {
+    let reply = cluster.client(node).with_timeout(SCRAPE_LIMIT).get("/metrics").await.ok()?;
+    let text = str::from_utf8(&reply.body).ok()?;
     let value = |line: &str, name| line.strip_prefix(name)?.rsplit(' ').next()?.parse::<f64>().ok();
     Some(counters.map(|name| text.lines().filter_map(|line| value(line, name)).sum()))
 }

@@ -22,16 +22,20 @@ use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
 use freshet_storage::lineage::current_head::read_current_head;
 use freshet_storage::lineage::floor::Floor;
-use freshet_storage::list::{PAGE_KEYS, list_all};
+use freshet_storage::list::{PAGE_KEYS, list_all, pages};
 use freshet_storage::log::SEAL_BYTES;
 use freshet_storage::paths::{self, Marker, Part};
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::watch_period;
 use freshet_storage::retention::purging::AT_ONCE;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
-/// Heads that are read at once.
-const CONCURRENT_READS: usize = 32;
+/// Each page of heads marks out a span of the namespaces. This many list 20,000 objects a second.
+const CONCURRENT_SPANS: usize = 32;
+/// Heads that are read at once, for one span and for all. The second keeps up with the listing of heads.
+const READS_PER_SPAN: usize = 32;
+const CONCURRENT_READS: usize = 128;
 
 /// A node looks this often in a period whether the census has fallen to it, or a failed one can be repeated.
 const LOOKS_PER_PERIOD: u32 = 8;
@@ -43,7 +47,16 @@ struct Objects {
     has_upload: bool,
 }
 
+/// What was found in one span.
+#[derive(Default)]
+struct Findings {
+    seen: u32,
+    clean: Vec<u64>,
+    has_failures: bool,
+}
+
 struct Census {
+    reads: Semaphore,
     context: Arc<Context>,
     /// A hash of each namespace that had no stray at the last census. While its objects and the size of
     /// its head stay the same, the head is not read again.
@@ -53,7 +66,11 @@ struct Census {
 pub(crate) async fn run(context: Arc<Context>) {
     let (host, settings) = (&context.host, &context.settings);
     let period = watch_period(settings.collect_within());
-    let mut census = Census { context: context.clone(), clean: BTreeSet::new() };
+    let mut census = Census {
+        reads: Semaphore::new(CONCURRENT_READS),
+        context: context.clone(),
+        clean: BTreeSet::new(),
+    };
     let (mut due, mut forgotten_at) = (host.now() + period, host.now());
     loop {
         host.sleep_until(due).await;
@@ -73,38 +90,57 @@ pub(crate) fn is_oldest_node(view: &View) -> bool {
 }
 
 impl Census {
-    /// Whether every namespace was judged. It holds one page of objects at a time.
+    /// Whether every namespace was judged.
     async fn take(&mut self) -> Result<bool, Error> {
-        let bucket = &self.context.bucket;
-        let heads = list_all(bucket, paths::HEADS).await?.into_iter();
-        let head_sizes = BTreeMap::from_iter(heads.map(|head| (head.key, head.bytes)));
-        let (mut clean, mut is_complete) = (BTreeSet::new(), true);
-        let (mut listed, mut after) = (BTreeMap::new(), None);
-        loop {
-            let page = bucket.list(paths::NAMESPACES, after.as_deref(), PAGE_KEYS).await;
-            let page = page.map_err(unreachable)?;
+        let (began, mut after) = (self.context.host.now(), None);
+        let take_span = |heads: Vec<Listed>| {
+            // It has no slash, so all of any namespace's objects lie on one side of it.
+            let cut = |last: &Listed| last.key.replacen(paths::HEADS, "", 1).replace('/', ".");
+            let until = heads.get(PAGE_KEYS - 1).map(|it| paths::NAMESPACES.to_owned() + &cut(it));
+            self.take_span(heads, std::mem::replace(&mut after, until.clone()), until)
+        };
+        let spans = pages(&self.context.bucket, paths::HEADS, None, None).map_ok(take_span);
+        let found: Vec<Findings> =
+            spans.try_buffer_unordered(CONCURRENT_SPANS).try_collect().await?;
+        let took = self.context.host.now() - began;
+        metrics::gauge!("freshet_census_milliseconds").set(took.as_millis() as f64);
+        metrics::gauge!("freshet_census_namespaces")
+            .set(found.iter().map(|it| it.seen).sum::<u32>());
+        let is_complete = found.iter().all(|it| !it.has_failures);
+        self.clean = found.into_iter().flat_map(|it| it.clean).collect();
+        Ok(is_complete)
+    }
+
+    /// Judges the namespaces between two keys. It holds one page of objects at a time.
+    async fn take_span(
+        &self,
+        heads: Vec<Listed>,
+        after: Option<String>,
+        until: Option<String>,
+    ) -> Result<Findings, Error> {
+        let head_sizes = BTreeMap::from_iter(heads.into_iter().map(|head| (head.key, head.bytes)));
+        let mut pages = pages(&self.context.bucket, paths::NAMESPACES, after, until);
+        let (mut listed, mut found) = (BTreeMap::new(), Findings::default());
+        while let Some(page) = pages.try_next().await? {
             page.iter().for_each(|object| add(&mut listed, object));
-            after = page.get(PAGE_KEYS - 1).map(|last| last.key.clone());
             // The next page may have more of the last namespace.
-            let unfinished = after.as_deref().and_then(paths::namespace_of);
+            let unfinished = page.get(PAGE_KEYS - 1).and_then(|it| paths::namespace_of(&it.key));
             let whole = listed.extract_if(.., |name, _| Some(name) != unfinished.as_ref());
             let judge = |(name, objects)| {
                 let head_bytes = head_sizes.get(&paths::head(&name)).copied();
                 self.judge(name, objects, head_bytes)
             };
             let judged = stream::iter(Vec::from_iter(whole)).map(judge);
-            for verdict in judged.buffer_unordered(CONCURRENT_READS).collect::<Vec<_>>().await {
+            for verdict in judged.buffer_unordered(READS_PER_SPAN).collect::<Vec<_>>().await {
+                found.seen += 1;
                 match verdict {
-                    Ok(hash) => clean.extend(hash),
+                    Ok(hash) => found.clean.extend(hash),
                     Err(Error::Damaged(_) | Error::Unsupported(_)) => {}
-                    Err(_) => is_complete = false,
+                    Err(_) => found.has_failures = true,
                 }
             }
-            if after.is_none() {
-                self.clean = clean;
-                return Ok(is_complete);
-            }
         }
+        Ok(found)
     }
 
     /// Leaves a reminder if the namespace may have a stray, and gives its hash if it has none.
@@ -117,9 +153,11 @@ impl Census {
         let mut hasher = DefaultHasher::new();
         let keys = Vec::from_iter(objects.parts.iter().map(|part| part.key(&name)));
         (keys, objects.has_upload, head_bytes).hash(&mut hasher);
-        if self.clean.contains(&hasher.finish()) {
+        // A name next to a cut may have its head in another span.
+        if head_bytes.is_some() && self.clean.contains(&hasher.finish()) {
             return Ok(Some(hasher.finish()));
         }
+        let _turn = self.reads.acquire().await;
         let bucket = &self.context.bucket.replaying();
         let Some(saved) = read_current_head(bucket, &name).await? else {
             return self.remind(&name).await.map(|()| None);

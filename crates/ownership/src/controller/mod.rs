@@ -28,7 +28,7 @@ use crate::placement::{
     Reports, Room, decide, density,
 };
 use crate::registry::Registry;
-use crate::registry::owned::Owned;
+use crate::registry::owned::{Owned, Rest};
 use crate::transfer::release::release;
 
 /// A change of the roster, or the start of an overload, brings the next tick forward.
@@ -40,9 +40,15 @@ const TAKEOVER_TIME: Duration = Duration::from_secs(2);
 const MAX_REPLY_TIME: Duration = Duration::from_secs(3);
 
 /// The bytes of the namespaces that may be on their way off this node at once. Each counts as at
-/// least the minimum, so that this bounds their number too, and that of releases.
+/// least the minimum, so that this bounds their number too.
 const MAX_MOVING_BYTES: u64 = 1 << 30;
 const MIN_MOVING_BYTES: u64 = 8 << 20;
+/// Releases move no data, and take one PUT each.
+const MAX_RELEASES: usize = 256;
+/// A namespace that has been unused for this long, and needs nothing, is next looked at after half of that time,
+/// or at most the second of these.
+const REST_AFTER: Duration = Duration::from_secs(10);
+const MAX_REST: Duration = Duration::from_secs(60);
 /// The pause before another try at a promotion or a release that failed.
 const RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// A stopping node leaves if nothing has left it, and no heir has been warming, for this long.
@@ -65,6 +71,8 @@ struct Tick {
     /// Followers give way before anything moves for lack of room, since that costs nothing.
     has_dropped_follower: bool,
     moving_bytes: u64,
+    /// Releases and promotions that are under way.
+    leaving: usize,
     is_moving: bool,
     orders: BTreeMap<Incarnation, (Vec<Arc<Owned>>, Orders)>,
 }
@@ -146,13 +154,14 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
     let view = context.cluster.view();
     registry.prepared.expire(now);
     registry.successors.expire(now);
-    let mut namespaces = survey(registry, now);
+    let (mut namespaces, open) = survey(registry, &view, now);
+    metrics::gauge!("freshet_open_namespaces").set(open as f64);
     let followed_cores = registry.followed.write().measure(elapsed);
     report(registry, &namespaces, followed_cores);
 
     let cache = context.cache.load();
     let members = view.roster.members.iter();
-    let moving = namespaces.iter().filter(|it| it.is_moving);
+    let moving = namespaces.iter().filter(|it| it.is_moving && it.recency != Recency::Finished);
     let mut tick = Tick {
         registry: registry.clone(),
         now,
@@ -162,6 +171,7 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
         cache,
         has_dropped_follower: registry.followed.write().drop_unwanted(cache, now),
         moving_bytes: moving.map(Surveyed::moving_bytes).sum(),
+        leaving: namespaces.iter().filter(|it| it.record.is_leaving).count(),
         is_moving: false,
         orders: BTreeMap::new(),
         view,
@@ -206,7 +216,6 @@ fn report(registry: &Registry, namespaces: &[Surveyed], followed_cores: f64) {
     metrics::gauge!("freshet_recall_margin").set(margins.fold(1.0, f64::min));
     metrics::gauge!("freshet_load_cores").set(cores);
     metrics::gauge!("freshet_search_delay_seconds").set(context.host.search_delay());
-    metrics::gauge!("freshet_open_namespaces").set(namespaces.len() as f64);
     metrics::gauge!("freshet_backlog_bytes").set(context.backlog_bytes() as f64);
 }
 
@@ -243,7 +252,10 @@ impl Tick {
             && residency.is_in_use()
             && !self.has_dropped_follower;
         let node = if lacks_room { Node::LacksRoom } else { self.node };
-        for action in owned.change_plan(|plan| self.decide(namespace, plan, node)) {
+        let actions = owned.change_plan(|plan| self.decide(namespace, plan, node));
+        owned.record.lock().rest =
+            self.rest(namespace).filter(|_| actions.is_empty() && node == Node::Willing);
+        for action in actions {
             self.act(namespace, action, lacks_room);
         }
         self.is_moving |= owned.plan.lock().is_urgent(self.now);
@@ -260,6 +272,19 @@ impl Tick {
                 self.moving_bytes += namespace.moving_bytes();
             }
         }
+    }
+
+    /// One whose recall is low gets none, since the gauges are of those that are looked at.
+    fn rest(&self, Surveyed { owned, record, .. }: &Surveyed) -> Option<Rest> {
+        let (unused, replica) = (self.now - record.last_used?, owned.owner.replica());
+        let needs_nothing = unused >= REST_AFTER
+            && !record.is_pinned
+            && !record.is_leaving
+            && self.view.preferred(owned.name()).map(|it| it.incarnation) == self.view.me
+            && replica.lowest_recall().is_none_or(|recall| recall >= 1.0)
+            && replica.read(|it| it.tail.is_empty() && it.documents.existing().is_ok()) == Ok(true);
+        let until = self.now + MAX_REST.min(unused / 2);
+        needs_nothing.then_some(Rest { until, roster: self.view.roster.version })
     }
 
     fn offer_to_larger_node(&self, owned: &Arc<Owned>) {
@@ -349,15 +374,17 @@ impl Tick {
                 return self.orders.entry(node).or_default().1.unfollow.push(dismissal);
             }
             Action::Promote(heir) => Some(heir),
-            Action::Release if self.moving_bytes >= MAX_MOVING_BYTES => return,
+            Action::Release if self.leaving >= MAX_RELEASES => {
+                self.is_moving = true;
+                return;
+            }
             Action::Release => None,
         };
         if self.now < namespace.record.next_try {
             return;
         }
-        if heir.is_none() {
-            self.moving_bytes += MIN_MOVING_BYTES;
-        } else if lacks_room {
+        self.leaving += 1;
+        if heir.is_some() && lacks_room {
             metrics::counter!("freshet_shed_namespaces_total").increment(1);
         }
         owned.record.lock().is_leaving = true;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cache::Residency;
+use freshet_cluster::View;
 use freshet_host::Instant;
 
 use crate::placement::Recency;
@@ -23,6 +24,10 @@ const SWEEP_STAY: Duration = Duration::from_secs(10);
 const MIN_SWEEP_STAY: Duration = Duration::from_secs(1);
 /// A namespace that has been unused for this long may have to give its place to a sweep.
 const YIELD_AFTER: Duration = Duration::from_secs(10);
+
+/// One place in this many is kept free if that takes only such namespaces. A release takes a tick and a
+/// round trip, and openings would otherwise pass the limit meanwhile.
+const FREE_PLACE_ONE_IN: usize = 8;
 
 /// While memory is tight, a namespace that has been unused for this long may be released to make room.
 /// One tick releases at most one in so many.
@@ -44,12 +49,13 @@ pub(super) struct Surveyed {
     pub is_moving: bool,
 }
 
-/// Brings every namespace's record up to date, and judges how recently it was used.
-pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
+/// Brings every namespace's record up to date, and judges how recently it was used. It leaves out
+/// those that are at rest, and also says how many are open.
+pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Surveyed>, usize) {
     let settings = &registry.context.settings;
     let mut all =
         Vec::from_iter(registry.all_serving().into_iter().map(|it| (it.update_record(now), it)));
-    all.sort_by_key(|(record, _)| (Reverse(record.last_used), record.first_seen));
+    all.sort_by_cached_key(|(record, _)| (Reverse(record.last_used), record.first_seen));
     let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { MIN_SWEEP_STAY };
     // For a sweep that waits for a place, the least recently used counts as idle early. A purge has a
     // deadline, whereas this costs at most one cold open for each tick.
@@ -60,6 +66,7 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
     let memory = &registry.context.memory;
     let spared = if memory.is_tight() { spare(&all, memory.is_short(), now) } else { Vec::new() };
     let staying = stay_for_fold(&all, settings.max_open_namespaces, now);
+    let is_calm = !registry.is_stopping() && registry.context.cache.load().fullness() <= 1.0;
 
     let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
         let (places, mut idle_from) = match record.last_used {
@@ -69,6 +76,7 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
         if yielding == Some(rank) {
             idle_from = idle_from.min(now);
         }
+        let places = places - if may_yield(&record) { places / FREE_PLACE_ONE_IN } else { 0 };
         let is_idle = now >= idle_from && !record.is_pinned;
         let is_finished =
             is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
@@ -80,15 +88,27 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
         } else {
             Recency::Unused
         };
+        let is_at_rest =
+            record.rest.is_some_and(|it| now < it.until && it.roster == view.roster.version);
+        if is_at_rest && is_calm && !is_idle && !stays && recency != Recency::Finished {
+            return None;
+        }
         // An idle namespace is first compacted, so that it opens quickly and needs no sweep for now.
         let is_retiring = is_idle || stays;
         if is_retiring != owned.owner.is_retiring() && !record.would_lose_work() {
             owned.owner.set_retiring(is_retiring);
         }
         let is_moving = record.is_leaving || owned.plan.lock().has_heir_accepted().is_some();
-        Surveyed { residency: owned.owner.replica().residency(), owned, record, recency, is_moving }
+        Some(Surveyed {
+            residency: owned.owner.replica().residency(),
+            owned,
+            record,
+            recency,
+            is_moving,
+        })
     };
-    all.into_iter().enumerate().map(judge).collect()
+    let open = all.len();
+    (all.into_iter().enumerate().filter_map(judge).collect(), open)
 }
 
 /// The ranks in `all` of those beyond the `places` that are not released yet. While more namespaces are in use

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_cluster::RosterVersion;
 use freshet_host::Instant;
 use freshet_model::Name;
 use freshet_namespace::{Activity, Owner};
@@ -36,9 +37,18 @@ pub(crate) struct Record {
     pub next_try: Instant,
     /// What the holders of its standby copies know.
     pub standby: Told,
+    /// Set while the controller need not look at it.
+    pub rest: Option<Rest>,
     /// The visits by sweeps that are under way.
     visits: u32,
     is_receiving_copy: bool,
+}
+
+/// An unused namespace needed nothing. That stays so for a while, unless it is used or the roster changes.
+#[derive(Clone, Copy)]
+pub(crate) struct Rest {
+    pub until: Instant,
+    pub roster: RosterVersion,
 }
 
 /// Keeps the controller from giving a namespace up while a sweep visits it.
@@ -143,7 +153,7 @@ impl Record {
     fn add(&mut self, activity: Activity, now: Instant) {
         self.first_seen.get_or_insert(now);
         if activity.requests > 0 || activity.is_searching {
-            self.last_used = Some(now);
+            (self.last_used, self.rest) = (Some(now), None);
         }
         let elapsed = now - self.last_seen.replace(now).unwrap_or(now);
         self.usage.add(activity, elapsed);

@@ -1,5 +1,6 @@
 //! The benchmarks: for each, its sizes and the story it tells.
 
+mod archive;
 mod caches;
 mod capacity;
 mod churn;
@@ -94,6 +95,8 @@ pub enum Scenario {
     SlowLink,
     /// 60,000 namespaces, of which a shifting 3,000 are active.
     ManyNamespaces,
+    /// 600,000 namespaces: the list call, 200 opened a second under load, idle CPU, and the census.
+    Archive,
     /// One node with a namespace of 1, 10 and then 100 million rows, queried during ingestion.
     LargeNamespace,
     /// Six nodes with one namespace of four times the caches of each. They should not read the bucket.
@@ -145,6 +148,7 @@ impl Scenario {
             Self::Outage => Plan { seconds: 50.0, ..headline },
             Self::SlowLink => links::PLAN,
             Self::ManyNamespaces => cold::many_namespaces_plan(),
+            Self::Archive => archive::PLAN,
             Self::LargeNamespace => large::plan(),
             Self::BeyondOneNode => spread::beyond_one_node_plan(),
             Self::HundredMillion => spread::hundred_million_plan(),
@@ -188,6 +192,7 @@ impl Scenario {
             Self::Outage => faults::outage(session).await,
             Self::SlowLink => links::play(session).await,
             Self::ManyNamespaces => cold::many_namespaces(session).await,
+            Self::Archive => archive::play(session).await,
             Self::ManyNodes => faults::many_nodes(session).await,
             Self::Scorecard | Self::Hostile | Self::Merge => {
                 bail!("{self:?} is not played on one cluster")
