@@ -23,6 +23,7 @@ mod late_folds;
 mod late_owners;
 mod links;
 mod long_queries;
+mod many_names;
 
 mod lookups;
 mod moves;

@@ -1,0 +1,102 @@
+//! Clusters with more names than one page of a listing, or than a node has places for.
+
+use serde_json::{Value, json};
+
+use super::*;
+
+/// The first and the last lie before and behind the deleted names, and the others next to the census's cuts.
+const AMONG_DELETED: [&str; 5] = ["a", "gone-0995", "gone-0995-x", "gone-1993.x", "z"];
+
+fn path(name: &str) -> String {
+    format!("/v2/namespaces/{name}")
+}
+
+async fn write(client: &Client, name: &str) {
+    client.manage("POST", path(name), json!({"upsert_rows": [{"id": 1}]})).await;
+}
+
+/// Only the sizes of their objects are those of deleted namespaces.
+fn plant_deleted_names(client: &Client) {
+    for name in (0..3_000).map(|number| format!("gone-{number:04}-a")) {
+        for (folder, bytes) in [("heads", 1), ("floors", 511)] {
+            let body = Some(vec![0; bytes].into());
+            client.fleet.world.storage.overwrite(&format!("{folder}/{name}"), body);
+        }
+    }
+}
+
+fn keys_with(client: &Client, part: &str) -> Vec<String> {
+    client.fleet.world.storage.plain_contents().into_keys().filter(|it| it.contains(part)).collect()
+}
+
+#[test]
+fn a_listing_by_live_keys_shows_each_creation_and_deletion_though_requests_land_late() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            let listed = async || {
+                client.manage("GET", "/v1/namespaces".into(), Value::Null).await["namespaces"]
+                    .take()
+            };
+            plant_deleted_names(client);
+            write(client, "y").await;
+            client.manage("POST", path("z"), json!({"copy_from_namespace": "y"})).await;
+            assert_eq!(listed().await, json!([{"id": "y"}, {"id": "z"}]));
+
+            let first_keys = keys_with(client, "live/");
+            for name in ["y", "z"] {
+                client.manage("DELETE", path(name), Value::Null).await;
+            }
+            sleep(ms(5_000)).await;
+            assert_eq!((first_keys.len(), keys_with(client, "live/").len()), (4, 0));
+            first_keys.iter().for_each(|key| storage.overwrite(key, Some("".into())));
+            assert_eq!(listed().await, json!([]));
+
+            write(client, "y").await;
+            client.manage("POST", "/v1/namespaces/z/undelete".into(), json!({})).await;
+            first_keys.iter().for_each(|key| storage.overwrite(key, None));
+            assert_eq!(listed().await, json!([{"id": "y"}, {"id": "z"}]));
+        },
+    );
+}
+
+#[test]
+fn the_census_finds_a_stray_in_every_span() {
+    let adjust = |plan: &mut Plan| {
+        (plan.settings.purge_within, plan.settings.idle_release) = (ms(20_000), ms(2_000));
+        plan.settings.idempotency_window = ms(10_000);
+    };
+    tell(adjust, async |client| {
+        let mut strays = Vec::new();
+        for name in AMONG_DELETED {
+            write(client, name).await;
+            client.await_index(name).await;
+            strays.extend(keys_with(client, &format!("/{name}/segments/")));
+            client.manage("DELETE", path(name), Value::Null).await;
+        }
+        while !keys_with(client, "chores/").is_empty() {
+            sleep(ms(5_000)).await;
+        }
+        plant_deleted_names(client);
+        assert!(strays.len() >= AMONG_DELETED.len());
+        strays.iter().for_each(|key| client.fleet.world.storage.overwrite(key, Some("x".into())));
+        sleep(ms(120_000)).await;
+        assert_eq!(keys_with(client, "/segments/"), [""; 0]);
+    });
+}
+
+#[test]
+fn steady_openings_never_take_a_node_past_its_limit() {
+    tell(
+        |plan| (plan.nodes, plan.settings.max_open_namespaces) = (1, 64),
+        async |client| {
+            let names = Vec::from_iter((0..120).map(|number| format!("tenant-{number}")));
+            for name in &names {
+                write(client, name).await;
+                let open = names.iter().filter(|it| !client.fleet.holders(it).is_empty()).count();
+                assert!(open <= 64, "{open} are open after {name}");
+            }
+        },
+    );
+}
