@@ -150,11 +150,11 @@ async fn a_listing_is_held_no_longer_than_any_other_read() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug listing_takes_too_long")]
 async fn a_namespace_is_listed_behind_any_number_that_an_earlier_build_deleted() {
     let (store, bucket) = with_names_that_an_earlier_build_deleted(17_000).await;
-    let listed = list(&store.host, &bucket, &[""], None, 10).await;
-    assert!(listed.is_ok(), "known bug listing_takes_too_long");
+    mend_live_keys(&store.host, &bucket).await.unwrap();
+    let (listed, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
+    assert!(listed.is_ok_and(|it| it.names.len() == 1) && took <= ms(10_000), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
