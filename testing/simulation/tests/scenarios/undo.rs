@@ -187,7 +187,9 @@ fn a_purge_ends_the_history_of_a_namespace_whether_or_not_it_has_been_deleted() 
             assert_eq!(rewind(client, stamp).await, rows);
             assert_eq!(client.perform(NAME, Operation::Purge).await, Answer::Yes);
             assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Absent);
-            while client.status_of(0, "GET", path(NAME, "purge"), Value::Null).await != 404 {
+            while client.manage("GET", path(NAME, "purge"), Value::Null).await["purged_at"]
+                .is_null()
+            {
                 assert!(client.fleet.world.now() < HOUR, "the purge does not end");
                 sleep(ms(5_000)).await;
             }
