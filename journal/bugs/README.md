@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 352: 11 open, 22 partly fixed, 318 fixed, 1 refuted.
+There are 352: 11 open, 21 partly fixed, 319 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -23,7 +23,6 @@ There are 352: 11 open, 22 partly fixed, 318 fixed, 1 refuted.
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | open | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
-| [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
@@ -252,6 +251,7 @@ There are 352: 11 open, 22 partly fixed, 318 fixed, 1 refuted.
 | [kms_reads_back](kms_reads_back.md) | fixed | lost service | Under S3's encryption with KMS, a write took twice as long |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
+| [listing_takes_too_long](listing_takes_too_long.md) | fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
