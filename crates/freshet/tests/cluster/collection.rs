@@ -157,7 +157,10 @@ async fn a_release_after_one_overwrite_rewrites_nothing_and_a_request_to_purge_d
     }
     assert!(purge("GET", "").await.ok().unwrap()["deadline"].is_string());
     assert_eq!(purge("POST", "").await.ok().unwrap()["is_purging"], true);
-    let done = json!({"within_seconds": 86_400, "deadline": null, "is_purging": false});
+    let done = json!({
+        "within_seconds": 86_400, "deadline": null, "is_purging": false,
+        "deleted_at": null, "purged_at": null,
+    });
     until_true("the purge is done", async || purge("GET", "").await.ok().unwrap() == done).await;
     assert!(!bucket_holds(&cluster, "namespaces/", SECRET).await);
     table.check(&client).await;
