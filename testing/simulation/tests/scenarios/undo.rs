@@ -391,7 +391,9 @@ fn a_deleted_namespace_that_keeps_no_past_is_purged_before_it_is_said_to_be_gone
             sleep(8 * MINUTE).await;
             let purge = |method| client.status_of(0, method, path(NAME, "purge"), Value::Null);
             purge("POST").await;
-            while purge("GET").await != 404 {
+            while client.manage("GET", path(NAME, "purge"), Value::Null).await["purged_at"]
+                .is_null()
+            {
                 assert!(client.fleet.world.now() < HOUR, "the purge does not end");
                 sleep(ms(5_000)).await;
             }
