@@ -14,6 +14,9 @@ It came with [the inquiry after a pause](endpoint_leads_to_copy.md). On `ae91e24
 
 The copy and the original hold the same bytes when the outage ends. So the third node sees just what a single misled node sees beside two sound ones, and that one must stop.
 
+One node is enough if every clock stood still during the switch, and that node is the first to change the roster afterwards, as when it is stopping or still choosing its sponsors.
+The others then hear of a newer roster than their own. `a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other` shows that, and is expected to fail too.
+
 ## Why it stays
 
 It would go if only a member that was never absent could say no. But after one outage of the whole cluster none could again, which is how [a node on a copy came to lose writes](peer_stays_in_doubt.md). That bug was worse.

@@ -216,6 +216,23 @@ fn two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third() {
     });
 }
 
+/// Since every clock stood still, it has no reason to doubt its store before it gives up its weight there.
+#[test]
+#[should_panic(expected = "known bug misled_pair_stops_sound_node")]
+fn a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other() {
+    tell_of_absences(3, async |client, misled, absence| {
+        let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+        let away = [0, 1, 2].map(|it| absence.begin(client, it));
+        sleep(ms(5_000)).await;
+        storage.lead_to(misled, storage.copy());
+        drop(away);
+        fleet.stop(misled).await;
+        sleep(ms(45_000)).await;
+        let sound = fleet.node((misled + 1) % 3).unwrap();
+        assert!(sound.is_ready(), "known bug misled_pair_stops_sound_node");
+    });
+}
+
 #[test]
 fn a_node_that_is_paused_again_and_again_still_answers_queries() {
     let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (1, 1);
