@@ -25,3 +25,11 @@ An object for each minute would make a month of 16 nodes 690,000 GETs. One for e
 ## Cost
 
 By the counted costs, a query makes no more allocations. It allocates 300-860 more bytes, and its reply is 100 bytes longer.
+
+Three clusters of four nodes ran side by side, once, for 30 s, on a busy machine: `freshet bench headline --scale 0.04 --query-rate 1500`. One run cannot resolve differences as small as these.
+
+| | Node CPU for a query, ms | |
+|---|--:|--:|
+| Before | 0.879 | |
+| By default | 0.882 | +0.3% |
+| `--audit rows --audit-log bucket` | 0.887 | +0.9% |

@@ -140,7 +140,7 @@ impl<'a> QueryReply<'a> {
         out.text(r#","query_execution_ms":"#).json(&whole_ms(timing.execution));
         out.text(r#","server_total_ms":"#).json(&whole_ms(timing.total));
         for (stage, milliseconds) in timing.stages.milliseconds() {
-            out.text(",\"").text(stage).text("\":").json(&milliseconds);
+            out.text(",\"").text(stage).text("\":").json(&(milliseconds.round() as u32));
         }
         out.text(r#","restarts":"#).json(&timing.stages.restarts());
         out.text(r#","cache_hit_ratio":"#).json(&ratio);
