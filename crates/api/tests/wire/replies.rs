@@ -52,8 +52,8 @@ fn a_multi_query_reply_has_results_in_order_and_only_finite_numbers() {
         "performance": {
             "approx_namespace_size": 7, "exhaustive_search_count": 2, "query_execution_ms": 1,
             "server_total_ms": 1, "cache_hit_ratio": 1.0, "cache_temperature": "hot",
-            "freshness_wait_ms": 0.0, "queue_ms": 0.0, "cpu_ms": 0.0, "disk_ms": 0.0,
-            "bucket_ms": 0.0, "restarts": 0,
+            "freshness_wait_ms": 0, "queue_ms": 0, "cpu_ms": 0, "disk_ms": 0,
+            "bucket_ms": 0, "restarts": 0,
             "last_included_write_at": "1970-01-01T00:00:01.500000000Z",
         },
     });

@@ -136,12 +136,13 @@ async fn a_slow_query_is_logged_with_the_times_of_its_reply_also_after_the_file_
     std::fs::rename(&file, file.with_extension("old")).unwrap();
     cluster.restart_nodes(|node| node.wipe().unwrap()).await;
     let times = post(&client, QUERY, SEARCH).await["performance"].take();
-    assert!(times["cpu_ms"].as_f64() > Some(0.0), "{times}");
     // A sweep may have opened it first.
     assert!(times["cache_temperature"] != "cold" || times["bucket_ms"].as_f64() > Some(0.0));
     let log = once_logged(&file, json!({"slow": true, "status": 200})).await;
+    let record = log.last().unwrap();
+    assert!(record["cpu_ms"].as_f64() > Some(0.0), "{record}");
     for stage in ["freshness_wait_ms", "queue_ms", "cpu_ms", "disk_ms", "bucket_ms", "restarts"] {
-        assert!(times[stage].is_number() && log.last().unwrap()[stage] == times[stage], "{stage}");
+        assert_eq!(times[stage], record[stage].as_f64().unwrap().round() as u64, "{stage}");
     }
 }
 
