@@ -49,6 +49,8 @@ pub trait Machine: Send + Sync + 'static {
 pub enum Lane {
     /// A long search for a waiting client, or its large request or reply, at a lower scheduling priority.
     Query,
+    /// A search of about a millisecond. It gives way to the threads that serve connections, and to nothing else.
+    Medium,
     /// A search so short that a change of thread would cost a good part of it. A node runs it on the
     /// threads that serve connections, and a plain machine at once on the calling thread.
     Brief,

@@ -17,6 +17,7 @@ const CLOCK: ClockId = ClockId::Monotonic;
 
 /// When the cores are all busy, the network and task threads come first: they serve the lease and
 /// the many short queries, while the lanes do the long work of a few namespaces.
+const MEDIUM_NICENESS: i32 = 3;
 const WRITE_NICENESS: i32 = 5;
 const QUERY_NICENESS: i32 = 8;
 const BACKGROUND_NICENESS: i32 = 10;
@@ -78,6 +79,7 @@ impl Machine for System {
 }
 
 struct Lanes {
+    medium: Pool,
     query: Pool,
     write: Pool,
     background: Pool,
@@ -86,6 +88,7 @@ struct Lanes {
 impl Lanes {
     fn new(max_threads: usize) -> Self {
         Self {
+            medium: Pool::new("search", max_threads, MEDIUM_NICENESS),
             query: Pool::new("query", max_threads, QUERY_NICENESS),
             write: Pool::new("write", max_threads, WRITE_NICENESS),
             background: Pool::new("background", max_threads, BACKGROUND_NICENESS),
@@ -95,6 +98,7 @@ impl Lanes {
     fn run(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
         match lane {
             Lane::Brief => work(),
+            Lane::Medium => self.medium.run(work),
             Lane::Query => self.query.run(work),
             Lane::Write => self.write.run(work),
             Lane::Background => self.background.run(work),

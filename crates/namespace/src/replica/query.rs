@@ -22,9 +22,11 @@ use crate::loader::Loader;
 use crate::state::{Live, State};
 use freshet_storage::errors::not_found;
 
-/// A search that is forecast to take longer than this runs at a lower priority, on the query lane.
-const BRIEF_SEARCH: Duration = Duration::from_millis(2);
-const _: () = assert!(Search::UNFORESEEN_COST.as_nanos() > BRIEF_SEARCH.as_nanos());
+/// A search that is forecast to take longer than this leaves the threads that serve connections.
+const BRIEF_SEARCH: Duration = Duration::from_micros(150);
+/// Beyond this it runs at a low priority, on the query lane.
+const MEDIUM_SEARCH: Duration = Duration::from_millis(2);
+const _: () = assert!(Search::UNFORESEEN_COST.as_nanos() > MEDIUM_SEARCH.as_nanos());
 /// Planning that takes longer than this is done there too, and not within the request's task.
 const BRIEF_PLANNING: Duration = Duration::from_micros(500);
 
@@ -216,5 +218,9 @@ pub(crate) async fn plan<T: Send + 'static>(
 
 /// Where a search runs that is forecast to take `cost`.
 pub(crate) fn lane_for(cost: Duration) -> Lane {
-    if cost > BRIEF_SEARCH { Lane::Query } else { Lane::Brief }
+    match cost {
+        _ if cost > MEDIUM_SEARCH => Lane::Query,
+        _ if cost > BRIEF_SEARCH => Lane::Medium,
+        _ => Lane::Brief,
+    }
 }

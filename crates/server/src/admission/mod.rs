@@ -4,10 +4,10 @@
 //! only work that wants a thread. A query that waits for the bucket or for a takeover is in no queue: it
 //! delays nobody and causes no refusal. Queries are refused at the router's [`Gate`], on arrival, or from a queue that turns out to be overloaded.
 //!
-//! Nobody waits for the end of another's long work. In the query and write lanes a key keeps at most
+//! Nobody waits for the end of another's long work. In a lane with threads of its own a key keeps at most
 //! as many threads busy as there are cores, and a namespace that has none gets one more at once. The
-//! kernel then shares the cores among those threads. The network threads are few, so they take only brief
-//! searches. One that turns out to be long is interrupted, and its query is run again in the query lane.
+//! kernel then shares the cores among those threads. The network threads take only brief searches.
+//! A brief or medium search that turns out to be long is interrupted, and its query is run again in the query lane.
 
 mod arrears;
 mod delay;
@@ -41,8 +41,10 @@ use idle_cores::{IdleCores, Team};
 use queue::{Places, Queue, Round};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// A search may use this much of a network thread's time, which is twice what is forecast at most.
+/// The processor time that a search may use in each of the faster lanes. Both are ten times the greatest
+/// forecast or more, since on a slow machine sound searches take several times theirs, and would run twice.
 const MAX_BRIEF_SEARCH: Duration = Duration::from_millis(4);
+const MAX_MEDIUM_SEARCH: Duration = Duration::from_millis(20);
 /// While searches wait longer than this for a thread, none gets helpers.
 const CALM_DELAY: Duration = Duration::from_millis(1);
 
@@ -63,6 +65,7 @@ fn places(cores: usize) -> [Places; 2] {
 pub(crate) struct Admission {
     machine: Arc<dyn Machine>,
     brief: Arc<FairLane>,
+    medium: Arc<FairLane>,
     query: Arc<FairLane>,
     write: Arc<FairLane>,
     searching: Arc<Searching>,
@@ -139,6 +142,7 @@ impl Admission {
         Arc::new(Self {
             machine: host.machine(),
             brief: lane(Lane::Brief, [Places::UNLIMITED; 2]),
+            medium: lane(Lane::Medium, places(cores)),
             query: lane(Lane::Query, places(cores)),
             write: lane(Lane::Write, places(cores)),
             searching,
@@ -147,8 +151,11 @@ impl Admission {
 
     /// Lets a query in, unless its share of a lane is full.
     pub(crate) fn admit(&self, share: Share, now: Instant) -> Result<(), Error> {
-        self.brief.admit(share, now)?;
-        self.query.admit(share, now)
+        self.search_lanes().try_for_each(|lane| lane.admit(share, now))
+    }
+
+    fn search_lanes(&self) -> impl Iterator<Item = &FairLane> {
+        [&*self.brief, &*self.medium, &*self.query].into_iter()
     }
 
     /// The same for a query that its router has held for this long. After a takeover many such come together.
@@ -159,14 +166,14 @@ impl Admission {
         now: Instant,
     ) -> Result<(), Error> {
         if time > LONG_WAIT {
-            [&self.brief, &self.query].iter().for_each(|it| it.waiting.lock().growth.note_burst());
+            self.search_lanes().for_each(|it| it.waiting.lock().growth.note_burst());
         }
         if self.searching.arrears.note_held(time, now) { Ok(()) } else { self.admit(share, now) }
     }
 
     /// The searches that are waiting for a thread.
     pub(crate) fn queued(&self) -> usize {
-        self.brief.queued.load(Relaxed) + self.query.queued.load(Relaxed)
+        self.search_lanes().map(|lane| lane.queued.load(Relaxed)).sum()
     }
 
     /// The time that threads have spent searching since the node started.
@@ -306,17 +313,18 @@ impl FairLane {
         // A small search is never checked, so timing starts at the first check. It leaves out waits
         // for a core, which are not the search's fault.
         let first_check = OnceCell::new();
+        let limit = if self.lane == Lane::Medium { MAX_MEDIUM_SEARCH } else { MAX_BRIEF_SEARCH };
         let is_long = || {
             let now = self.host.thread_time();
-            now.saturating_sub(*first_check.get_or_init(|| now)) > MAX_BRIEF_SEARCH
+            now.saturating_sub(*first_check.get_or_init(|| now)) > limit
         };
-        let is_brief = self.lane == Lane::Brief;
+        let has_slower_lane = self.lane != Lane::Query;
         // Memory that nobody was charged for has most likely been taken by the long queries.
         let must_stop = |counted: Duration| {
-            (is_brief || query.memory.governor().is_short())
-                && (counted > MAX_BRIEF_SEARCH || is_long())
+            (has_slower_lane || query.memory.governor().is_short())
+                && (counted > limit || is_long())
         };
-        let stop = if is_brief { Stop::TooLong } else { Stop::Memory(Refusal::NotNow) };
+        let stop = if has_slower_lane { Stop::TooLong } else { Stop::Memory(Refusal::NotNow) };
         query.memory.cover(|| supervise_steps(must_stop, work)).map_err(Stop::Memory)?.ok_or(stop)
     }
 }
@@ -329,7 +337,8 @@ impl Machine for Admission {
         let fair = match lane {
             Lane::Background => return self.machine.compute(lane, work),
             Lane::Brief if !is_long => &self.brief,
-            Lane::Brief | Lane::Query => &self.query,
+            Lane::Medium if !is_long => &self.medium,
+            Lane::Brief | Lane::Medium | Lane::Query => &self.query,
             Lane::Write => &self.write,
         };
         let now = self.now();
