@@ -62,6 +62,7 @@ pub use mapping::invert;
 pub use nearest::Nearest;
 pub use neighbor::{Neighbor, Part};
 pub use parts::{Chunks, Parts};
+pub use points::limit_build_threads;
 pub use regions::{WeightedPoint, divide};
 pub use rotation::Rotation;
 pub use row_counts::RowCounts;

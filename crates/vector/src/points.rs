@@ -1,12 +1,14 @@
 //! A build's working copy of its vectors, rounded to bytes so that clustering runs on integers.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use rayon::prelude::*;
 
 use crate::codes::{Codes, RoundedQuery, byte_step};
 use crate::frame::Frame;
 use crate::kernels::{Batch, CodeLayout, Weights, Width, floats, prefetch};
 
-/// A build of more numbers than this uses every core. The result is the same either way.
+/// A build of more numbers than this uses several threads. The result is the same either way.
 const PARALLEL_NUMBERS: usize = 16 << 20;
 /// The rows in one task of a parallel build.
 pub const TASK_ROWS: usize = 4096;
@@ -92,17 +94,29 @@ impl Points {
     }
 }
 
+static MAX_THREADS: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// Keeps each of the process's large builds to so many `threads`, from its next step on.
+pub fn limit_build_threads(threads: usize) {
+    MAX_THREADS.store(threads.max(1), Relaxed);
+}
+
 /// `work` applied to each task of a build of so many `numbers`, in order.
 pub fn map_tasks<T: Send, U: Send>(
     numbers: usize,
     tasks: Vec<T>,
     work: impl Fn(T) -> U + Sync,
 ) -> Vec<U> {
-    if numbers > PARALLEL_NUMBERS {
-        tasks.into_par_iter().map(&work).collect()
-    } else {
-        tasks.into_iter().map(work).collect()
+    if numbers <= PARALLEL_NUMBERS {
+        return tasks.into_iter().map(work).collect();
     }
+    let tasks_for_a_thread = match MAX_THREADS.load(Relaxed) {
+        threads if threads >= rayon::current_num_threads() => 1,
+        // The step that this is a part of has taken them all.
+        _ if rayon::current_thread_index().is_some() => tasks.len(),
+        threads => tasks.len() / threads,
+    };
+    tasks.into_par_iter().with_min_len(tasks_for_a_thread.max(1)).map(&work).collect()
 }
 
 /// The distance of `point` from each of `codes`.

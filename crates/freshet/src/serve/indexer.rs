@@ -8,7 +8,7 @@ use freshet_namespace::Settings;
 use freshet_server::IndexerNode;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 
-use super::{Member, MemberArguments};
+use super::{Member, MemberArguments, spare_cores};
 use crate::{process, units};
 
 /// These only move bytes to and from the bucket.
@@ -53,6 +53,7 @@ impl IndexerArguments {
             .member
             .prepare(Role::Indexer, WEIGHT, memory_bytes, NetworkThreads::start(2)?)
             .await?;
+        host.detach(spare_cores::keep_some_idle(host.clone(), self.member.threads()));
         // It takes no sponsors, but is one, and gives and leaves evidence.
         let config = ClusterConfig { sponsors: self.member.sponsors.settings(None), ..config };
         let transport = Arc::new(Peers::new(host.clone(), threads));
