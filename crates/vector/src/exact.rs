@@ -3,7 +3,7 @@
 //! A window runs on from one segment into the next. So the rounds that a scan takes depend on its
 //! bytes, and not on how many segments hold them.
 
-use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
+use freshet_format::{Damaged, ReadError, Reader, Round, RowRecord, Tier};
 use freshet_governor::{hold, release};
 
 use crate::Part;
@@ -100,16 +100,17 @@ impl ExactScan {
     ) -> Result<(), ReadError> {
         let (mut widened, mut missing) = (Vec::new(), Vec::new());
         let window_bytes = reader.window(MAX_WINDOW_BYTES);
-        let measured = offer_scattered(segment, index, rows, best, reader)?;
+        let mut offer = |row, record: &[u8]| {
+            best.offer(Part::Segment(segment as u32), row, index.floats(record, &mut widened))
+        };
+        let measured = visit_scattered(index, rows, reader, &mut offer)?;
         for run in index.rows.runs(&rows[measured..]) {
             // One step of long vectors can be larger than the whole window.
             if !missing.is_empty() && reader.missing_cost() >= window_bytes {
                 missing.extend_from_slice(run);
                 continue;
             }
-            let visited = index.rows.visit_run(run, RowRecord::Vector, reader, |row, record| {
-                best.offer(Part::Segment(segment as u32), row, index.floats(record, &mut widened))
-            });
+            let visited = index.rows.visit_run(run, RowRecord::Vector, reader, &mut offer);
             if Round::default().attempt(visited)?.is_none() {
                 missing.extend_from_slice(run);
             }
@@ -123,27 +124,26 @@ impl ExactScan {
     }
 }
 
-/// Offers the first of ascending `rows`, and says how many: all, if they are in memory and too far apart
+/// Visits the vectors of the first of ascending `rows`, and says how many: all, if they are in memory and too far apart
 /// for the processor to load them ahead by itself.
-fn offer_scattered(
-    segment: usize,
+pub fn visit_scattered(
     index: &Index,
     rows: &[u32],
-    best: &mut TopK,
     reader: &Reader,
+    mut visit: impl FnMut(u32, &[u8]) -> Result<(), Damaged>,
 ) -> Result<usize, ReadError> {
     let [first, .., last] = *rows else { return Ok(0) };
     if 4 * rows.len() > 3 * (last - first) as usize || index.rows.tier(reader) != Tier::Memory {
         return Ok(0);
     }
-    let (mut widened, mut measured) = (Vec::new(), 0);
+    let mut measured = 0;
     for batch in rows.chunks(BATCH_ROWS) {
         let located: [_; BATCH_ROWS] =
             std::array::from_fn(|place| Some((index, *batch.get(place)?)));
         let mut records = load_vectors(&located[..batch.len()], reader)?;
         for (place, &row) in batch.iter().enumerate() {
             let Some(record) = records.get(place) else { return Ok(measured) };
-            best.offer(Part::Segment(segment as u32), row, index.floats(record, &mut widened))?;
+            visit(row, record)?;
             measured += 1;
         }
     }

@@ -44,6 +44,7 @@ mod shortlist;
 mod sieve;
 mod sieve_floors;
 mod standing;
+mod straight_scan;
 mod tail;
 mod target;
 #[cfg(test)]

@@ -11,6 +11,7 @@ use crate::ranking::least;
 use crate::refinement::Refiner;
 use crate::rerank;
 use crate::shortlist::{Cutoff, Entry, Shortlist};
+use crate::straight_scan::StraightScan;
 use crate::target::Target;
 use crate::tiles::Listed;
 use crate::top_k::TopK;
@@ -37,6 +38,7 @@ pub struct Tally {
     /// their errors, and lets several times as many rows through a sieve as a measured one.
     pub measures_early: bool,
     batch_blocks: usize,
+    straight_scan: StraightScan,
     /// Scoring adds to their distances, which makes those their estimates.
     pub listed: Listed,
     /// Those less what each row's error is allowed, and the places of the low ones.
@@ -54,6 +56,7 @@ impl Tally {
         self.deviations = deviations;
         self.measures_early = false;
         self.batch_blocks = BATCH_BLOCKS;
+        self.straight_scan = StraightScan::default();
     }
 
     /// Makes the batches fit the smaller windows of codes that come from disk.
@@ -107,6 +110,11 @@ impl<'a, 't> Scorer<'a, 't> {
             }
             self.batch.score(target.query.weights(), scores);
             self.offer_all(target)?;
+            let Tally { straight_scan, listed, places, measures_early, .. } = &mut *self.tally;
+            // The nearest clusters' rows often pass on any data.
+            if *measures_early && items.kind == Kind::Strips {
+                straight_scan.note_batch(listed.rows.len(), places.len());
+            }
         }
         Ok(length)
     }
@@ -135,7 +143,12 @@ impl<'a, 't> Scorer<'a, 't> {
             let start = self.tally.listed.rows.len();
             added +=
                 self.tally.listed.add_strips(target, &strips[added..], items.distances, radius)?;
+            let Tally { straight_scan, listed, .. } = &mut *self.tally;
+            let is_last = straight_scan.drop_far_rows(listed, start, target, self.best)?;
             self.gather(target, start)?;
+            if is_last {
+                break;
+            }
         }
         Ok(added)
     }

@@ -140,6 +140,12 @@ impl TopK {
         Ok(())
     }
 
+    /// Whether a row with this `vector` is sure not to be in the answer.
+    pub fn rules_out(&self, vector: &[f32]) -> bool {
+        let distance = self.distance(vector);
+        distance.is_finite() && distance > self.limit()
+    }
+
     fn count_in(&mut self, standing: u64) {
         self.standings.push(standing);
         if self.standings.len() > self.count {

@@ -1,5 +1,6 @@
 //! Many rows that are all but equally far from the query, so that luck decides their estimates.
 
+use freshet_format::Tier;
 use freshet_model::Metric;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -74,5 +75,24 @@ fn rows_that_no_code_can_tell_apart_are_scored_once_and_measured_once() {
         assert!(recall >= 0.9, "{recall}");
         assert!(counts.scored - counts.centroids <= ROWS as u64, "{counts:?}");
         assert!((ROWS / 2..=ROWS).contains(&(counts.reranked as usize)), "{counts:?}");
+    }
+}
+
+#[test]
+fn where_codes_rule_out_nothing_few_are_scored_and_the_answer_is_that_of_a_cold_search() {
+    const ROWS: usize = 60_000;
+    let mut rows = noise(ROWS, 128, 1);
+    rows.iter_mut().for_each(|row| row[0] = 0.0);
+    let mut fixture = Fixture::new(attribute(128, Metric::Cosine), rows, &[ROWS]);
+    for (mut query, one_in) in noise(3, 128, 2).into_iter().zip(1..) {
+        query[0] = 1000.0;
+        let matches = |row: usize| row.is_multiple_of(one_in);
+        (fixture.cached, fixture.tier) = (fixture.blocks.clone(), Tier::Memory);
+        let before = crate::RowCounts::of_this_thread();
+        let warm = fixture.search(&query, 10, false, &matches).unwrap();
+        let counts = crate::RowCounts::of_this_thread().since(before);
+        assert!(counts.scored - counts.centroids < (ROWS / one_in / 4) as u64, "{counts:?}");
+        (fixture.cached, fixture.tier) = (Default::default(), Tier::Bucket);
+        assert_eq!(warm.rows, fixture.search(&query, 10, false, &matches).unwrap().rows);
     }
 }
