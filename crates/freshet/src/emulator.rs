@@ -21,13 +21,18 @@ pub struct Arguments {
     /// Milliseconds added to every request, uniformly; a listing takes ten times as long.
     #[arg(long, env = "FRESHET_LATENCY", value_name = "MIN-MAX", default_value_t = Latency::NONE)]
     latency: Latency,
+    // On a busy disk, waiting adds up to half a second to a PUT. This is off because it loses data.
+    // Benchmarks turn it on for data that they throw away. See `journal/tail-latency.md`.
+    /// Answer without waiting for the disk. Objects may then be lost when the emulator ends.
+    #[arg(long, env = "FRESHET_DISPOSABLE")]
+    disposable: bool,
 }
 
 /// Requests mostly wait, so more threads would only spend the nodes' cores on waking each other.
 const THREADS: usize = 4;
 
 /// Serves until killed. There is no orderly stop: all that was acknowledged is on disk already.
-pub fn run(Arguments { listen, data, latency }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { listen, data, latency, disposable }: Arguments) -> anyhow::Result<()> {
     crate::process::keep_new_files_private();
     // There is no flag for it, since other users of a machine can see flags.
     let secret = std::env::var_os(SECRET_VARIABLE).map(|it| it.to_string_lossy().into_owned());
@@ -37,7 +42,8 @@ pub fn run(Arguments { listen, data, latency }: Arguments) -> anyhow::Result<()>
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
-        let emulator = Emulator::start(Config { listen, data, latency, secret }).await?;
+        let config = Config { listen, data, latency, secret, is_durable: !disposable };
+        let emulator = Emulator::start(config).await?;
         println!("listening on {}", emulator.url());
         if is_open {
             eprintln!("{SECRET_VARIABLE} is not set, so anyone who can connect has every object");

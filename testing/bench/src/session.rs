@@ -111,9 +111,12 @@ impl Session {
         }
         let node_cores = Some(self.plan.node_cores).filter(|cores| *cores > 0);
         let threads = node_cores.map(|cores| ("FRESHET_THREADS".to_owned(), cores.to_string()));
+        // The emulator stands in for other machines, so the nodes' use of this disk must not slow it.
+        let disposable =
+            ("FRESHET_DISPOSABLE".to_owned(), self.arguments.data.keep.is_none().to_string());
         let options = Options {
             caches: self.caches.as_ref().map(|folder| folder.path().to_owned()),
-            environment: caches.map(share).into_iter().chain(threads).collect(),
+            environment: caches.map(share).into_iter().chain(threads).chain([disposable]).collect(),
             nodes: self.plan.nodes,
             indexers: self.plan.indexers,
             latency: wanted.latency,

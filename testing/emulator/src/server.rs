@@ -42,6 +42,8 @@ pub struct Config {
     pub latency: Latency,
     /// The secret access key of every client. With `None`, signatures are not checked.
     pub secret: Option<String>,
+    /// Whether a reply waits for the disk. If not, objects may be lost when the emulator ends.
+    pub is_durable: bool,
 }
 
 impl Config {
@@ -52,6 +54,7 @@ impl Config {
             data: data.into(),
             latency: Latency::NONE,
             secret: None,
+            is_durable: true,
         }
     }
 }
@@ -66,9 +69,10 @@ pub struct Emulator {
 impl Emulator {
     /// Opens the store, recovering from any crash, and serves it on the current runtime.
     pub async fn start(config: Config) -> Result<Self> {
-        let Config { listen, data, latency, secret } = config;
-        let open =
-            move || Store::open(&data).with_context(|| format!("opening {}", data.display()));
+        let Config { listen, data, latency, secret, is_durable } = config;
+        let open = move || {
+            Store::open(&data, is_durable).with_context(|| format!("opening {}", data.display()))
+        };
         let store = tokio::task::spawn_blocking(open).await??;
         let shared = Arc::new(Shared {
             store,

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
-use redb::{Database, ReadableTable, Table};
+use redb::{Database, Durability, ReadableTable, Table};
 use tokio::sync::{mpsc, oneshot};
 
 use super::files::{Extent, Folder, Part};
@@ -95,7 +95,10 @@ fn commit_group(
     totals: &Totals,
     changes: Vec<Change>,
 ) -> Result<Vec<Verdict>> {
-    let transaction = database.begin_write()?;
+    let mut transaction = database.begin_write()?;
+    if !folder.is_durable {
+        transaction.set_durability(Durability::None)?;
+    }
     let mut group = Group {
         records: transaction.open_table(RECORDS)?,
         bodies: transaction.open_table(BODIES)?,
@@ -103,7 +106,7 @@ fn commit_group(
     };
     let verdicts = changes.into_iter().map(|change| group.apply(change)).collect::<Result<_>>()?;
     let tally = group.finish();
-    if tally.names_new_files {
+    if tally.names_new_files && folder.is_durable {
         folder.sync()?;
     }
     transaction.commit()?;

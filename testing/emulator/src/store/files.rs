@@ -29,11 +29,12 @@ pub(super) struct Extent {
 pub(super) struct Folder {
     path: PathBuf,
     next_file: AtomicU64,
+    pub is_durable: bool,
 }
 
 impl Folder {
     /// Opens the folder, removing every file but the `named`.
-    pub fn open(path: PathBuf, named: &HashSet<u64>) -> io::Result<Self> {
+    pub fn open(path: PathBuf, named: &HashSet<u64>, is_durable: bool) -> io::Result<Self> {
         for entry in std::fs::read_dir(&path)? {
             let entry = entry?;
             let number = entry.file_name().to_str().and_then(|name| name.parse().ok());
@@ -41,7 +42,8 @@ impl Folder {
                 std::fs::remove_file(entry.path())?;
             }
         }
-        Ok(Self { path, next_file: AtomicU64::new(named.iter().max().map_or(0, |last| last + 1)) })
+        let next_file = AtomicU64::new(named.iter().max().map_or(0, |last| last + 1));
+        Ok(Self { path, next_file, is_durable })
     }
 
     fn path_of(&self, file: u64) -> PathBuf {
@@ -183,7 +185,10 @@ impl Intake {
         }
         let syncing = tokio::task::spawn_blocking(move || {
             let (file, draft) = self.write_pending()?;
-            file.sync_data()?;
+            // Large bodies always wait, or gigabytes would be left for the kernel to write later.
+            if self.folder.is_durable || bytes >= CHUNK_BYTES {
+                file.sync_data()?;
+            }
             Ok(Part { hash, bytes, inline: Vec::new(), draft: Some(draft) })
         });
         futures::future::Either::Right(async move { syncing.await? })

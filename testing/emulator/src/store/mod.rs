@@ -85,7 +85,7 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: &Path, is_durable: bool) -> Result<Self> {
         std::fs::create_dir_all(directory.join("files"))?;
         let database = Arc::new(open_database(directory)?);
         let (mut totals, mut named) = (BTreeMap::<KeyKind, Stored>::new(), HashSet::new());
@@ -97,7 +97,7 @@ impl Store {
             stored.bytes += record.bytes;
             named.extend(record.extents.iter().map(|extent| extent.file));
         }
-        let folder = Arc::new(Folder::open(directory.join("files"), &named)?);
+        let folder = Arc::new(Folder::open(directory.join("files"), &named, is_durable)?);
         let totals = Arc::new(Mutex::new(totals));
         let committer = Committer::start(database.clone(), folder.clone(), totals.clone())?;
         Ok(Self { database, folder, totals, committer })
