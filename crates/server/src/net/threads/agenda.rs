@@ -5,8 +5,7 @@
 //! waits behind a stalled thread goes to a parked one within two of its looks.
 //!
 //! A task costs several times as much on a thread that has just woken, or whose core has yet to fetch its
-//! state from another. So a *busy* leader naps where it would listen, and then takes the events in a batch,
-//! and helpers leave the tasks to it for as long as it keeps up.
+//! state from another. So a helper is woken only once a good deal of work is waiting.
 //!
 //! Tasks go before searches. They are shorter, and an excess of queries then gathers in front of the
 //! searches, where admission sees it, and not in the sockets, where it would delay everything.
@@ -17,20 +16,13 @@ use super::ready::{Priority, Ready};
 
 /// A brief search takes about as long as this many tasks.
 const TASKS_IN_A_SEARCH: usize = 4;
-/// More waiting work than this, in tasks, is worth waking another thread for. A query waits
-/// in this line about ten times.
-const MAX_WORK_WITHOUT_HELP: usize = 6;
-/// The leader is busy above this many tasks between two of the watchdog's looks: some 2,000 queries a second.
-const BUSY_TASK_RATE: f32 = 20.0;
+/// More waiting work than this, in tasks, is worth waking another thread for. At 6, the median query
+/// takes a sixth less time and 7% more CPU. See `journal/tail-latency.md`.
+const MAX_WORK_WITHOUT_HELP: usize = 14;
 /// Threads that never run out of work look at the sockets after this much of it.
 const WORK_BETWEEN_POLLS: usize = 16;
 /// Searches go on at this pace even when there is no end to the tasks.
 const MAX_TASKS_BETWEEN_SEARCHES: usize = 64;
-/// While searches keep more than this share of one thread busy, the leader leaves them to helpers.
-/// Each hop of every query waits for the leader, so its queue must stay short.
-const MAX_LEADERS_SEARCH_LOAD: f32 = 0.3;
-/// That load, and the rate of tasks, are moving averages over about this many of the watchdog's looks.
-const AVERAGED_LOOKS: f32 = 64.0;
 
 /// The tasks `T` and the searches `S` that are ready to run, and the threads, by their numbers.
 pub(super) struct Agenda<T, S> {
@@ -46,11 +38,6 @@ pub(super) struct Agenda<T, S> {
     /// A thread that has been woken and has not yet arrived. It will wake the next if need be.
     waking: Option<usize>,
     searching: Vec<usize>,
-    /// How many threads have been searching lately, on average.
-    search_load: f32,
-    tasks_since_look: u32,
-    /// The average of that.
-    task_rate: f32,
     /// Whether the leader has taken a step, and any thread begun a search, since the watchdog looked.
     has_leader_stepped: bool,
     has_searched: bool,
@@ -66,8 +53,6 @@ pub(super) enum Step<T, S> {
     Poll,
     /// Wait for the sockets' events.
     Listen,
-    /// Let events gather for a moment, and then take them.
-    Nap,
     Park,
 }
 
@@ -92,9 +77,6 @@ impl<T, S> Agenda<T, S> {
             parked: Vec::new(),
             waking: None,
             searching: Vec::new(),
-            search_load: 0.0,
-            tasks_since_look: 0,
-            task_rate: 0.0,
             has_leader_stepped: false,
             has_searched: false,
             is_watched: false,
@@ -137,20 +119,14 @@ impl<T, S> Agenda<T, S> {
         }
 
         let step = self.take_work(thread).unwrap_or_else(|| self.rest(thread));
-        let helper = if self.needs_helper() { self.wake_helper() } else { None };
+        let helper = if self.work() > MAX_WORK_WITHOUT_HELP { self.wake_helper() } else { None };
         let starts_watch = self.has_searched && !self.is_watched;
         self.is_watched |= starts_watch;
         (step, [helper, starts_watch.then_some(Wake::Watchdog)])
     }
 
     fn take_work(&mut self, thread: usize) -> Option<Step<T, S>> {
-        if !self.is_leader(thread) && self.leaves_tasks_to_leader() {
-            return self.take_search(thread);
-        }
-        let has_helper_at_hand = self.waking.is_some() || !self.parked.is_empty();
-        let delegates = self.is_leader(thread) && self.is_delegating() && has_helper_at_hand;
-        let may_search = !delegates && !self.searches.is_empty();
-
+        let may_search = !self.searches.is_empty();
         let is_poll_due = if may_search || !self.tasks.is_empty() {
             self.work_since_poll >= WORK_BETWEEN_POLLS
         } else {
@@ -171,7 +147,6 @@ impl<T, S> Agenda<T, S> {
         let task = self.tasks.pop()?;
         self.tasks_since_search += usize::from(!self.searches.is_empty());
         self.work_since_poll += 1;
-        self.tasks_since_look = self.tasks_since_look.saturating_add(self.is_watched.into());
         Some(Step::Task(task))
     }
 
@@ -183,42 +158,19 @@ impl<T, S> Agenda<T, S> {
         Some(Step::Search(search))
     }
 
-    fn is_busy(&self) -> bool {
-        self.task_rate > BUSY_TASK_RATE
-    }
-
-    /// Only while a parked thread could replace a leader that stalls.
-    fn leaves_tasks_to_leader(&self) -> bool {
-        self.is_busy()
-            && !self.is_leader_listening
-            && !self.parked.is_empty()
-            && self.tasks.count(Priority::Membership) == 0
-            && self.tasks.len() <= MAX_WORK_WITHOUT_HELP
-    }
-
     fn rest(&mut self, thread: usize) -> Step<T, S> {
         if self.is_leader(thread) {
-            self.is_leader_listening = !self.is_busy();
+            self.is_leader_listening = true;
             self.work_since_poll = 0;
-            return if self.is_busy() { Step::Nap } else { Step::Listen };
+            return Step::Listen;
         }
         self.parked.push(thread);
         Step::Park
     }
 
-    fn is_delegating(&self) -> bool {
-        self.search_load > MAX_LEADERS_SEARCH_LOAD
-    }
-
     /// The work that is waiting, in tasks.
     fn work(&self) -> usize {
         self.tasks.len() + self.searches.len() * TASKS_IN_A_SEARCH
-    }
-
-    fn needs_helper(&self) -> bool {
-        // The times of searches have a long tail, so none waits for another to end.
-        let has_spare_searches = !self.searches.is_empty();
-        self.work() > MAX_WORK_WITHOUT_HELP || self.is_delegating() && has_spare_searches
     }
 
     fn wake_helper(&mut self) -> Option<Wake> {
@@ -229,15 +181,12 @@ impl<T, S> Agenda<T, S> {
         self.waking.map(Wake::Parked)
     }
 
-    /// The watchdog's regular look. It samples the load, and makes up for threads that have stalled.
+    /// The watchdog's regular look, which makes up for threads that have stalled.
     pub fn watch(&mut self) -> Option<Wake> {
-        self.search_load += (self.searching.len() as f32 - self.search_load) / AVERAGED_LOOKS;
-        let tasks = std::mem::take(&mut self.tasks_since_look);
-        self.task_rate += (tasks as f32 - self.task_rate) / AVERAGED_LOOKS;
         let has_leader_stepped = std::mem::take(&mut self.has_leader_stepped);
         let has_searched = std::mem::take(&mut self.has_searched);
         let is_idle = self.is_leader_listening && self.work() == 0 && self.searching.is_empty();
-        self.is_watched = has_searched || !is_idle || self.is_delegating() || self.is_busy();
+        self.is_watched = has_searched || !is_idle;
 
         if self.is_leader_listening {
             // A helper may have stalled with work behind it.

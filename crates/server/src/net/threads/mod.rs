@@ -3,8 +3,8 @@
 //! Most of what a small query used to cost was waking threads, each of which started with cold caches.
 //! So one thread, the *leader*, waits for all the sockets, and takes a query from its first byte to
 //! its reply without telling any other. Further threads, the *helpers*, are woken only when that
-//! would make others wait: when searches would keep the leader too busy, when tasks pile up, or when
-//! the leader has stalled. The `agenda` has those rules.
+//! would make others wait: when work piles up, or when the leader has stalled.
+//! The `agenda` has those rules.
 //!
 //! The lease, the bucket's client and the namespaces' own tasks run on Tokio's threads, which never
 //! search. Tasks here use Tokio's channels all the same, and its timers for all but short waits.

@@ -29,8 +29,6 @@ const MAX_EVENTS: usize = 64;
 /// A leader that stays at one step is replaced after one to two of these. Each look is a wake-up, and
 /// at half of this they took 4% of the time of a node with tiny namespaces.
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// Linux adds 50 µs of slack. Longer naps saved no more. See `journal/query-overhead.md`.
-const NAP: Duration = Duration::from_micros(100);
 /// Marks the events of [`Pool::listener`]. Those of sockets carry their descriptors.
 const WAKE_UP: Token = Token(usize::MAX);
 
@@ -155,10 +153,6 @@ impl Pool {
                 Step::Task(task) => drop(catch_unwind(AssertUnwindSafe(|| task.run()))),
                 Step::Search(search) => drop(catch_unwind(AssertUnwindSafe(search))),
                 Step::Listen => self.listen(number),
-                Step::Nap => {
-                    thread::sleep(NAP);
-                    self.poll_at_once(number);
-                }
                 Step::Poll => self.poll_at_once(number),
                 Step::Park => thread::park(),
             }
