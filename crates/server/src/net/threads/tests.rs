@@ -32,19 +32,6 @@ fn step(agenda: &mut Named, thread: usize) -> (Step<&'static str, &'static str>,
     }
 }
 
-/// Has the leader search all the time, until it leaves that to others.
-fn busy_with_searches() -> Named {
-    let mut agenda = idle();
-    for _ in 0..1000 {
-        agenda.add_search("search");
-        if step(&mut agenda, 0).0 == Step::Listen {
-            return agenda;
-        }
-        assert_eq!(agenda.watch(), None);
-    }
-    panic!("the leader went on searching");
-}
-
 #[test]
 fn a_lone_query_is_read_searched_and_answered_by_the_leader_alone() {
     let agenda = &mut idle();
@@ -58,26 +45,32 @@ fn a_lone_query_is_read_searched_and_answered_by_the_leader_alone() {
 }
 
 #[test]
-fn a_leader_that_searches_too_much_leaves_that_to_a_helper_which_also_replies() {
-    let agenda = &mut busy_with_searches();
-    assert_eq!(step(agenda, 2), (Step::Search("search"), None));
+fn searches_that_pile_up_are_shared_with_a_helper_which_also_replies() {
+    let agenda = &mut idle();
+    (0..4).for_each(|_| agenda.add_search("search"));
+    assert_eq!(step(agenda, 0), (Step::Search("search"), None));
+    (0..2).for_each(|_| agenda.add_search("search"));
+    assert_eq!(step(agenda, 0), (Step::Search("search"), Some(Wake::Parked(2))));
+    (0..4).for_each(|_| assert_eq!(step(agenda, 2), (Step::Search("search"), None)));
     agenda.add_task("reply", Priority::Begun);
     assert_eq!(step(agenda, 2), (Step::Task("reply"), None));
-    assert_eq!(step(agenda, 2), (Step::Park, None));
+    assert_eq!([step(agenda, 2).0, step(agenda, 0).0], [Step::Park, Step::Listen]);
 
-    // Once the load has gone, the watchdog sleeps, and the leader searches again.
-    assert!((0..1000).any(|_| agenda.watch().is_none() && !agenda.is_watched()));
+    // Once the load has gone, the watchdog sleeps until the next search.
+    assert!((0..2).any(|_| agenda.watch().is_none() && !agenda.is_watched()));
     agenda.add_search("search");
     assert_eq!(agenda.next(0), (Step::Search("search"), [None, Some(Wake::Watchdog)]));
 }
 
 #[test]
-fn a_search_does_not_wait_for_another_while_a_helper_is_parked() {
-    let agenda = &mut busy_with_searches();
-    assert_eq!(step(agenda, 2), (Step::Search("search"), None));
+fn nothing_waits_behind_a_slow_search_for_more_than_two_looks() {
+    let agenda = &mut idle();
+    agenda.add_search("slow");
     agenda.add_search("next");
-    assert_eq!(step(agenda, 0), (Step::Listen, Some(Wake::Parked(1))));
-    assert_eq!(step(agenda, 1), (Step::Search("next"), None));
+    assert_eq!(step(agenda, 0), (Step::Search("slow"), None));
+    agenda.add_task("ping", Priority::Membership);
+    assert_eq!([agenda.watch(), agenda.watch()], [None, Some(Wake::Parked(2))]);
+    assert_eq!([step(agenda, 2).0, step(agenda, 2).0], [Step::Task("ping"), Step::Search("next")]);
 }
 
 #[test]
@@ -107,40 +100,6 @@ fn a_leader_that_stalls_is_replaced_and_comes_back_as_a_helper() {
     assert_eq!([agenda.watch(), agenda.watch()], [None, Some(Wake::Parked(2))]);
     assert_eq!(step(agenda, 2).0, Step::Listen);
     assert_eq!(step(agenda, 0).0, Step::Park);
-}
-
-/// Has the leader run so many tasks that it naps.
-fn busy_with_tasks() -> Named {
-    let mut agenda = busy_with_searches();
-    assert_eq!(step(&mut agenda, 2).0, Step::Search("search"));
-    for _ in 0..100 {
-        for _ in 0..50 {
-            agenda.add_task("task", Priority::Begun);
-            assert_eq!(step(&mut agenda, 0), (Step::Task("task"), None));
-        }
-        assert_eq!(agenda.watch(), None);
-    }
-    assert_eq!(step(&mut agenda, 0), (Step::Nap, None));
-    agenda
-}
-
-#[test]
-fn a_busy_leader_keeps_the_tasks_and_needs_no_waking_until_the_load_has_gone() {
-    let agenda = &mut busy_with_tasks();
-    agenda.add_task("reply", Priority::Begun);
-    assert_eq!((step(agenda, 2), agenda.call_leader()), ((Step::Park, None), None));
-    assert_eq!(step(agenda, 0).0, Step::Task("reply"));
-    assert!((0..1000).any(|_| agenda.watch().is_none() && step(agenda, 0).0 == Step::Listen));
-}
-
-#[test]
-fn tasks_are_not_left_to_a_busy_leader_that_falls_behind_or_stalls() {
-    let agenda = &mut busy_with_tasks();
-    (0..7).for_each(|_| agenda.add_task("task", Priority::Begun));
-    assert_eq!([step(agenda, 2).0, step(agenda, 2).0], [Step::Task("task"), Step::Park]);
-    agenda.add_task("ping", Priority::Membership);
-    assert_eq!([agenda.watch(), agenda.watch()], [None, Some(Wake::Parked(2))]);
-    assert_eq!(step(agenda, 2).0, Step::Task("ping"));
 }
 
 #[tokio::test]
