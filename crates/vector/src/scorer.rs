@@ -110,10 +110,12 @@ impl<'a, 't> Scorer<'a, 't> {
             }
             self.batch.score(target.query.weights(), scores);
             self.offer_all(target)?;
-            let Tally { straight_scan, listed, places, measures_early, .. } = &mut *self.tally;
+            let Tally { straight_scan, shortlist, listed, places, measures_early, .. } =
+                &mut *self.tally;
             // The nearest clusters' rows often pass on any data.
             if *measures_early && items.kind == Kind::Strips {
-                straight_scan.note_batch(listed.rows.len(), places.len());
+                let passed = if places.is_empty() { 0 } else { shortlist.latest_entries() };
+                straight_scan.note_batch(listed.rows.len(), passed);
             }
         }
         Ok(length)

@@ -207,6 +207,11 @@ impl Shortlist {
         self.entries.capacity().max(self.measured.capacity())
     }
 
+    /// How many of the latest batch have stayed.
+    pub fn latest_entries(&self) -> usize {
+        self.entries.len() - self.latest
+    }
+
     pub fn cutoff(&self) -> Cutoff {
         self.cutoff
     }
