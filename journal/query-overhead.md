@@ -21,6 +21,8 @@ The machine has no hardware counters to confirm that.
 
 ## What was built
 
+The first two were [later removed](tail-latency.md#naps-and-delegating).
+
 1. **A busy leader keeps the tasks.** Helpers used to finish a query after its search, so each connection, link and lock moved between cores. Now they only search, unless tasks pile up or one is about membership.
 2. **It naps for 0.1 ms where it would listen.** Then neither a peer nor a helper pays for waking it. This is what makes the first change possible without a wake-up for each reply.
 3. **Roll calls are held back** for 0.4 ms for each further request that shared the last, up to 1 ms. A fixed spacing would limit a lone client to 1,000 queries a second.
