@@ -7,7 +7,7 @@ On 32 cores with only AVX2, the headline [had](headline-in-one-trip.md) a p99 of
 A build that was not kept logged each stage of each request under the request's id, in the nodes, the emulator and the generator. Runs differ more than most changes do, so that build also **changed its settings every second**,
 in all processes at once, and the variants took turns within one run. Cores drift by a tenth as the hot namespace gains and loses segments, so later runs compare each second with those around it.
 
-Times are in milliseconds. Those builds had 16 units of code generation, but for the vector crate. Of 18 runs, four waited 145-444 s for their host's processors, and are used only for counts.
+Times are in milliseconds. Those builds had 16 units of code generation, but for the vector crate. Of 18 traced runs, four waited 145-444 s for their host's processors, and count for little.
 
 ## The causes
 **Searches ran twice.** A search of the hot namespace takes 1.5 ms of CPU there at the median, and 5 at p99. One in thirty passed the network threads' limit of 4 ms, was thrown away, and ran again at a niceness of 8.
@@ -50,6 +50,20 @@ Seven seconds each, with the medium lane:
 
 We had blamed the naps and the held roll calls for the median. It was mostly the leader's keeping the tasks, since each query stands in its line ten times. Naps added 0.2 ms, and not holding roll calls gained nothing while it kept them.
 The last row is also the simplest: naps, delegating and both moving averages are gone.
+
+## Against the first version
+`freshet bench headline --seconds 15` without tracing, the builds taking turns. No query was refused, and no answer wrong. The first run waited 16 s for its host, and the others under 4.
+
+| Build | p50; p99 | Hot p99 | Write p99 | Cores: nodes; indexers | Lowest recall |
+|---|--:|--:|--:|--:|--:|
+| `db8f05e` | 2.1; 25.9 | 34.8 | 258 | 15.4; 4.7 | 0.956 |
+| | 1.2; 10.6 | 12.9 | 248 | 12.7; 2.2 | 0.963 |
+| | 1.2; 7.6 | 9.6 | 250 | 13.2; 1.9 | 0.966 |
+| Now | 2.3; 6.0 | 8.1 | 260 | 15.4; 1.3 | 0.999 |
+| | 2.2; 6.0 | 8.3 | 258 | 14.8; 1.1 | 0.998 |
+| | 2.2; 5.8 | 7.9 | 256 | 14.6; 1.2 | 0.998 |
+
+So the p99 is lower, and the cores are still 5% higher. The warm-up's worst second had a p99 of about 200.
 
 ## Hard queries
 Where codes rule out under two thirds of a batch, a search now [measures the next 65,536 rows first](../crates/vector/src/straight_scan.rs), as `kNN` would, and scores only the near ones.
