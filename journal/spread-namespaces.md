@@ -38,9 +38,11 @@ The bound is one on *standings*, so hits that share it are merged by those. Merg
 ## Figures
 
 A namespace of 1,404 MB, on six nodes with 351 MB of caches each, had a largest part of 252 MB. Twenty queries a second made no read of a segment in the bucket.
+Beside 200 batches of writes a second, their p99 was 56 ms, and the nodes made 55 such reads in 12 s. That count includes fetching new segments.
 An earlier run without the bound offered 100 a second. The one drive that all nodes shared was then overloaded, and 1.2 reads a query went to the bucket instead.
 
 Six million rows took 60 filtered queries a second with a median of 7 ms and a p99 of 21 ms. One node's p99 was 32 ms. The lowest recall of any kind of filter was 0.997.
+With 4,000 batches a second offered beside them, 200 queries a second had a p99 of 14 ms.
 
 **A hundred million rows have not been run.** A search tests every matching row, at 2.3 ms of CPU for each million in these runs. At that cost 200 queries a second need about 45 cores, however they are spread.
 
