@@ -16,6 +16,7 @@ use crate::fold_budget::FoldBudget;
 use crate::holds::Holds;
 use crate::inline_budget::InlineBudget;
 use crate::pins::Pins;
+use crate::put_budget::PutBudget;
 use crate::recall::Budget;
 use crate::receipts::inherited::InheritedReceipts;
 use crate::receipts::presence::ClockReading;
@@ -65,6 +66,7 @@ pub struct Context {
     pub(crate) fold_budget: FoldBudget,
     /// For parsing and binding writes where they arrive.
     pub inline_writes: InlineBudget,
+    pub(crate) put_budget: PutBudget,
     pub(crate) inherited_receipts: InheritedReceipts,
     pub(crate) recent_changes: RecentChanges,
 }
@@ -92,6 +94,7 @@ impl Context {
                 memory.largest_bytes(Pool::Receipts) / RECENT_CHANGES_ONE_IN,
             ),
             started: host.now(),
+            put_budget: PutBudget::new(settings.log_put_budget),
             scrubber: Scrubber::new(host.clone(), bucket.clone()),
             host,
             bucket,

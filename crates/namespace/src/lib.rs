@@ -23,6 +23,7 @@ mod owner;
 mod parts;
 mod pins;
 mod purge_times;
+mod put_budget;
 mod recall;
 mod receipts;
 mod replica;

@@ -43,6 +43,8 @@ pub struct Settings {
     pub search_threads: usize,
     /// The least time between one namespace's log PUTs.
     pub commit_interval: Duration,
+    /// The log PUTs a second that the busy namespaces may make between them before their intervals grow.
+    pub log_put_budget: u32,
     /// A quiet namespace gets a checkpoint of its hidden rows if opening it would otherwise look up
     /// more ids than this.
     pub checkpoint_lookups: u64,
@@ -75,6 +77,7 @@ impl Default for Settings {
             part_limit_bytes: u64::MAX,
             search_threads: 1,
             commit_interval: Duration::from_millis(45),
+            log_put_budget: 50,
             checkpoint_lookups: 100_000,
             idempotency_window: Duration::from_secs(300),
         }

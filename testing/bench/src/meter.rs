@@ -19,6 +19,10 @@ const AUDIT_METRIC: &str = "freshet_recall_audit_microseconds_total";
 const EVICTIONS_METRIC: &str = "freshet_evictions_total";
 const HEALTH_METRIC: &str = "freshet_health_changes_total";
 const CROSS_ZONE_METRIC: &str = "freshet_cross_zone_bytes_total";
+/// S3's list prices. A listing costs as much as a PUT, and a deletion nothing.
+const DOLLARS_PER_PUT: f64 = 5e-6;
+const DOLLARS_PER_GET: f64 = 0.4e-6;
+const SECONDS_PER_MONTH: f64 = 2.63e6;
 const SCRAPE_LIMIT: Duration = Duration::from_millis(250);
 
 /// Names of the figures that scenarios read back from a run. Freshness probes count as queries, and
@@ -141,6 +145,12 @@ impl Reading {
         clock::seconds(self.time - earlier.time)
     }
 
+    /// That of the nodes, and that of the indexers.
+    pub fn cpu_seconds_since(&self, earlier: &Self) -> [Option<f64>; 2] {
+        let (Some(now), Some(then)) = (&self.cluster, &earlier.cluster) else { return [None; 2] };
+        [now.nodes.cpu_seconds_since(&then.nodes), now.indexers.cpu_seconds_since(&then.indexers)]
+    }
+
     /// Bytes put in the bucket for each byte of f32 vectors in `rows` rows.
     pub fn write_amplification(&self, earlier: &Self, rows: u64, target: &Target) -> Option<f64> {
         let put_bytes = |reading: &Self| Some(reading.cluster.as_ref()?.bucket.all.total.put_bytes);
@@ -179,6 +189,11 @@ impl Reading {
         run.note("bucket GET/s", (all.total.get - before.total.get) as f64 / seconds);
         run.note("bucket PUT/s", (all.total.put - before.total.put) as f64 / seconds);
         run.note("listings", (all.total.list - before.total.list) as f64);
+        let dollars = |it: &Counts| {
+            (it.put + it.list) as f64 * DOLLARS_PER_PUT + it.get as f64 * DOLLARS_PER_GET
+        };
+        let spent = dollars(&all.total) - dollars(&before.total);
+        run.note("dollars a month for requests", spent / seconds * SECONDS_PER_MONTH);
         run.note(
             "roster PUTs",
             (all.of(KeyKind::Roster).put - before.of(KeyKind::Roster).put) as f64,

@@ -83,6 +83,11 @@ pub struct NodeArguments {
     /// Spread a namespace over other nodes before it reaches this size, even if the caches could hold it.
     #[arg(long, env = "FRESHET_PART_LIMIT", value_name = "BYTES", value_parser = units::bytes)]
     part_limit: Option<u64>,
+    /// Log PUTs a second. Past this many, busy namespaces group their small writes for up to 600 ms, to save requests.
+    #[arg(long, env = "FRESHET_LOG_PUT_BUDGET", value_name = "PUTS")]
+    #[arg(default_value_t = Settings::default().log_put_budget)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    log_put_budget: u32,
     /// This node's share of the namespaces, relative to the others'. With 0 it only routes.
     #[arg(long, env = "FRESHET_WEIGHT", default_value_t = 100)]
     weight: u32,
@@ -217,6 +222,7 @@ impl NodeArguments {
             drain_limit: self.drain_limit,
             max_open_namespaces: self.max_open_namespaces,
             part_limit_bytes: self.part_limit.unwrap_or(usual.part_limit_bytes),
+            log_put_budget: self.log_put_budget,
             search_threads: self.member.threads(),
             ..usual
         }

@@ -23,6 +23,8 @@ const BATCH_ELEMENTS: usize = 128_000;
 /// Batches in flight: of full size, and at most when they are small.
 const FULL_BATCHES_IN_FLIGHT: usize = 64;
 const MAX_IN_FLIGHT: usize = 1_024;
+/// A load that is timed has enough rows in flight for 100,000 a second.
+const TIMED_BATCH_ROWS: usize = 500;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The benchmark fails if one batch is not accepted, or one backlog does not move, for this long.
@@ -49,10 +51,16 @@ impl Bulk {
 
     /// Writes version 0 of some rows of one namespace, whether or not it has them already.
     pub async fn load_ids(&self, namespace: usize, ids: Range<u32>) -> Result<()> {
-        let step = self.batch_rows();
-        let batch = |first: u32| (namespace, first..ids.end.min(first + step as u32));
-        let batches = ids.clone().step_by(step).map(batch).collect();
+        let batches = batches_of(namespace, ids, self.batch_rows()).collect();
         self.load_batches(batches, FULL_BATCHES_IN_FLIGHT / 8).await
+    }
+
+    /// Writes version 0 of every row, to one namespace after another, with larger batches.
+    pub async fn load_at_full_speed(&self) -> Result<()> {
+        let sizes = self.target.data.sizes();
+        let batches = |namespace| batches_of(namespace, 0..sizes[namespace], TIMED_BATCH_ROWS);
+        let batches = self.target.own_namespaces().flat_map(batches).collect();
+        self.load_batches(batches, FULL_BATCHES_IN_FLIGHT).await
     }
 
     async fn load_batches(
@@ -190,4 +198,12 @@ impl Bulk {
             tokio::time::sleep(RETRY_PAUSE.mul_f64(rng.random_range(0.5..1.5))).await;
         }
     }
+}
+
+fn batches_of(
+    namespace: usize,
+    ids: Range<u32>,
+    rows: usize,
+) -> impl Iterator<Item = (usize, Range<u32>)> {
+    ids.clone().step_by(rows).map(move |first| (namespace, first..ids.end.min(first + rows as u32)))
 }

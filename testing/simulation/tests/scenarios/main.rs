@@ -31,6 +31,7 @@ mod other_stores;
 mod parts;
 mod pools;
 mod purging;
+mod put_budget;
 mod read_only;
 mod receipts;
 mod regressions;

@@ -21,13 +21,14 @@ use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 use super::bind::bind;
 use super::commit::{Commit, Replies};
 use super::lookups::too_many_lookups;
-use super::queue::{Content, MAX_WAITING_BATCHES, Reply, Submission, Write};
+use super::queue::{Content, MAX_WAITING_BATCHES, Queue, Reply, Submission, Write};
 use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::saved_receipts::{load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
+use crate::put_budget::{Hold, Pace, is_worthwhile};
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, Verdict, ambiguous, judge};
 use crate::receipts::identity::Identity;
@@ -82,23 +83,29 @@ impl PausedWrites {
 pub(super) async fn run(
     tenure: &Tenure,
     group_commit: &AsyncMutex<GroupCommit>,
-    mut queue: mpsc::Receiver<(Submission, Reply)>,
+    queue: mpsc::Receiver<(Submission, Reply)>,
     commits: mpsc::Sender<Commit>,
 ) -> Result<Infallible, Error> {
     let (host, interval) = (&tenure.context.host, tenure.context.settings.commit_interval);
-    let mut next_turn = Instant::default();
+    let (mut queue, mut next_turn) = (Queue::new(queue), Instant::default());
+    let (mut pace, mut hold, mut was_shared) = (Pace::default(), Hold::default(), false);
+    let unsettled = group_commit.lock().await.unsettled.clone();
     loop {
-        let first = wait_for_work(tenure, group_commit, &mut queue).await?;
+        wait_for_work(tenure, group_commit, &mut queue).await?;
+        // A client that is alone sends its next batch only once this one is answered.
+        if was_shared || unsettled.try_write().is_err() {
+            queue.gather(host, hold).await;
+        }
         if host.now() < next_turn {
             host.sleep_until(next_turn).await;
         }
         // Taken first, so that nothing is sequenced and then has to wait to be sent.
         let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
         let mut turn = group_commit.lock().await;
-        let (started, mut replies) = (host.now(), Replies::new());
+        let (started, mut replies, mut bytes) = (host.now(), Replies::new(), 0);
         turn.sequencer.receipts.expire(tenure.age());
-        let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_WAITING_BATCHES);
-        for (submission, mut reply) in std::iter::once(first).chain(waiting) {
+        for (submission, mut reply) in std::iter::from_fn(|| queue.pop()).take(MAX_WAITING_BATCHES)
+        {
             if reply.is_closed() {
                 continue;
             }
@@ -125,6 +132,7 @@ pub(super) async fn run(
                     {
                         reading.place.leave();
                     }
+                    bytes += submission.held_bytes();
                     replies.push((reply, answer));
                 }
             }
@@ -135,9 +143,19 @@ pub(super) async fn run(
         }
         turn.charge_receipts();
         let is_full = turn.sequencer.is_full();
+        was_shared = replies.len() > 1;
+        let is_small = !is_full && !is_worthwhile(replies.len(), bytes);
         let commit = turn.close(replies).await?;
         if commit.has_entry() && !is_full {
             next_turn = started + interval;
+        }
+        if commit.has_entry() {
+            let budget = &tenure.context.put_budget;
+            hold = if is_small {
+                pace.note_entry(budget, started)
+            } else {
+                pace.hold(budget, started)
+            };
         }
         place.send(commit);
     }
@@ -158,13 +176,13 @@ pub(super) fn forget_applied(tenure: &Tenure, group_commit: &AsyncMutex<GroupCom
 async fn wait_for_work(
     tenure: &Tenure,
     group_commit: &AsyncMutex<GroupCommit>,
-    queue: &mut mpsc::Receiver<(Submission, Reply)>,
-) -> Result<(Submission, Reply), Error> {
+    queue: &mut Queue,
+) -> Result<(), Error> {
     let host = &tenure.context.host;
     let span = tenure.context.settings.idempotency_window / SPANS_PER_WINDOW;
     loop {
-        if let Ok(next) = host.until(host.now() + span, queue.recv()).await {
-            return next.ok_or_else(no_longer_owner);
+        if let Ok(has_any) = host.until(host.now() + span, queue.await_any()).await {
+            return has_any.then_some(()).ok_or_else(no_longer_owner);
         }
         if let Ok(mut turn) = group_commit.try_lock() {
             turn.sequencer.receipts.expire(tenure.age());

@@ -4,15 +4,17 @@
 //! applied. So the waiting task and the sequencer race for one ticket. Whoever takes it decides.
 //! The sequencer hands a write back by dropping its reply, and leaving the ticket.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use freshet_host::{Instant, Share};
+use freshet_host::{Host, Instant, Share};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Schema};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::lookups::{Fetched, Place};
+use crate::put_budget::Hold;
 use crate::receipts::duplicates::Answer;
 use crate::receipts::identity::Identity;
 use crate::receipts::presence::Presence;
@@ -31,6 +33,50 @@ pub(super) struct Submission {
     pub arrived: Instant,
     pub share: Share,
     pub ticket: Ticket,
+}
+
+impl Submission {
+    /// The memory of its body and its parsed rows.
+    pub fn held_bytes(&self) -> u64 {
+        match &self.content {
+            Content::Write(write) => write.held_bytes,
+            Content::Unchanged(_) => 0,
+        }
+    }
+}
+
+/// The waiting attempts, oldest first.
+pub(super) struct Queue {
+    /// Those that have been looked at. They come before the channel's.
+    held: VecDeque<(Submission, Reply)>,
+    channel: mpsc::Receiver<(Submission, Reply)>,
+}
+
+impl Queue {
+    pub fn new(channel: mpsc::Receiver<(Submission, Reply)>) -> Self {
+        Self { held: VecDeque::new(), channel }
+    }
+
+    /// Waits until it has an attempt. False if none can come.
+    pub async fn await_any(&mut self) -> bool {
+        !self.held.is_empty() || self.look_at_next().await
+    }
+
+    /// Waits for further attempts, for as long as `hold` says.
+    pub async fn gather(&mut self, host: &Host, hold: Hold) {
+        let bytes = |queue: &Self| queue.held.iter().map(|(it, _)| it.held_bytes()).sum();
+        while hold.awaits_more(self.held.len(), bytes(self), host.now())
+            && matches!(host.until(hold.until, self.look_at_next()).await, Ok(true))
+        {}
+    }
+
+    pub fn pop(&mut self) -> Option<(Submission, Reply)> {
+        self.held.pop_front().or_else(|| self.channel.try_recv().ok())
+    }
+
+    async fn look_at_next(&mut self) -> bool {
+        self.channel.recv().await.map(|next| self.held.push_back(next)).is_some()
+    }
 }
 
 pub(super) enum Content {
