@@ -63,7 +63,7 @@ pub(crate) struct Builders<'a> {
     columns: <Columns as Kind>::Builder<'a>,
     /// This one also chooses the order of the rows.
     pub vectors: <VectorIndexes as Kind>::Builder<'a>,
-    texts: <Texts as Kind>::Builder<'a>,
+    pub texts: <Texts as Kind>::Builder<'a>,
     signatures: <Signatures as Kind>::Builder<'a>,
 }
 

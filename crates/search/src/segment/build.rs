@@ -10,6 +10,7 @@ use super::{Built, Directory, SegmentInfo, front};
 use crate::blocks::ensure;
 use crate::dictionary::Dictionary;
 use crate::index::column::Column;
+use crate::index::text::OldIndex;
 use crate::index::{Builder, Indexes, Inputs, Kind, NewRows, Origin, Source};
 use crate::key::Key;
 use crate::postings::Postings;
@@ -61,7 +62,7 @@ pub(super) fn build(
     sources: &[Source<'_, Inputs>],
     versions: Vec<Version<'_>>,
     keep_tombstones: bool,
-    text_room_bytes: u64,
+    (old_texts, text_room_bytes): (&[OldIndex<'_>], u64),
 ) -> Result<Option<Built>, Damaged> {
     let Newest { ids, mut stored, origins, tombstones } = Newest::of(versions, keep_tombstones);
     if ids.is_empty() && tombstones.is_empty() {
@@ -86,6 +87,7 @@ pub(super) fn build(
         text_room_bytes,
     };
     let mut indexes = Indexes::builder(new_rows, sources)?;
+    indexes.texts.old = old_texts;
     let row_numbers = indexes.vectors.row_numbers();
     assert_eq!(row_numbers.len(), ids.len(), "every row has a number");
 

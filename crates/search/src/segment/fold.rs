@@ -56,5 +56,5 @@ pub fn fold_within(
     let sources: Vec<_> = changes.iter().map(|entry| Source::Log(&entry.upserts)).collect();
     let text_bytes = changes.iter().map(|entry| searchable_bytes(schema, &entry.upserts)).sum();
     let room_bytes = text_room_bytes(text_bytes).min(spare_bytes);
-    build(object, rotation, schema, &sources, versions, keep_tombstones, room_bytes)
+    build(object, rotation, schema, &sources, versions, keep_tombstones, (&[], room_bytes))
 }

@@ -3,6 +3,8 @@
 //! A hidden row leaves no tombstone behind, since whatever hid it is newer than the output, or
 //! in it, and hides the same id in older segments too.
 
+use std::sync::Arc;
+
 use freshet_format::{Block, ObjectId, ReadError, Reader, RowRecord};
 use freshet_model::Schema;
 use freshet_vector::Rotation;
@@ -11,9 +13,13 @@ use super::build::{Version, build, survey};
 use super::{Built, Segment, SegmentInfo};
 use crate::blocks::ensure;
 use crate::dictionary::PAGE_KEYS;
+use crate::index::text::{TextInput, read_reusable};
 use crate::index::{Inputs, Kind, Origin, Source};
 use crate::row::StoredRow;
 use crate::{Hidden, Round, bitmap};
+
+/// The postings of rows that a merge does not take may have one part in this many of its memory.
+const UNUSED_TEXT_ONE_IN: u64 = 6;
 
 /// Merges adjacent segments, leaving out their hidden rows; `None` if nothing is left.
 /// It reads only the blocks that hold live rows. Tombstones may be dropped only if the namespace's
@@ -40,12 +46,59 @@ pub fn merge_without(
     memory_bytes: u64,
     reader: &Reader,
 ) -> Result<Option<Built>, ReadError> {
+    merge_with(
+        TextSource::Indexes,
+        (object, rotation),
+        schema,
+        inputs,
+        needless,
+        memory_bytes,
+        reader,
+    )
+}
+
+/// Builds the same bytes as [`merge_without`], but more slowly, since it reads no text index of its
+/// inputs. So it succeeds even if one is damaged.
+pub fn merge_from_rows(
+    object: ObjectId,
+    rotation: Rotation,
+    schema: &Schema,
+    inputs: &[(SegmentInfo, Hidden)],
+    needless: Option<&[Hidden]>,
+    memory_bytes: u64,
+    reader: &Reader,
+) -> Result<Option<Built>, ReadError> {
+    merge_with(TextSource::Rows, (object, rotation), schema, inputs, needless, memory_bytes, reader)
+}
+
+/// What text indexes are made from, where there is a choice.
+enum TextSource {
+    Indexes,
+    Rows,
+}
+
+fn merge_with(
+    text_source: TextSource,
+    (object, rotation): (ObjectId, Rotation),
+    schema: &Schema,
+    inputs: &[(SegmentInfo, Hidden)],
+    needless: Option<&[Hidden]>,
+    memory_bytes: u64,
+    reader: &Reader,
+) -> Result<Option<Built>, ReadError> {
     let keep_tombstones = needless.is_some();
-    let mut round = Round::default();
-    let mut loaded = Vec::new();
+    let (mut round, mut opened, mut loaded) = (Round::default(), Vec::new(), Vec::new());
     for (info, hidden) in inputs {
-        let input = Input::load(schema, info, hidden, keep_tombstones, reader);
-        loaded.extend(round.attempt(input)?);
+        opened.extend(round.attempt(Opened::new(info, hidden, reader))?);
+    }
+    for input in &opened {
+        loaded.extend(round.attempt(Input::load(schema, input, keep_tombstones, reader))?);
+    }
+    let mut old_texts = Vec::new();
+    if matches!(text_source, TextSource::Indexes) && opened.len() == inputs.len() {
+        let texts = Vec::from_iter(opened.iter().map(|input| input.texts(reader)));
+        let read = read_reusable(schema, &texts, memory_bytes / UNUSED_TEXT_ONE_IN);
+        old_texts = round.attempt(read)?.unwrap_or_default();
     }
     round.finish()?;
     // Growing it would hold two copies of the largest list that a merge has.
@@ -61,12 +114,20 @@ pub fn merge_without(
     let is_last_resort = loaded.iter().all(|input| input.segment.has_unindexed_text(schema));
     let room_bytes =
         if is_last_resort { u64::MAX } else { text_room_bytes(memory_bytes, &loaded, &versions) };
-    Ok(build(object, rotation, schema, &sources, versions, keep_tombstones, room_bytes)?)
+    Ok(build(
+        object,
+        rotation,
+        schema,
+        &sources,
+        versions,
+        keep_tombstones,
+        (&old_texts, room_bytes),
+    )?)
 }
 
 /// What the rows that are read and written leave of a merge's forecast, with some tolerance. A forecast
 /// takes all of a segment's rows to be alike, and a new analysis to find as many terms as the old one.
-fn text_room_bytes(memory_bytes: u64, inputs: &[Input], versions: &[Version<'_>]) -> u64 {
+fn text_room_bytes(memory_bytes: u64, inputs: &[Input<'_>], versions: &[Version<'_>]) -> u64 {
     const SPARE_BYTES: u64 = 4 << 20;
     let read = inputs.iter().flat_map(|input| &input.rows).map(|block| block.len());
     let written = versions.iter().filter_map(|version| Some(version.document?.0.0.len()));
@@ -77,7 +138,8 @@ fn text_room_bytes(memory_bytes: u64, inputs: &[Input], versions: &[Version<'_>]
 /// Reads every id, row, vector and tombstone as a merge would, and builds nothing. Of filter
 /// indexes and codes it checks only that their blocks are there. `reader` holds every block.
 pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(), ReadError> {
-    let input = Input::load(schema, info, &Hidden::default(), true, reader)?;
+    let opened = Opened::new(info, &Hidden::default(), reader)?;
+    let input = Input::load(schema, &opened, true, reader)?;
     input.segment.through(reader).get_all(&input.segment.blocks())?;
     input.segment.table().check(reader)?;
     input.segment.indexes().check(reader)?;
@@ -91,34 +153,51 @@ pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(),
     Ok(ensure(logical_bytes == input.segment.logical_bytes(), "rows differ from their total")?)
 }
 
-/// The blocks of one input, from which the output's rows are borrowed.
-struct Input {
-    segment: std::sync::Arc<Segment>,
-    /// The rows that are not hidden, ascending, and the blocks that hold any.
+/// An input whose directory has been read.
+struct Opened {
+    segment: Arc<Segment>,
+    /// The rows that are not hidden, ascending.
     live: Vec<u32>,
+}
+
+impl Opened {
+    fn new(info: &SegmentInfo, hidden: &Hidden, reader: &Reader) -> Result<Self, ReadError> {
+        let segment = Segment::open(info, reader)?;
+        Ok(Self { live: bitmap::ones(&hidden.live(segment.rows())).collect(), segment })
+    }
+
+    fn texts<'a>(&'a self, reader: &'a Reader) -> TextInput<'a> {
+        let Self { segment, live } = self;
+        let (texts, populated) = (&segment.indexes().texts, &segment.directory.attributes);
+        TextInput { texts, blocks: segment.through(reader), populated, live }
+    }
+}
+
+/// The blocks of one input, from which the output's rows are borrowed.
+struct Input<'a> {
+    segment: &'a Segment,
+    /// The rows that are not hidden, ascending, and the blocks that hold any.
+    live: &'a [u32],
     rows: Vec<Block>,
     tombstones: Vec<Block>,
     indexes: Inputs,
 }
 
-impl Input {
+impl<'a> Input<'a> {
     /// Tombstones that are not kept are not needed, since the rows that they hide are hidden.
     fn load(
         schema: &Schema,
-        info: &SegmentInfo,
-        hidden: &Hidden,
+        Opened { segment, live }: &'a Opened,
         keep_tombstones: bool,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
-        let segment = Segment::open(info, reader)?;
-        let live = Vec::from_iter(bitmap::ones(&hidden.live(segment.rows())));
         let (table, blocks) = (segment.table(), segment.through(reader));
         let places: Result<Vec<_>, _> =
-            table.runs(&live).map(|run| table.block_of(run[0])).collect();
+            table.runs(live).map(|run| table.block_of(run[0])).collect();
         let rows = blocks.get_all(&places?);
         let tombstones =
             blocks.get_all(if keep_tombstones { &segment.tombstones().pages } else { &[] });
-        let indexes = segment.indexes().load(schema, &live, reader)?;
+        let indexes = segment.indexes().load(schema, live, reader)?;
         Ok(Self { segment, live, rows: rows?, tombstones: tombstones?, indexes })
     }
 
@@ -151,7 +230,7 @@ impl Input {
         versions: &mut Vec<Version<'b>>,
     ) -> Result<(), ReadError> {
         let table = self.segment.table();
-        let runs = table.runs(&self.live).zip(&self.rows);
+        let runs = table.runs(self.live).zip(&self.rows);
         let rows = runs.flat_map(|(run, block)| run.iter().map(move |&row| (row, block)));
         for ((row, block), place) in rows.zip(0..) {
             let stored = StoredRow(&block[table.locate(block, row, RowRecord::Attributes)?]);

@@ -7,6 +7,8 @@
 //! A job keeps others waiting for as long as it holds its memory. So that time has as few round trips
 //! to the bucket as can be: one to read its rows, and one to upload its segment.
 
+#[cfg(test)]
+mod damage_tests;
 pub mod job;
 pub(crate) mod job_queue;
 
@@ -19,7 +21,7 @@ use freshet_cluster::Roster;
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
-use freshet_search::{Built, Rotation, SegmentInfo};
+use freshet_search::{Built, Rotation, SegmentInfo, merge_from_rows, merge_without};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -311,17 +313,10 @@ impl Indexer {
             }
             Inputs::Segments(inputs) => {
                 let infos = Vec::from_iter(inputs.iter().map(|(info, _)| info.clone()));
-                let merge = move |reader: &Reader| {
+                let merge = move |reader: &Reader, has_met_damage| {
                     let needless = keep_tombstones.then_some(&needless_tombstones[..]);
-                    freshet_search::merge_without(
-                        contents,
-                        rotation,
-                        &schema,
-                        &inputs,
-                        needless,
-                        memory_bytes,
-                        reader,
-                    )
+                    let merge = if has_met_damage { merge_from_rows } else { merge_without };
+                    merge(contents, rotation, &schema, &inputs, needless, memory_bytes, reader)
                 };
                 self.run_rounds(source, &infos, turn, merge).await?
             }
@@ -337,26 +332,33 @@ impl Indexer {
     }
 
     /// Runs `merge` until it lacks no block of `inputs`. It holds the turn's memory while it runs.
+    /// It is told if it has met damage before, since it can do without its inputs' text indexes.
     async fn run_rounds<T: Send + 'static>(
         &self,
         name: &Name,
         inputs: &[SegmentInfo],
         turn: Turn,
-        merge: impl Fn(&Reader) -> Result<T, ReadError> + Send + 'static,
+        merge: impl Fn(&Reader, bool) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<(Result<T, ReadError>, Memory), Error> {
         let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
         let Turn { lane, memory, directories } = turn;
         let (mut held, mut wanted) = ((merge, reader, memory), Vec::new());
         held.1.pin(directories);
+        let mut has_met_damage = false;
         for _ in 0..MAX_READ_ROUNDS {
-            let blocks = self.read_blocks(name, inputs, wanted, lane).await?;
-            held.1.pin(blocks);
-            let result;
-            (result, held) = self.host.compute(lane, move || (held.0(&held.1), held)).await;
-            if !matches!(result, Err(ReadError::Missing)) {
-                return Ok((result, held.2));
+            match self.read_blocks(name, inputs, wanted, lane).await {
+                Err(Error::Damaged(_)) if !has_met_damage => has_met_damage = true,
+                blocks => held.1.pin(blocks?),
             }
+            let result;
+            (result, held) =
+                self.host.compute(lane, move || (held.0(&held.1, has_met_damage), held)).await;
             wanted = held.1.take_missing();
+            match result {
+                Err(ReadError::Missing) => {}
+                Err(ReadError::Damaged(_)) if !has_met_damage => has_met_damage = true,
+                result => return Ok((result, held.2)),
+            }
         }
         Ok((Err(ReadError::Missing), held.2))
     }

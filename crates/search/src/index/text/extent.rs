@@ -91,17 +91,22 @@ impl Extent {
         if let [page] = &self.pages[Self::pages_over(&bytes)] {
             return Ok(Cow::Borrowed(&page[bytes.start % PAGE_BYTES..][..bytes.len()]));
         }
-        Ok(Cow::Owned(self.gather(bytes)))
+        let mut gathered = Vec::with_capacity(bytes.len());
+        self.gather(bytes, &mut gathered);
+        Ok(Cow::Owned(gathered))
     }
 
-    fn gather(&self, bytes: Range<usize>) -> Vec<u8> {
-        let mut gathered = Vec::with_capacity(bytes.len());
-        let mut skip = bytes.start % PAGE_BYTES;
+    /// Appends the part of it at `range` to `out`.
+    pub(super) fn append_to(&self, range: Range<usize>, out: &mut Vec<u8>) -> Result<(), Damaged> {
+        self.locate(range).map(|bytes| self.gather(bytes, out))
+    }
+
+    fn gather(&self, bytes: Range<usize>, out: &mut Vec<u8>) {
+        let (mut skip, end) = (bytes.start % PAGE_BYTES, out.len() + bytes.len());
         for page in &self.pages[Self::pages_over(&bytes)] {
             let rest = &page[std::mem::take(&mut skip)..];
-            gathered.extend_from_slice(&rest[..rest.len().min(bytes.len() - gathered.len())]);
+            out.extend_from_slice(&rest[..rest.len().min(end - out.len())]);
         }
-        gathered
     }
 
     #[inline]

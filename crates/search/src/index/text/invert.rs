@@ -13,19 +13,22 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use foldhash::HashMap;
 use freshet_format::Damaged;
 use freshet_model::request::limits::MAX_GIVEN_TOKEN_BYTES;
-use freshet_model::text::{Analysis, Place, Position, Role, Spans, Token};
+use freshet_model::text::{Analysis, Place, Role, Spans, Token};
 use smallvec::SmallVec;
 
 use super::lengths::{Lengths, Totals};
-use super::list::{put, put_piece, take_piece};
+use super::list::take_piece;
 use super::positions::pack;
+use super::table::{Run, TermTable};
 use super::writer::{IndexWriter, InvertedTerms, SPANS_TAG, STEM_MARK, UNSTEMMED_TAG, term_bytes};
 
 /// The most terms in the hash table. Few texts of a million paragraphs have more.
 pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 };
+
+/// Likewise for long terms.
+const MAX_TABLE_TEXT_BYTES: usize = 16 << 20;
 
 /// One for each lexicon.
 const TERMS_PER_TOKEN: usize = 3;
@@ -58,19 +61,6 @@ impl Inverted {
     }
 }
 
-/// Where one term has been seen so far. It is compact, because a merge holds one for every term.
-#[derive(Default)]
-struct Sightings {
-    /// For each, how many rows it lies after the one before, and then its distance in that row.
-    bytes: Vec<u8>,
-    last: (u32, Position),
-    count: u32,
-}
-
-/// The sightings in some consecutive tokens. For each term in ascending order, it has the term and
-/// then its [`Sightings::bytes`], each after its length.
-type Run = Vec<u8>;
-
 /// Collects rows in ascending order.
 pub(super) struct Inverter {
     analysis: Analysis,
@@ -79,19 +69,8 @@ pub(super) struct Inverter {
     runs: Vec<Run>,
     /// What the runs leave of its room. `None` once they have outgrown it.
     room_bytes: Option<u64>,
-    table: HashMap<Box<[u8]>, Sightings>,
+    table: TermTable,
     has_readings: bool,
-}
-
-impl Sightings {
-    /// Says how many came before it.
-    fn add(&mut self, row: u32, position: Position) -> u32 {
-        let (last_row, last_position) = std::mem::replace(&mut self.last, (row, position));
-        put(row - last_row, &mut self.bytes);
-        put(if row == last_row { position - last_position } else { position }, &mut self.bytes);
-        self.count += 1;
-        self.count - 1
-    }
 }
 
 impl Inverter {
@@ -101,7 +80,7 @@ impl Inverter {
             lengths: vec![0; rows as usize],
             runs: Vec::new(),
             room_bytes: Some(room_bytes),
-            table: HashMap::default(),
+            table: TermTable::default(),
             has_readings: false,
         }
     }
@@ -111,11 +90,14 @@ impl Inverter {
             return;
         }
         let (analysis, mut length, mut term) = (self.analysis, 0, SmallVec::<[u8; 96]>::new());
+        let mut readings = 0;
         analysis.spell_tokens(elements, |Token { text, unstemmed, position, spans, role }| {
             length += u32::from(role == Role::Word);
-            self.has_readings |= role == Role::Reading;
+            readings += u32::from(role == Role::Reading);
             // A word counts its stem's occurrences within a run, so one token's terms stay together.
-            if self.table.len() + TERMS_PER_TOKEN > MAX_TABLE_TERMS {
+            if self.table.len() + TERMS_PER_TOKEN > MAX_TABLE_TERMS
+                || self.table.text_bytes() > MAX_TABLE_TEXT_BYTES
+            {
                 self.end_run();
             }
             if self.room_bytes.is_none() {
@@ -129,11 +111,11 @@ impl Inverter {
                 text.len()
             };
             let token = &text.as_bytes()[..end];
-            let occurrence = self.add_term(token, row, position);
+            let occurrence = self.table.add(token, row, position);
             let mut add_joined = |parts: &[&[u8]], row, position| {
                 term.clear();
                 parts.iter().for_each(|part| term.extend_from_slice(part));
-                self.add_term(&term, row, position);
+                self.table.add(&term, row, position);
             };
             if spans != Spans::ONE {
                 add_joined(&[&[SPANS_TAG], token], row, pack(Place { start: position, spans }));
@@ -147,19 +129,11 @@ impl Inverter {
             }
         });
         self.lengths[row as usize] = length.max(1);
-    }
-
-    /// Says how often the table had `term` before.
-    #[inline]
-    fn add_term(&mut self, term: &[u8], row: u32, position: Position) -> u32 {
-        match self.table.get_mut(term) {
-            Some(sightings) => sightings.add(row, position),
-            None => self.table.entry(term.into()).or_default().add(row, position),
-        }
+        self.has_readings |= length + readings > length.max(1);
     }
 
     fn end_run(&mut self) {
-        let run = to_run(&mut self.table);
+        let run = self.table.take_run();
         self.room_bytes = self.room_bytes.and_then(|room| room.checked_sub(run.len() as u64));
         self.runs.push(run);
     }
@@ -201,22 +175,9 @@ impl Inverter {
     }
 }
 
-/// Empties the table.
-fn to_run(table: &mut HashMap<Box<[u8]>, Sightings>) -> Run {
-    let mut sorted = Vec::from_iter(table.drain());
-    sorted.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    let size = |(term, sightings): &(Box<[u8]>, Sightings)| term.len() + sightings.bytes.len() + 4;
-    let mut run = Vec::with_capacity(sorted.iter().map(size).sum());
-    for (term, sightings) in sorted {
-        put_piece(&term, &mut run);
-        put_piece(&sightings.bytes, &mut run);
-    }
-    run
-}
-
 #[cfg(test)]
 mod tests {
-    use freshet_model::text::TextOptions;
+    use freshet_model::text::{Position, TextOptions};
 
     use super::super::list::List;
     use super::super::positions::ListPositions;

@@ -55,11 +55,21 @@ impl Ceiling {
     const NONE: Self = Self { min_spacings: [NO_SPACING; _], max_frequency: 0 };
 
     pub(super) fn of(frequency: u32, length: u32) -> Self {
-        let range = FREQUENCY_LIMITS.partition_point(|limit| *limit < frequency);
-        let spacing = u64::from(length) * SPACING_SCALE / u64::from(frequency.max(1));
-        let mut min_spacings = Self::NONE.min_spacings;
-        min_spacings[range] = spacing.min((NO_SPACING - 1).into()) as u8;
-        Self { min_spacings, max_frequency: frequency.min(u8::MAX.into()) as u8 }
+        Self::of_all([(frequency, length)].into_iter())
+    }
+
+    /// That of postings with these frequencies and lengths.
+    #[inline]
+    fn of_all(postings: impl Iterator<Item = (u32, u32)>) -> Self {
+        let mut all = Self::NONE;
+        for (frequency, length) in postings {
+            let range = FREQUENCY_LIMITS.iter().filter(|limit| **limit < frequency).count();
+            let spacing = u64::from(length) * SPACING_SCALE / u64::from(frequency.max(1));
+            let least = &mut all.min_spacings[range];
+            *least = (*least).min(spacing.min((NO_SPACING - 1).into()) as u8);
+            all.max_frequency = all.max_frequency.max(frequency.min(u8::MAX.into()) as u8);
+        }
+        all
     }
 
     /// That of the postings of both.
@@ -109,13 +119,19 @@ pub(crate) struct List {
 }
 
 /// Appends `number` seven bits at a time, the lowest first. Each byte but the last has its top bit set.
+#[inline]
 pub(super) fn put(number: impl Into<u64>, out: &mut Vec<u8>) {
-    let mut rest = number.into();
-    while rest >= 0x80 {
-        out.push(rest as u8 | 0x80);
-        rest >>= 7;
+    for_each_byte(number.into(), |byte| out.push(byte));
+}
+
+/// Calls `push` with each byte that [`put`] would append.
+#[inline]
+pub(super) fn for_each_byte(mut number: u64, mut push: impl FnMut(u8)) {
+    while number >= 0x80 {
+        push(number as u8 | 0x80);
+        number >>= 7;
     }
-    out.push(rest as u8);
+    push(number as u8);
 }
 
 /// Takes a number that was [`put`] off the front of `bytes`.
@@ -160,21 +176,22 @@ impl List {
     pub fn write(postings: &[Posting], positions: u64, out: &mut Vec<u8>) {
         put(postings.len() as u64, out);
         put(positions, out);
-        let (mut first_row, mut position_bytes, mut bytes) = (0, 0u32, Vec::new());
-        for group in postings.chunks(GROUP_POSTINGS) {
-            write_group(group, first_row, &mut bytes);
+        let (mut first_row, mut position_bytes) = (0, 0u32);
+        let (groups, headers) = (postings.chunks(GROUP_POSTINGS), out.len());
+        let first_byte = headers + groups.len() * size_of::<Group>();
+        out.resize(first_byte, 0);
+        for (group, header_byte) in groups.zip((headers..).step_by(size_of::<Group>())) {
+            write_group(group, first_row, out);
             first_row = group[group.len() - 1].row + 1;
             position_bytes += group.iter().map(|posting| posting.position_bytes).sum::<u32>();
-            let ceilings = group.iter().map(|it| Ceiling::of(it.frequency, it.length));
             let header = Group {
                 end_row: first_row.into(),
-                end_byte: (bytes.len() as u32).into(),
+                end_byte: ((out.len() - first_byte) as u32).into(),
                 end_position_byte: position_bytes.into(),
-                ceiling: ceilings.fold(Ceiling::NONE, Ceiling::with),
+                ceiling: Ceiling::of_all(group.iter().map(|it| (it.frequency, it.length))),
             };
-            out.extend(header.as_bytes());
+            out[header_byte..][..size_of::<Group>()].copy_from_slice(header.as_bytes());
         }
-        out.extend(bytes);
     }
 
     /// A list without positions, of `postings` that ascend among so many `rows`.
@@ -273,22 +290,21 @@ impl List {
 
 /// Two columns: the rows skipped before each posting, and its frequency less one.
 fn write_group(group: &[Posting], first_row: u32, out: &mut Vec<u8>) {
-    let mut columns = [[0; GROUP_POSTINGS]; 2];
     let mut next_row = first_row;
-    for (at, Posting { row, frequency, .. }) in group.iter().enumerate() {
-        columns[0][at] = row - next_row;
-        columns[1][at] = frequency - 1;
-        next_row = row + 1;
+    write_column(group.iter().map(|it| it.row - std::mem::replace(&mut next_row, it.row + 1)), out);
+    write_column(group.iter().map(|it| it.frequency - 1), out);
+}
+
+#[inline]
+fn write_column(numbers: impl ExactSizeIterator<Item = u32>, out: &mut Vec<u8>) {
+    if numbers.len() < GROUP_POSTINGS {
+        return numbers.for_each(|number| put(number, out));
     }
-    for column in &columns {
-        if group.len() < GROUP_POSTINGS {
-            column[..group.len()].iter().for_each(|number| put(*number, out));
-        } else {
-            let (packer, mut packed) = (BitPacker4x::new(), [0; GROUP_POSTINGS * size_of::<u32>()]);
-            let bits = packer.num_bits(column);
-            let size = packer.compress(column, &mut packed, bits);
-            out.push(bits);
-            out.extend(&packed[..size]);
-        }
-    }
+    let (mut column, mut packed) = ([0; GROUP_POSTINGS], [0; GROUP_POSTINGS * size_of::<u32>()]);
+    column.iter_mut().zip(numbers).for_each(|(place, number)| *place = number);
+    let packer = BitPacker4x::new();
+    let bits = packer.num_bits(&column);
+    let size = packer.compress(&column, &mut packed, bits);
+    out.push(bits);
+    out.extend(&packed[..size]);
 }

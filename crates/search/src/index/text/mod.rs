@@ -16,13 +16,16 @@ mod lexicon;
 mod list;
 mod live;
 mod matching;
+mod merge;
 mod outdated;
 mod phrases;
 mod places;
 mod plain_phrase;
 mod positions;
+mod reusable;
 mod sets;
 mod stored;
+mod table;
 mod tail;
 mod unchanged;
 mod unstemmed;
@@ -37,11 +40,12 @@ use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Document, Schema};
 
 pub(crate) use self::cursor::Cursor;
-use self::invert::{COPIES, Inverter};
+use self::invert::{COPIES, Inverted, Inverter};
 pub(crate) use self::lengths::{Lengths, RUN_ROWS, Totals};
 pub(crate) use self::list::{Ceiling, GROUP_POSTINGS, List, Posting};
 pub(crate) use self::matching::matching;
 pub(crate) use self::outdated::OutdatedText;
+pub(crate) use self::reusable::{OldIndex, TextInput, read_reusable};
 use self::stored::{StoredText, Version};
 use self::tail::TailText;
 pub(crate) use self::view::{Terms, TextView};
@@ -94,6 +98,8 @@ pub(crate) struct TextsBuilder<'a> {
     rows: NewRows<'a>,
     /// The indexes to build at most.
     limit: usize,
+    /// Of some attributes, the index in every source that has text in them.
+    pub old: &'a [OldIndex<'a>],
 }
 
 /// Each attribute that has `full_text_search`, with its analysis.
@@ -153,8 +159,7 @@ impl TailTexts {
 
 impl Kind for Texts {
     type Layout = Vec<(AttributeId, StoredText)>;
-    /// A merge analyses its rows' texts afresh. Renumbering the old lists would make each share of a
-    /// split merge read all of them, and would not serve when the analysis has changed.
+    /// Whether an index is of use depends on all the inputs, so they are [read together](read_reusable).
     type Input = ();
     type Builder<'a> = TextsBuilder<'a>;
     type Tail = TailTexts;
@@ -165,7 +170,7 @@ impl Kind for Texts {
     ) -> Result<TextsBuilder<'a>, Damaged> {
         let is_fold = sources.iter().any(|source| matches!(source, Source::Log(_)));
         let in_a_fold = (MAX_FOLDED_LENGTHS / rows.stored.len().max(1)).max(ALWAYS_INDEXED);
-        Ok(TextsBuilder { rows, limit: if is_fold { in_a_fold } else { usize::MAX } })
+        Ok(TextsBuilder { rows, limit: if is_fold { in_a_fold } else { usize::MAX }, old: &[] })
     }
 
     fn open(
@@ -234,6 +239,24 @@ fn text_sizes(schema: &Schema, documents: &[Document]) -> Vec<usize> {
     sizes
 }
 
+impl TextsBuilder<'_> {
+    /// Analyses the texts of one attribute. `order` has each row's place among the [`NewRows`].
+    fn invert(
+        &self,
+        (attribute, analysis): (AttributeId, Analysis),
+        order: &[u32],
+        room_bytes: u64,
+    ) -> Result<Option<Inverted>, Damaged> {
+        let mut inverter = Inverter::new(analysis, order.len() as u32, room_bytes);
+        for (&place, row) in order.iter().zip(0..) {
+            if let Some(cell) = self.rows.stored[place as usize].cell(attribute)? {
+                inverter.add(row, cell.texts()?);
+            }
+        }
+        inverter.finish()
+    }
+}
+
 impl Builder for TextsBuilder<'_> {
     type Layout = Vec<(AttributeId, StoredText)>;
 
@@ -243,24 +266,21 @@ impl Builder for TextsBuilder<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged> {
-        let NewRows { schema, stored, populated, mut text_room_bytes, .. } = self.rows;
-        let (mut indexes, mut rows) = (Vec::new(), Vec::new());
+        let NewRows { schema, populated, origins, mut text_room_bytes, .. } = self.rows;
+        let (mut indexes, mut order) = (Vec::new(), None);
         let wanted = searchable(schema).filter(|(id, _)| populated.contains(id));
         for (attribute, analysis) in wanted.take(self.limit) {
-            if rows.is_empty() {
-                rows.extend(row_numbers.iter().copied().zip(stored));
-                rows.sort_unstable_by_key(|(row, _)| *row);
-            }
-            let mut inverter = Inverter::new(analysis, rows.len() as u32, text_room_bytes);
-            for &(row, stored) in &rows {
-                if let Some(cell) = stored.cell(attribute)? {
-                    inverter.add(row, cell.texts()?);
-                }
-            }
-            let Some(index) = inverter.finish()? else { continue };
+            let old = Vec::from_iter(self.old.iter().filter(|it| it.attribute == attribute));
+            let index = if old.is_empty() {
+                let order = order.get_or_insert_with(|| freshet_vector::invert(row_numbers));
+                self.invert((attribute, analysis), order, text_room_bytes)?
+            } else {
+                merge::merge(analysis, &old, (origins, row_numbers), text_room_bytes)?
+            };
+            let Some(index) = index else { continue };
             text_room_bytes = text_room_bytes.saturating_sub(COPIES * index.bytes());
             // Growing a page at a time would copy this index too. The margin is for headers and lengths.
-            writer.reserve(index.bytes() as usize / 32 * 33 + rows.len() * size_of::<u32>());
+            writer.reserve(index.bytes() as usize / 32 * 33 + origins.len() * size_of::<u32>());
             let index = StoredText::write(&index, writer)?;
             let dictionary = cover(index.dictionary_pages());
             if !dictionary.is_empty() {

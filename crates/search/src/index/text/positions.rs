@@ -76,7 +76,7 @@ impl<'a> ListPositions<'a> {
 
 /// What follows the first `count` numbers of `bytes`.
 #[inline]
-fn skip_numbers(mut bytes: &[u8], mut count: usize) -> &[u8] {
+pub(super) fn skip_numbers(mut bytes: &[u8], mut count: usize) -> &[u8] {
     const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
     // A number ends with a byte whose top bit is clear. Those are counted eight bytes at a time.
     while count > 0

@@ -51,7 +51,7 @@ pub(super) struct IndexWriter<'a> {
 }
 
 #[derive(Default)]
-struct LexiconWriter {
+pub(super) struct LexiconWriter {
     terms: KeyList,
     /// Where each term's list ends.
     ends: Vec<u32>,
@@ -112,10 +112,10 @@ impl<'a> IndexWriter<'a> {
             [SPANS_TAG, term @ ..] => (&mut self.spans, term),
             token => (&mut self.tokens, token),
         };
-        List::write(&self.postings, lexicon.start as u64, &mut lexicon.lists.rest);
+        lexicon.end_list(term, &self.postings)?;
         self.postings.clear();
         self.sightings = 0;
-        lexicon.end_term(term)
+        Ok(())
     }
 
     /// The size of all that it holds.
@@ -127,12 +127,36 @@ impl<'a> IndexWriter<'a> {
 
     /// The tokens, and then the spans and the unstemmed words unless there are none.
     pub fn finish(self) -> (InvertedTerms, [Option<Box<InvertedTerms>>; 2]) {
-        let finish = |it: LexiconWriter| (!it.ends.is_empty()).then(|| it.finish().into());
-        (self.tokens.finish(), [self.spans, self.unstemmed].map(finish))
+        (self.tokens.finish(), [self.spans, self.unstemmed].map(LexiconWriter::finish_unless_empty))
     }
 }
 
 impl LexiconWriter {
+    /// Adds the first so many `bytes` of `stored` to the current term's positions.
+    #[inline]
+    pub fn copy_positions(&mut self, stored: &[u8], bytes: usize) {
+        let out = &mut self.positions.rest;
+        let end = out.len() + bytes;
+        // Most postings have a byte or two, and to copy a fixed number needs no call.
+        match stored.first_chunk::<16>() {
+            Some(chunk) if bytes <= chunk.len() => out.extend_from_slice(chunk),
+            _ => out.extend_from_slice(&stored[..bytes]),
+        }
+        out.truncate(end);
+    }
+
+    /// Ends a `term` whose positions have been added.
+    pub fn end_list(&mut self, term: &[u8], postings: &[Posting]) -> Result<(), Damaged> {
+        List::write(postings, self.start as u64, &mut self.lists.rest);
+        self.end_term(term)
+    }
+
+    /// Adds an unstemmed word's `term`, with its stored `entry`.
+    pub fn end_entry(&mut self, term: &[u8], entry: &[u8]) -> Result<(), Damaged> {
+        self.lists.rest.extend_from_slice(entry);
+        self.end_term(term)
+    }
+
     fn end_term(&mut self, term: &[u8]) -> Result<(), Damaged> {
         self.start = self.positions.len();
         self.lists.flush();
@@ -142,7 +166,11 @@ impl LexiconWriter {
         Ok(())
     }
 
-    fn finish(self) -> InvertedTerms {
+    pub fn finish_unless_empty(self) -> Option<Box<InvertedTerms>> {
+        (!self.ends.is_empty()).then(|| self.finish().into())
+    }
+
+    pub fn finish(self) -> InvertedTerms {
         let Self { terms, ends: mut starts, lists, positions, .. } = self;
         starts.insert(0, 0);
         InvertedTerms { terms, starts, lists: lists.finish(), positions: positions.finish() }

@@ -1,6 +1,7 @@
 //! Keyword search over random histories, against brute force.
 
 mod attributes;
+mod merging;
 mod model;
 mod parts;
 mod readings;

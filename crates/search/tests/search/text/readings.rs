@@ -29,7 +29,7 @@ const PIECES: &str = "U.|S.|C.|A.|I.|R.|v.|U|S|A|a|U.S.|S.C.|US|USC|IRS|I.R.|S.'
 /// A segment of 150 such rows and 150 of plain words, as the last build without readings stored it.
 const OUTDATED: &[u8] = include_bytes!("../../fixtures/outdated-texts.bin");
 
-fn schema(is_searchable: bool) -> Schema {
+pub fn schema(is_searchable: bool) -> Schema {
     let attributes = SETTINGS.iter().enumerate().map(|(number, setting)| {
         let mut text = attribute(ScalarType::String, true, false);
         text.name = format!("t{number}");
@@ -39,10 +39,10 @@ fn schema(is_searchable: bool) -> Schema {
     Schema::new(ScalarType::Uint, Vec::new(), attributes.collect())
 }
 
-struct Dice(StdRng);
+pub struct Dice(pub StdRng);
 
 impl Dice {
-    fn below(&mut self, end: usize) -> usize {
+    pub fn below(&mut self, end: usize) -> usize {
         self.0.random_range(0..end)
     }
 
@@ -53,7 +53,7 @@ impl Dice {
         Vec::from_iter((0..count).map(|_| pieces[self.below(end)])).join(" ")
     }
 
-    fn documents(&mut self, ids: std::ops::Range<u64>) -> Vec<Document> {
+    pub fn documents(&mut self, ids: std::ops::Range<u64>) -> Vec<Document> {
         ids.map(|id| document(id, [self.text(12), self.text(3)])).collect()
     }
 
@@ -126,7 +126,7 @@ fn indexes_agree_with_the_rows_on_every_reading_and_prefix() {
     assert_agrees_with_its_rows(&table, dice, 1000);
 }
 
-fn outdated() -> Table {
+pub fn outdated() -> Table {
     let (Fixture(info, bytes), mut table) =
         (envelope::decode(OUTDATED).unwrap(), Table::new(schema(true)));
     table.objects.put(&Built { info: info.clone(), bytes });
