@@ -17,12 +17,9 @@ use freshet_storage::position::{Epoch, Position};
 use freshet_storage::retention::purging::{AT_ONCE, PurgeRequest, Purging};
 
 use super::losses::Losses;
-use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
+use super::policy::{self, QUIET_AFTER, Shape, Unfolded, Writes};
 use crate::settings::Settings;
 use crate::state::TailEntry;
-
-/// Enough folds to have most of a full backlog in work at once.
-const MAX_FOLDS: usize = 6;
 
 /// Enough for small merges to go on behind two split ones, a large one and a middling one. A
 /// purge may have one more, so that it never waits for a place behind merges that could wait.
@@ -293,7 +290,7 @@ impl Schedule {
     fn plan_folds(&self, facts: &Facts, shapes: &[Shape], plan: &mut Plan) {
         let Facts { now, tail, backlog_limit_bytes, .. } = *facts;
         let mut start: usize = facts.running_folds.iter().sum();
-        for earlier_folds in facts.running_folds.len()..MAX_FOLDS {
+        for earlier_folds in facts.running_folds.len()..policy::max_folds(backlog_limit_bytes) {
             let Some(first) =
                 tail.get(start).filter(|_| policy::may_fold(shapes, facts.merge_limit_bytes))
             else {
@@ -340,10 +337,12 @@ impl Schedule {
 
     fn plan_merges(&self, facts: &Facts, mut shapes: Vec<Shape>, plan: &mut Plan) {
         let is_quiet = plan.is_due(self.last_write + QUIET_AFTER, facts.now);
+        let backlog_bytes = facts.tail.iter().map(|entry| entry.backlog_bytes).sum();
+        let writes = if is_quiet { Writes::Stopped } else { Writes::with_backlog(backlog_bytes) };
         let mut merges = facts.running_merges;
         // Each round marks a segment as taken, so there are no more rounds than segments.
         while merges <= MAX_MERGES {
-            let Some(run) = policy::choose_merge(&shapes, is_quiet, facts.merge_limit_bytes) else {
+            let Some(run) = policy::choose_merge(&shapes, writes, facts.merge_limit_bytes) else {
                 return;
             };
             shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
@@ -381,6 +380,7 @@ mod tests {
 
     use super::*;
 
+    const MAX_FOLDS: usize = 6;
     const EPOCH: Epoch = Epoch(5);
     static NO_PURGING: Purging = Purging {
         within: None,

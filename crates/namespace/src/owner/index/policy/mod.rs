@@ -22,6 +22,17 @@ const WORTHWHILE_FOLD_BYTES: u64 = 1 << 20;
 /// A fold of this size starts at once, so that a surge is indexed by several jobs side by side.
 const URGENT_FOLD_BYTES: u64 = 32 << 20;
 
+/// A large backlog is divided among this many folds, which are then larger too, up to a size.
+const FOLDS_PER_BACKLOG: u64 = 16;
+const MAX_FULL_FOLD_BYTES: u64 = 128 << 20;
+/// So many folds may run at once, however small the backlog.
+const MIN_FOLDS: usize = 6;
+
+/// A backlog of this size shows that writes come faster than one fold at a time could take them.
+const SURGE_BYTES: u64 = 3 * URGENT_FOLD_BYTES;
+/// In a surge, a row is rewritten only when that makes its segment this many times as large.
+const SURGE_GROWTH: u64 = 8;
+
 /// A small tail is folded when writes pause for this long, or else at the age that follows.
 const PAUSE_BEFORE_FOLD: Duration = Duration::from_secs(2);
 const OLDEST_UNFOLDED: Duration = Duration::from_secs(10);
@@ -49,6 +60,7 @@ const SHRUNKEN_FAMILY_DIVISOR: usize = 3;
 const NEGLIGIBLE_BYTES: u64 = 256 << 10;
 
 /// With this many segments awaiting a merge, folding stops, and the backlog then pushes back.
+/// One that is being merged counts for half, so that folds go on beside merges that keep up.
 const MAX_UNMERGED_SEGMENTS: usize = 32;
 
 /// Segments are rewritten once one part in this many is hidden.
@@ -69,7 +81,29 @@ pub(super) struct Unfolded {
 
 /// The most bytes that one fold takes, unless a single entry is larger.
 pub(super) fn full_fold_bytes(backlog_limit_bytes: u64) -> u64 {
-    URGENT_FOLD_BYTES.min(backlog_limit_bytes / 4)
+    let share = backlog_limit_bytes / FOLDS_PER_BACKLOG;
+    share.clamp(URGENT_FOLD_BYTES, MAX_FULL_FOLD_BYTES).min(backlog_limit_bytes / 4)
+}
+
+/// Enough to have all of a full backlog in work, but for what is being committed or published.
+pub(super) fn max_folds(backlog_limit_bytes: u64) -> usize {
+    let folds = backlog_limit_bytes / full_fold_bytes(backlog_limit_bytes).max(1);
+    (folds.min(2 * FOLDS_PER_BACKLOG) as usize).saturating_sub(2).max(MIN_FOLDS)
+}
+
+/// How hard a namespace is being written. The harder, the more a merge must gain.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Writes {
+    Stopped,
+    Steady,
+    /// Merges would hold the writes up, and what they built would be merged again within seconds.
+    Surging,
+}
+
+impl Writes {
+    pub fn with_backlog(bytes: u64) -> Self {
+        if bytes >= SURGE_BYTES { Self::Surging } else { Self::Steady }
+    }
 }
 
 /// An entry that would take a fold past this size gets one of its own. With its text indexes, the
@@ -165,10 +199,15 @@ fn total(shapes: &[Shape], bytes: fn(&Shape) -> u64) -> u64 {
 
 /// `limit_bytes`, here and below, is the most memory that one job of a merge may take.
 pub(super) fn may_fold(segments: &[Shape], limit_bytes: u64) -> bool {
-    let unmerged = segments.iter().filter(|shape| shape.merge_bytes < limit_bytes / 4);
-    unmerged.count() < MAX_UNMERGED_SEGMENTS
-        || choose_merge(segments, false, limit_bytes).is_none()
+    !is_crowded(segments, limit_bytes)
+        || choose_merge(segments, Writes::Steady, limit_bytes).is_none()
             && segments.iter().all(|shape| !shape.merging)
+}
+
+fn is_crowded(segments: &[Shape], limit_bytes: u64) -> bool {
+    let unmerged = segments.iter().filter(|shape| shape.merge_bytes < limit_bytes / 4);
+    let halves: usize = unmerged.map(|shape| if shape.merging { 1 } else { 2 }).sum();
+    halves >= 2 * MAX_UNMERGED_SEGMENTS
 }
 
 /// Whether no merge would be worth doing, even once writes have stopped.
@@ -178,7 +217,7 @@ pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64, is_upgraded: bool
         .map(|(segment, hidden)| Shape::of(segment, hidden, snapshot.schema(), is_upgraded));
     let shapes = Vec::from_iter(shapes);
     shapes.iter().all(|shape| !shape.needs_text_index)
-        && choose_merge(&shapes, true, limit_bytes).is_none()
+        && choose_merge(&shapes, Writes::Stopped, limit_bytes).is_none()
 }
 
 /// Whether opening the namespace would look up so many ids that it should get a new checkpoint.
@@ -208,13 +247,17 @@ pub(super) fn has_needless_tombstones(segments: &[Shape]) -> bool {
 /// The adjacent segments to merge next: the oldest that is worth rewriting, with those after it.
 pub(super) fn choose_merge(
     segments: &[Shape],
-    is_quiet: bool,
+    mut writes: Writes,
     limit_bytes: u64,
 ) -> Option<Range<usize>> {
+    if writes == Writes::Surging && is_crowded(segments, limit_bytes) {
+        // Folding has stopped, so nothing more would come to be merged.
+        writes = Writes::Steady;
+    }
     let units = units(segments, limit_bytes);
     (0..units.len()).find_map(|index| {
         let (first, units) = (units[index].clone(), &units[index..]);
-        if let Some(run) = choose_split_merge(segments, units, is_quiet, limit_bytes) {
+        if let Some(run) = choose_split_merge(segments, units, writes, limit_bytes) {
             return Some(run);
         }
         // A member of a family is rewritten alone, so that it keeps to its region.
@@ -222,7 +265,7 @@ pub(super) fn choose_merge(
         let runs = first
             .map(|start| start..start + run_length(&segments[start..][..singles], limit_bytes));
         runs.into_iter()
-            .find(|run| is_worth_merging(&segments[..run.start], &segments[run.clone()], is_quiet))
+            .find(|run| is_worth_merging(&segments[..run.start], &segments[run.clone()], writes))
     })
 }
 
@@ -244,9 +287,10 @@ fn units(segments: &[Shape], limit_bytes: u64) -> Vec<Range<usize>> {
 fn choose_split_merge(
     segments: &[Shape],
     units: &[Range<usize>],
-    is_quiet: bool,
+    writes: Writes,
     limit_bytes: u64,
 ) -> Option<Range<usize>> {
+    let is_quiet = writes == Writes::Stopped;
     // Once writes have stopped nothing piles up, so it can wait. Started now, it would hold a place
     // that a purge may need, and its output would soon be merged again with that of the others.
     if is_quiet && segments.iter().any(|shape| shape.merging) {
@@ -269,6 +313,7 @@ fn choose_split_merge(
         1 => return None,
         ..=MAX_EAGER_SHARES if is_quiet => first_bytes <= 4 * newer_bytes,
         count if is_quiet || 4 * count > 3 * MAX_FAMILY_SEGMENTS => first_bytes <= newer_bytes,
+        _ if writes == Writes::Surging => (SURGE_GROWTH - 1) * first_bytes <= newer_bytes,
         _ => 2 * first_bytes <= newer_bytes,
     };
     let has_shrunk = SHRUNKEN_FAMILY_DIVISOR * shares(first) <= first.len();
@@ -285,19 +330,24 @@ fn run_length(segments: &[Shape], limit_bytes: u64) -> usize {
     segments.iter().enumerate().take_while(fits).count()
 }
 
-fn is_worth_merging(older: &[Shape], run: &[Shape], is_quiet: bool) -> bool {
+fn is_worth_merging(older: &[Shape], run: &[Shape], writes: Writes) -> bool {
     let Some((first, newer)) = run.split_first() else { return false };
     // Tombstones have waited for the purge of the rows that they hid, and need no wait of their own.
     let has_needless_tombstones = first.tombstones > 0 && !needs_tombstones(older);
     let wasted_bytes = total(run, Shape::hidden_bytes);
     let is_wasteful = first.hidden > 0
         && wasted_bytes * WASTE_PARTS > total(run, |shape| shape.bytes)
-        && (is_quiet || wasted_bytes > NEGLIGIBLE_BYTES);
+        && (writes == Writes::Stopped || wasted_bytes > NEGLIGIBLE_BYTES);
     // A row is rewritten only when that at least doubles its segment, so about log(size) times.
     // Once writes stop, a last, dearer merge pays for itself in every later query.
-    let newer_bytes = total(newer, Shape::live_bytes);
-    let (least_newer, ratio) = if is_quiet { (1, 4) } else { (2, 1) };
-    let is_outgrown = newer.len() >= least_newer && first.live_bytes() <= ratio * newer_bytes;
+    let (first_bytes, newer_bytes) = (first.live_bytes(), total(newer, Shape::live_bytes));
+    let is_outgrown = match writes {
+        Writes::Stopped => !newer.is_empty() && first_bytes <= 4 * newer_bytes,
+        Writes::Steady => newer.len() >= 2 && first_bytes <= newer_bytes,
+        Writes::Surging => {
+            run.iter().all(|shape| SURGE_GROWTH * shape.live_bytes() <= first_bytes + newer_bytes)
+        }
+    };
     first.overdue || has_needless_tombstones || is_wasteful || is_outgrown
 }
 

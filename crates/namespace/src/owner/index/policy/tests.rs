@@ -4,7 +4,11 @@ use super::*;
 const LIMIT_BYTES: u64 = 4 << 30;
 
 fn choose_merge(segments: &[Shape], is_quiet: bool) -> Option<Range<usize>> {
-    super::choose_merge(segments, is_quiet, LIMIT_BYTES)
+    super::choose_merge(
+        segments,
+        if is_quiet { Writes::Stopped } else { Writes::Steady },
+        LIMIT_BYTES,
+    )
 }
 
 fn family(number: u64, sizes: &[u64]) -> Vec<Shape> {
@@ -29,6 +33,31 @@ fn steady_ingestion_keeps_segments_few_and_rewriting_logarithmic() {
     }
     assert!(most <= 400usize.ilog2() as usize + 1, "{most} segments");
     assert!(rewritten <= 6 * 2000, "{rewritten} MiB rewritten for 2,000 written");
+}
+
+#[test]
+fn a_surge_rewrites_each_row_about_twice_and_never_stops_folding_for_want_of_a_merge() {
+    for limit_bytes in [256 << 20, 1 << 30, LIMIT_BYTES] {
+        let (mut segments, mut rewritten) = (Vec::new(), 0);
+        for number in 0..300 {
+            segments.push(megabytes(36 + number % 9));
+            while let Some(run) = super::choose_merge(&segments, Writes::Surging, limit_bytes) {
+                let size = total(&segments[run.clone()], |shape| shape.bytes >> 20);
+                let count = share_count(size << 21, limit_bytes);
+                segments.splice(run, family(number, &vec![size / count as u64; count]));
+                rewritten += size;
+            }
+            assert!(may_fold(&segments, limit_bytes));
+        }
+        assert!(rewritten <= 25_000, "{rewritten} MiB rewritten for 12,000 written");
+    }
+}
+
+#[test]
+fn a_larger_backlog_has_more_and_larger_folds() {
+    let folds =
+        |mebibytes: u64| (max_folds(mebibytes << 20), full_fold_bytes(mebibytes << 20) >> 20);
+    assert_eq!([64, 256, 1024, 1 << 20].map(folds), [(6, 16), (6, 32), (14, 64), (30, 128)]);
 }
 
 #[test]
