@@ -13,6 +13,7 @@ mod doubt;
 mod folder_store;
 mod foreign_keys;
 mod genuine;
+mod hashing;
 mod health;
 mod link;
 mod memory_store;
