@@ -148,5 +148,18 @@ impl Best {
 
 /// It leaves room for a score, or each part of one, that is rounded up to 32 bits.
 fn below(threshold: f64) -> f64 {
-    f64::from((threshold as f32).next_down().next_down()) / ROUNDING_SLACK
+    let bound = f64::from((threshold as f32).next_down().next_down()) / ROUNDING_SLACK;
+    // No rounding makes anything of zero. While a row without any leaf has a chance, every row is scored.
+    if threshold > 0.0 { bound.max(0.0) } else { bound }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_without_any_term_are_hopeless_from_the_start_unless_zeros_are_wanted() {
+        assert_eq!([false, true].map(|zeros| Best::new(10, zeros).could_take(0.0)), [false, true]);
+        assert!(Best::new(10, false).could_take(f64::from_bits(1)));
+    }
 }
