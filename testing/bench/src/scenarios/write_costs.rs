@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 
 use crate::load::bulk::Bulk;
 use crate::load::{Popularity, Ranking, Stream, Work};
 use crate::meter::Reading;
 use crate::plan::{MIX, Plan};
+use crate::report::Report;
 use crate::saved::Corpus;
 use crate::session::Session;
 
@@ -59,31 +60,41 @@ pub async fn bulk(session: &mut Session) -> Result<()> {
     let acknowledged = read().await?;
     bulk.await_indexing().await?;
     let indexed = read().await?;
-    let (mut merged, mut resting) = (read().await?, 0);
-    for second in 0.. {
-        ensure!(second < MAX_MERGING_SECONDS, "the indexers never came to rest");
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let earlier = std::mem::replace(&mut merged, read().await?);
-        let is_resting = merged.cpu_seconds_since(&earlier)[1] < Some(RESTING_CORES);
-        resting = if is_resting { resting + 1 } else { 0 };
-        if resting == RESTING_SECONDS {
-            break;
-        }
-    }
-    // These check the rows and their indexes.
-    let queries = plan.queries("queries", plan.query_rate, Popularity::only(0));
-    session.measure("afterwards", &target, vec![queries]).await?;
-
+    let awaits_merges = session.wants("merged");
     let (rows, report) = (plan.rows as f64, &mut session.report);
-    report.note("rows acknowledged a second", rows / acknowledged.seconds_since(&before));
-    report.note("rows acknowledged and indexed a second", rows / indexed.seconds_since(&before));
-    report.note("seconds of merging after that", merged.seconds_since(&indexed) - resting as f64);
-    report.note("write amplification", merged.write_amplification(&before, plan.rows, &target));
-    for (reading, until) in [(indexed, "indexed"), (merged, "merged")] {
+    let note_cpu = |report: &mut Report, reading: &Reading, until: &str| {
         for (seconds, role) in reading.cpu_seconds_since(&before).iter().zip(["node", "indexer"]) {
             let micros = seconds.map(|seconds| 1e6 * seconds / rows);
             report.note(format!("{role} CPU µs a row, until {until}"), micros);
         }
+    };
+    report.note("rows acknowledged a second", rows / acknowledged.seconds_since(&before));
+    report.note("rows acknowledged and indexed a second", rows / indexed.seconds_since(&before));
+    note_cpu(report, &indexed, "indexed");
+    if !awaits_merges {
+        return Ok(());
     }
-    Ok(())
+    let merged = await_rest(read).await?;
+    let merging = merged.seconds_since(&indexed) - RESTING_SECONDS as f64;
+    report.note("seconds of merging after that", merging);
+    report.note("write amplification", merged.write_amplification(&before, plan.rows, &target));
+    note_cpu(report, &merged, "merged");
+    // These check the rows and their indexes.
+    let queries = plan.queries("queries", plan.query_rate, Popularity::only(0));
+    session.measure("merged", &target, vec![queries]).await.map(drop)
+}
+
+/// Gives a reading from when the indexers have been resting for long enough.
+async fn await_rest(read: impl AsyncFn() -> Result<Reading>) -> Result<Reading> {
+    let (mut last, mut resting) = (read().await?, 0);
+    for _ in 0..MAX_MERGING_SECONDS {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let earlier = std::mem::replace(&mut last, read().await?);
+        let [_, indexers] = last.cpu_seconds_since(&earlier);
+        resting = if indexers < Some(RESTING_CORES) { resting + 1 } else { 0 };
+        if resting == RESTING_SECONDS {
+            return Ok(last);
+        }
+    }
+    bail!("the indexers never came to rest")
 }

@@ -17,7 +17,7 @@ use freshet_storage::position::{Epoch, Position};
 use freshet_storage::retention::purging::{AT_ONCE, PurgeRequest, Purging};
 
 use super::losses::Losses;
-use super::policy::{self, QUIET_AFTER, Shape, Unfolded, Writes};
+use super::policy::{self, QUIET_AFTER, SURGE_BYTES, Shape, Unfolded, Writes};
 use crate::settings::Settings;
 use crate::state::TailEntry;
 
@@ -111,6 +111,8 @@ pub(super) struct Schedule {
     /// When the receipts of earlier owners may go at the latest.
     inherited_expiry: Instant,
     last_write: Instant,
+    /// When the backlog last showed a surge.
+    surged_at: Option<Instant>,
     retry_from: Instant,
     backoff: Backoff,
     /// Since the last success.
@@ -139,6 +141,7 @@ impl Schedule {
             clock,
             inherited_expiry,
             last_write: now,
+            surged_at: None,
             retry_from: Instant::default(),
             backoff: RETRY_BACKOFF,
             failures: 0,
@@ -153,6 +156,9 @@ impl Schedule {
     pub fn plan(&mut self, facts: &Facts) -> Plan {
         let mut plan = Plan::default();
         self.last_write = facts.tail.back().map_or(self.last_write, |entry| entry.committed_at);
+        if facts.tail.iter().map(|entry| entry.backlog_bytes).sum::<u64>() >= SURGE_BYTES {
+            self.surged_at = Some(facts.now);
+        }
         if !facts.indexers.is_empty() && facts.merge_limit_bytes > self.largest_limit_bytes {
             self.largest_limit_bytes = facts.merge_limit_bytes;
             self.losses.iter_mut().for_each(Losses::clear);
@@ -337,8 +343,13 @@ impl Schedule {
 
     fn plan_merges(&self, facts: &Facts, mut shapes: Vec<Shape>, plan: &mut Plan) {
         let is_quiet = plan.is_due(self.last_write + QUIET_AFTER, facts.now);
-        let backlog_bytes = facts.tail.iter().map(|entry| entry.backlog_bytes).sum();
-        let writes = if is_quiet { Writes::Stopped } else { Writes::with_backlog(backlog_bytes) };
+        let writes = match self.surged_at {
+            // Its last folds should be merged along with the others.
+            Some(_) if is_quiet && facts.tail.is_empty() => Writes::Stopped,
+            Some(time) if !plan.is_due(time + QUIET_AFTER, facts.now) => Writes::Surging,
+            _ if is_quiet => Writes::Stopped,
+            _ => Writes::Steady,
+        };
         let mut merges = facts.running_merges;
         // Each round marks a segment as taken, so there are no more rounds than segments.
         while merges <= MAX_MERGES {
@@ -517,6 +528,19 @@ mod tests {
         assert_eq!(jobs.len(), MAX_FOLDS);
         let busy = Facts { running_folds: &[1; MAX_FOLDS - 1], ..facts(0, &tail) };
         assert_eq!(schedule().plan(&busy).jobs, [fold(MAX_FOLDS - 1..MAX_FOLDS + 1, true)]);
+    }
+
+    #[test]
+    fn merges_are_put_off_through_a_surge_and_no_longer() {
+        let shape = Shape { bytes: 20 << 20, rows: 10, ..Shape::default() };
+        let (segments, mut schedule) = (&[1, 2, 3].map(|id| (ObjectId(id), shape)), schedule());
+        let mut merges = |second, tail| {
+            let plan = schedule.plan(&Facts { segments, ..facts(second, &tail) });
+            (plan.jobs.iter().any(|job| matches!(job, NewJob::Merge { .. })), plan.alarm)
+        };
+        assert_eq!(merges(0, tail(&[50, 50])), (false, Some(at(5))));
+        assert_eq!(merges(2, tail(&[])), (false, Some(at(5))));
+        assert_eq!(merges(5, tail(&[])), (true, None));
     }
 
     #[test]

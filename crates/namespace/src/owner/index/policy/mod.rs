@@ -20,7 +20,8 @@ const FOLD_INTERVAL: Duration = Duration::from_secs(1);
 const WORTHWHILE_FOLD_BYTES: u64 = 1 << 20;
 
 /// A fold of this size starts at once, so that a surge is indexed by several jobs side by side.
-const URGENT_FOLD_BYTES: u64 = 32 << 20;
+/// Its segment goes up in one request, where twice as much would take four round trips.
+const URGENT_FOLD_BYTES: u64 = 16 << 20;
 
 /// A large backlog is divided among this many folds, which are then larger too, up to a size.
 const FOLDS_PER_BACKLOG: u64 = 16;
@@ -29,7 +30,7 @@ const MAX_FULL_FOLD_BYTES: u64 = 128 << 20;
 const MIN_FOLDS: usize = 6;
 
 /// A backlog of this size shows that writes come faster than one fold at a time could take them.
-const SURGE_BYTES: u64 = 3 * URGENT_FOLD_BYTES;
+pub(super) const SURGE_BYTES: u64 = 96 << 20;
 /// In a surge, a row is rewritten only when that makes its segment this many times as large.
 const SURGE_GROWTH: u64 = 8;
 
@@ -100,16 +101,10 @@ pub(super) enum Writes {
     Surging,
 }
 
-impl Writes {
-    pub fn with_backlog(bytes: u64) -> Self {
-        if bytes >= SURGE_BYTES { Self::Surging } else { Self::Steady }
-    }
-}
-
 /// An entry that would take a fold past this size gets one of its own. With its text indexes, the
 /// fold then takes no more memory than one job of a merge may.
 pub(super) fn largest_fold_bytes(merge_limit_bytes: u64) -> u64 {
-    (merge_limit_bytes / 8).max(URGENT_FOLD_BYTES / 2)
+    (merge_limit_bytes / 8).max(URGENT_FOLD_BYTES)
 }
 
 /// When the next fold should start, unless more is written first.

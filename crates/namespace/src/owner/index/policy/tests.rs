@@ -57,7 +57,7 @@ fn a_surge_rewrites_each_row_about_twice_and_never_stops_folding_for_want_of_a_m
 fn a_larger_backlog_has_more_and_larger_folds() {
     let folds =
         |mebibytes: u64| (max_folds(mebibytes << 20), full_fold_bytes(mebibytes << 20) >> 20);
-    assert_eq!([64, 256, 1024, 1 << 20].map(folds), [(6, 16), (6, 32), (14, 64), (30, 128)]);
+    assert_eq!([64, 256, 1024, 1 << 20].map(folds), [(6, 16), (14, 16), (14, 64), (30, 128)]);
 }
 
 #[test]
