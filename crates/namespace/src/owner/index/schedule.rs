@@ -391,7 +391,7 @@ mod tests {
 
     use super::*;
 
-    const MAX_FOLDS: usize = 6;
+    const MAX_FOLDS: usize = 14;
     const EPOCH: Epoch = Epoch(5);
     static NO_PURGING: Purging = Purging {
         within: None,
@@ -515,14 +515,14 @@ mod tests {
 
     #[test]
     fn an_entry_that_would_make_a_fold_too_large_for_the_indexers_is_folded_alone() {
-        let tail = tail(&[30, 60]);
+        let tail = tail(&[10, 60]);
         let facts = Facts { merge_limit_bytes: 512 << 20, ..facts(1, &tail) };
         assert_eq!(schedule().plan(&facts).jobs, [fold(0..1, false), fold(1..2, true)]);
     }
 
     #[test]
     fn a_surge_is_split_into_consecutive_folds_of_which_the_later_keep_tombstones() {
-        let tail = tail(&[20; 20]);
+        let tail = tail(&[10; 40]);
         let jobs = schedule().plan(&facts(0, &tail)).jobs;
         assert_eq!(jobs[..2], [fold(0..2, false), fold(2..4, true)]);
         assert_eq!(jobs.len(), MAX_FOLDS);
