@@ -40,6 +40,8 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Formats that can change](formats.md)
 - [Folding, merging and publishing](publishing.md)
 - [What ingestion costs, and folding small tails late](late-folds.md)
+- [A budget of PUTs for many busy namespaces](put-budget.md)
+- [Bulk loads: merging postings, and what bounds one namespace](bulk-loads.md)
 - [Hiding overwritten and deleted rows](hiding-rows.md)
 - [Collection](collection.md)
 - [Purging](purging.md)

@@ -16,7 +16,7 @@ and the alternatives were rejected by argument. [The rest of the query language]
 | What bounds a group | In each of four ranges of frequency, its least length for each occurrence ([below](#speed-and-size)) | A stored score goes wrong when the statistics, `k1` or `b` change |
 | Where a row's length is | In one array, of two bytes a row | A copy in each posting was built first, to spare a query the array. It made the index a third larger, and any segment with scattered hidden rows read the whole array anyway |
 | Options that change | The index names its analysis. A part that lacks the right one is searched by analysing its rows, and is rewritten | Always a 409 refuses what we can answer quickly. It is kept for [large namespaces](query-language.md) |
-| Merges | Analyse the texts again | Renumbering old lists would make each share of a split merge read every list, and needs the other path anyway for changed options |
+| Merges | Analyse the texts again. They now [merge the lists](bulk-loads.md) | Renumbering old lists would make each share of a split merge read every list, and needs the other path anyway for changed options |
 | The tail | The same bytes as in a segment, in memory | A second form needs a second scorer |
 | Top rows | Block-max MAXSCORE over windows of 8,192 rows | WAND sorts its cursors at every step, which is slow for the long queries that questions make |
 | `Sum`, `Max`, `Product` | Bound by the sum of the leaves, then score the survivors exactly, in one fixed order | Using the bounding sum as the score would add terms in an order that differs between windows, so equal documents might not tie |
