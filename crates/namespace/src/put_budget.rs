@@ -18,10 +18,13 @@ const PUTS_PER_ENTRY: u32 = 2;
 const NODE_BURST: Duration = Duration::from_secs(1);
 const RAMP: Duration = Duration::from_secs(4);
 
-/// The longest time from one entry to the next. It keeps the median write under three round trips.
-const MAX_INTERVAL: Duration = Duration::from_millis(600);
-/// In this last part of an interval, a batch that arrives ends it. That batch then waits for nothing.
-const LAST_PART: u32 = 5;
+/// The longest mean time from one entry to the next. It keeps the median write under three round trips.
+const MAX_INTERVAL: Duration = Duration::from_millis(500);
+/// An entry waits for the batches that an interval usually brings, but for no more than so many intervals.
+/// To count batches gives shorter waits than a timer would, since entries then go just after a run of them.
+const PATIENCE: f64 = 1.5;
+/// In a namespace's rate of batches, each entry counts for this share of the next.
+const DECAY: f64 = 0.875;
 
 /// A namespace is busy once it has made this many more entries than one a second.
 const NAMESPACE_BURST: u32 = 16;
@@ -62,47 +65,54 @@ impl PutBudget {
 pub(crate) struct Pace {
     /// When its entries so far would have been made at the calm spacing.
     calm_at: Instant,
+    last_entry: Instant,
+    /// Its recent batches, and the seconds in which they came.
+    batches: f64,
+    seconds: f64,
 }
 
-/// How long the batches of the next entry may wait for others.
+/// What the batches of the next entry wait for.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Hold {
-    /// A batch that arrives from this time on is the last.
-    closes_from: Instant,
+    batches: f64,
     pub until: Instant,
 }
 
 impl Pace {
-    /// Counts an entry that was made `now`.
-    pub fn note_entry(&mut self, budget: &PutBudget, now: Instant) -> Hold {
+    /// Counts an entry that was made `now`, of so many `batches` and `bytes`.
+    pub fn note_entry(
+        &mut self,
+        budget: &PutBudget,
+        batches: usize,
+        bytes: u64,
+        now: Instant,
+    ) -> Hold {
+        let gap = (now - std::mem::replace(&mut self.last_entry, now)).min(CALM_SPACING);
+        self.batches = self.batches * DECAY + batches as f64;
+        self.seconds = self.seconds * DECAY + gap.as_secs_f64();
         let busy_at = now + CALM_SPACING * NAMESPACE_BURST;
         self.calm_at = (self.calm_at.max(now) + CALM_SPACING).min(busy_at);
-        if self.is_busy(now) {
+        if self.calm_at < busy_at {
+            return Hold::default();
+        }
+        if !is_worthwhile(batches, bytes) {
             budget.charge(now);
         }
-        self.hold(budget, now)
-    }
-
-    fn is_busy(&self, now: Instant) -> bool {
-        self.calm_at > now + CALM_SPACING * (NAMESPACE_BURST - 1)
-    }
-
-    /// For the batches that follow an entry which was made `now`.
-    pub fn hold(&self, budget: &PutBudget, now: Instant) -> Hold {
-        let interval = if self.is_busy(now) { budget.interval(now) } else { Duration::ZERO };
-        Hold { closes_from: now + (interval - interval / LAST_PART), until: now + interval }
+        let interval = budget.interval(now);
+        let batches = self.batches / self.seconds * interval.as_secs_f64();
+        Hold { batches, until: now + interval.mul_f64(PATIENCE) }
     }
 }
 
 impl Hold {
-    /// Whether so many `batches` of so many `bytes`, of which the last came `now`, should wait for another.
+    /// Whether so many `batches` of so many `bytes` should wait for another.
     pub fn awaits_more(self, batches: usize, bytes: u64, now: Instant) -> bool {
-        now < self.closes_from && !is_worthwhile(batches, bytes)
+        now < self.until && (batches as f64) < self.batches && !is_worthwhile(batches, bytes)
     }
 }
 
 /// Such an entry is neither held back nor counted, so a hot namespace or a bulk load delays no other.
-pub(crate) fn is_worthwhile(batches: usize, bytes: u64) -> bool {
+fn is_worthwhile(batches: usize, bytes: u64) -> bool {
     batches >= WORTHWHILE_BATCHES || bytes >= WORTHWHILE_BYTES
 }
 
@@ -111,34 +121,47 @@ mod tests {
     use super::*;
 
     const START: Instant = Instant::after_boot(Duration::from_secs(900));
-    const LEAST: Duration = Duration::from_millis(45);
 
-    /// The PUTs a second of so many `namespaces` that always have a batch waiting, once they have settled.
+    /// The PUTs a second of so many `namespaces` that each get 20 batches a second, once they have settled.
     fn steady_puts(budget: &PutBudget, namespaces: usize) -> usize {
-        let mut turns = Vec::from_iter((0..namespaces).map(|_| (START, Pace::default())));
-        let [from, to] = [20, 40].map(|second| START + Duration::from_secs(second));
-        let times = std::iter::repeat_with(|| {
-            let (due, pace) = turns.iter_mut().min_by_key(|(due, _)| *due).unwrap();
-            let next = pace.note_entry(budget, *due).until.max(*due + LEAST);
-            std::mem::replace(due, next)
-        });
-        times.take_while(|time| *time < to).filter(|time| *time >= from).count() * 2 / 20
+        let mut states =
+            Vec::from_iter((0..namespaces).map(|_| (Pace::default(), Hold::default(), 0)));
+        let mut entries = 0;
+        for tick in 0..800 {
+            let now = START + Duration::from_millis(50 * tick);
+            for (pace, hold, waiting) in &mut states {
+                *waiting += 1;
+                if !hold.awaits_more(*waiting, 0, now) {
+                    *hold = pace.note_entry(budget, std::mem::take(waiting), 0, now);
+                    entries += usize::from(tick >= 400);
+                }
+            }
+        }
+        entries * 2 / 20
     }
 
     #[test]
-    fn few_namespaces_keep_the_least_interval_more_share_the_budget_and_many_the_longest() {
+    fn few_namespaces_are_not_held_back_more_share_the_budget_and_many_get_the_longest_interval() {
         let puts = [1, 2, 5, 20, 90].map(|count| steady_puts(&PutBudget::new(100), count));
-        let expected = [44, 88, 100, 100, 300];
-        assert!(puts.iter().zip(expected).all(|(it, its)| it.abs_diff(its) <= 3), "{puts:?}");
+        assert!(matches!(puts, [40, 80, 95..=105, 95..=105, 320..=360]), "{puts:?}");
     }
 
     #[test]
     fn a_short_burst_is_not_held_back_on_a_node_that_is_over_its_budget() {
         let (budget, mut pace) = (PutBudget::new(100), Pace::default());
         (0..1000).for_each(|_| budget.charge(START));
-        let holds = [(); 16].map(|()| pace.note_entry(&budget, START));
+        let holds = [(); 16].map(|()| pace.note_entry(&budget, 20, 0, START));
         assert!(holds[..15].iter().all(|hold| !hold.awaits_more(1, 0, START)));
         let awaits = |(batches, bytes)| holds[15].awaits_more(batches, bytes, START);
         assert_eq!([(31, 1000), (32, 1000), (1, 1 << 20)].map(awaits), [true, false, false]);
+    }
+
+    #[test]
+    fn neither_a_hot_namespace_nor_a_bulk_load_spends_the_budget() {
+        let (budget, mut pace) = (PutBudget::new(1), Pace::default());
+        for (batches, bytes) in [(180, 0), (1, 4 << 20)].repeat(100) {
+            pace.note_entry(&budget, batches, bytes, START);
+        }
+        assert_eq!(budget.interval(START), Duration::ZERO);
     }
 }

@@ -83,7 +83,7 @@ pub struct NodeArguments {
     /// Spread a namespace over other nodes before it reaches this size, even if the caches could hold it.
     #[arg(long, env = "FRESHET_PART_LIMIT", value_name = "BYTES", value_parser = units::bytes)]
     part_limit: Option<u64>,
-    /// Log PUTs a second. Past this many, busy namespaces group their small writes for up to 600 ms, to save requests.
+    /// Log PUTs a second. Past this many, busy namespaces group their small writes for up to 750 ms, to save requests.
     #[arg(long, env = "FRESHET_LOG_PUT_BUDGET", value_name = "PUTS")]
     #[arg(default_value_t = Settings::default().log_put_budget)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]

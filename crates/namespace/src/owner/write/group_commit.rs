@@ -28,7 +28,7 @@ use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::saved_receipts::{load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
-use crate::put_budget::{Hold, Pace, is_worthwhile};
+use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, Verdict, ambiguous, judge};
 use crate::receipts::identity::Identity;
@@ -143,19 +143,15 @@ pub(super) async fn run(
         }
         turn.charge_receipts();
         let is_full = turn.sequencer.is_full();
-        was_shared = replies.len() > 1;
-        let is_small = !is_full && !is_worthwhile(replies.len(), bytes);
+        let batches = replies.len();
+        was_shared = batches > 1;
         let commit = turn.close(replies).await?;
         if commit.has_entry() && !is_full {
             next_turn = started + interval;
         }
         if commit.has_entry() {
-            let budget = &tenure.context.put_budget;
-            hold = if is_small {
-                pace.note_entry(budget, started)
-            } else {
-                pace.hold(budget, started)
-            };
+            let bytes = if is_full { u64::MAX } else { bytes };
+            hold = pace.note_entry(&tenure.context.put_budget, batches, bytes, started);
         }
         place.send(commit);
     }
