@@ -15,7 +15,7 @@ The CPU's bound is the number of passes. MD5 alone takes 8-10 µs of each, and c
 | Change | Gain by itself |
 |---|---|
 | Merge the postings, and do not analyse the text again | About 33 µs a row in each merge become about 5, by the profiles |
-| In a surge, merge eight segments at a time and not three, until it has drained | Passes over 250,000 rows: 4.8 before; 3.3 if that ends with the high backlog; 1.9 now |
+| In a surge, merge eight segments at a time and not three, until it has drained | Passes over 250,000 rows: 3.8-4.8 before. With 1 GiB, 3.3 if that ends with the high backlog, and 1.9 now |
 | Folds of 16 MiB and not 32, which go up in one request and not in parts | 16,600 to 18,200 rows a second by default, in one pair of runs on an overloaded machine |
 | As many folds as the backlog holds, and larger ones for a larger backlog | Not timed alone. Six of 32 MiB had made a higher limit useless |
 | One MD5 for an entry's two keys | 8 µs a row, by the profile |
@@ -36,7 +36,8 @@ And they are if an index is damaged: a merge used to heal that, and a purge must
 |---|---|--:|---|
 | Before | 14,700; 12,800 | 10.6 | 185; 474 |
 | With merged postings, the first form of the surge, and 1 GiB | 44,800; 21,500 | 8.2 | 174; 451 |
-@BASE@| Now, with 1 GiB, and without huge pages | 48,500; 20,500 | 5.8 | 120; 186 |
+| Before, without huge pages, at a load average of 230 | 14,000; 12,000 | 9.0 | 168; 384 |
+| Now, with 1 GiB, and without huge pages | 48,500; 20,500 | 5.8 | 120; 186 |
 
 In the second row the kernel took two fifths of all CPU, in compacting that machine's fragmented memory for huge pages. **60,000 rows a second have not been shown.**
 

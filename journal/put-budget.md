@@ -20,8 +20,8 @@ When an entry closes mattered more than we expected. With batches that arrive at
 | It closes | Median wait | Measured: p50; p99, ms | A month |
 |---|---|---|--:|
 | After a time | `C/2` | | |
-| With the first batch after a time (built first, and removed) | `C/2` | 459; 762-770, in two runs | $14,360 |
-| **With a count of batches** | `C/2 - 1/r` | @COUNT@ |
+| With the first batch after a time (built first, and removed) | `C/2` | 455-459; 762-770, in three runs | $14,400 |
+| **With a count of batches** | `C/2 - 1/r` | 406; 893, in one run | $14,740 |
 
 **A wrong guess:** that ending the timer with an arrival would gain `1/r`, since that batch waits for nothing. It does, but all the others wait for it, which takes the gain back exactly.
 A count keeps the gain, because cycles are short just when batches are many. It pays in the tail, so a cycle is cut off at one and a half times its mean.

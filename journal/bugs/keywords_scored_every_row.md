@@ -16,3 +16,6 @@ at least the first 8,192, and the whole namespace for a word that fewer than `to
 ## Fix
 
 A positive threshold never lets a bound of zero through.
+
+On the 757,245 paragraphs of `benchmarks/against_tantivy.py`, in one run each on an overloaded machine, the median of 1-3 words went from 0.66 to 0.30 ms, and that of headings from 1.04 to 0.39.
+Beside the second run, tantivy took 0.57 and 0.34. Phrases did not gain: 0.48 ms against its 0.23.
