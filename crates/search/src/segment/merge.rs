@@ -13,7 +13,7 @@ use super::build::{Version, build, survey};
 use super::{Built, Segment, SegmentInfo};
 use crate::blocks::ensure;
 use crate::dictionary::PAGE_KEYS;
-use crate::index::text::{TextInput, read_reusable};
+use crate::index::text::{TextInput, read_reusable, searchable};
 use crate::index::{Inputs, Kind, Origin, Source};
 use crate::row::StoredRow;
 use crate::{Hidden, Round, bitmap};
@@ -96,8 +96,9 @@ fn merge_with(
     }
     let mut old_texts = Vec::new();
     if matches!(text_source, TextSource::Indexes) && opened.len() == inputs.len() {
-        let texts = Vec::from_iter(opened.iter().map(|input| input.texts(reader)));
-        let read = read_reusable(schema, &texts, memory_bytes / UNUSED_TEXT_ONE_IN);
+        let texts = Vec::from_iter(opened.iter().map(|input| input.texts(schema, reader)));
+        let attributes = searchable(schema).map(|(id, _)| id);
+        let read = read_reusable(attributes, &texts, memory_bytes / UNUSED_TEXT_ONE_IN);
         old_texts = round.attempt(read)?.unwrap_or_default();
     }
     round.finish()?;
@@ -166,10 +167,12 @@ impl Opened {
         Ok(Self { live: bitmap::ones(&hidden.live(segment.rows())).collect(), segment })
     }
 
-    fn texts<'a>(&'a self, reader: &'a Reader) -> TextInput<'a> {
+    fn texts<'a>(&'a self, schema: &Schema, reader: &'a Reader) -> TextInput<'a> {
         let Self { segment, live } = self;
         let (texts, populated) = (&segment.indexes().texts, &segment.directory.attributes);
-        TextInput { texts, blocks: segment.through(reader), populated, live }
+        let current =
+            searchable(schema).filter_map(|(id, it)| Some((id, texts.get(id, &it)?))).collect();
+        TextInput { current, blocks: segment.through(reader), populated, live }
     }
 }
 

@@ -5,19 +5,19 @@
 //! be read whole.
 
 use freshet_format::{Block, Damaged, ReadError, Round};
-use freshet_model::{AttributeId, Schema};
+use freshet_model::AttributeId;
 
 use super::extent::Extent;
 use super::lengths::Lengths;
 use super::stored::{StoredParts, StoredText};
-use super::{Texts, searchable};
 use crate::blocks::Blocks;
 use crate::dictionary::Dictionary;
 use crate::key::Key;
 
 /// What a merge knows of one input before it reads any rows.
 pub(crate) struct TextInput<'a> {
-    pub texts: &'a Texts,
+    /// Its indexes that have the analysis which the schema asks for, in ascending order of attribute.
+    pub current: Vec<(AttributeId, &'a StoredText)>,
     pub blocks: Blocks<'a>,
     /// The attributes that some row holds.
     pub populated: &'a [AttributeId],
@@ -49,17 +49,19 @@ pub(super) struct OldLexicon<'a> {
 
 /// Reads all of some attributes' indexes. Up to `spare_bytes` of them are for rows that are not taken.
 pub(crate) fn read_reusable<'a>(
-    schema: &Schema,
+    attributes: impl Iterator<Item = AttributeId>,
     inputs: &[TextInput<'a>],
     mut spare_bytes: u64,
 ) -> Result<Vec<OldIndex<'a>>, ReadError> {
     let (mut round, mut read) = (Round::default(), Vec::new());
-    for (attribute, analysis) in searchable(schema) {
+    for attribute in attributes {
         let holders = inputs.iter().zip(0..).filter(|(input, _)| {
             !input.live.is_empty() && input.populated.binary_search(&attribute).is_ok()
         });
-        let indexes = holders
-            .map(|(input, source)| Some((input, source, input.texts.get(attribute, &analysis)?)));
+        let indexes = holders.map(|(input, source)| {
+            let place = input.current.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
+            Some((input, source, input.current[place].1))
+        });
         let Some(indexes) = indexes.collect::<Option<Vec<_>>>() else { continue };
         let unused = indexes.iter().map(|(input, _, index)| unused_bytes(index, input.live));
         let Some(left) = spare_bytes.checked_sub(unused.sum()) else { continue };
