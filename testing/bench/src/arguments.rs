@@ -117,7 +117,7 @@ pub struct LoadArguments {
     /// For `recall`: leave out the cold queries, which take most of its time.
     #[arg(long)]
     pub warm_only: bool,
-    /// For `first-query`: how many times each namespace is made cold.
+    /// For `first-query` and `visit`: how many times each namespace is made cold.
     #[arg(long, default_value_t = 6)]
     pub rounds: usize,
     /// Threads that offer load [default: by the rates].

@@ -6,6 +6,7 @@ pub mod bulk;
 pub mod observations;
 mod popularity;
 mod sender;
+pub mod visitor;
 mod worker;
 
 use std::sync::Arc;
@@ -77,6 +78,33 @@ struct Shared {
     progress: [AtomicU64; 2],
 }
 
+impl Shared {
+    fn new(target: Arc<Target>, streams: Vec<Stream>, plan: &Plan, threads: usize) -> Arc<Self> {
+        let limits = [MAX_QUERIES_PER_NAMESPACE, MAX_WRITES_PER_NAMESPACE];
+        Arc::new(Self {
+            in_flight: target.ledgers.iter().map(|_| limits.map(Semaphore::new)).collect(),
+            target,
+            streams,
+            threads,
+            probe_rate: plan.probe_rate,
+            resends: plan.resends,
+            measured_from: clock::now() + clock::micros(plan.warm_up_seconds),
+            ends_at: AtomicU64::new(Micros::MAX),
+            connections: Semaphore::new(MAX_IN_FLIGHT),
+            progress: Default::default(),
+        })
+    }
+
+    /// Of a run that ended at `end`, before any thread's are added.
+    fn no_observations(&self, end: Micros) -> Observations {
+        Observations {
+            span: self.measured_from..end,
+            streams: self.streams.iter().map(|stream| (stream.name, stream.work)).collect(),
+            ..Observations::default()
+        }
+    }
+}
+
 /// A load that is being offered.
 pub struct Running {
     shared: Arc<Shared>,
@@ -93,19 +121,7 @@ impl Running {
         let threads =
             threads.unwrap_or_else(|| default_threads(&streams, &target, plan.resends)).max(1);
         let threads = if streams.iter().any(|stream| stream.rate > 0.0) { threads } else { 0 };
-        let limits = [MAX_QUERIES_PER_NAMESPACE, MAX_WRITES_PER_NAMESPACE];
-        let shared = Arc::new(Shared {
-            in_flight: target.ledgers.iter().map(|_| limits.map(Semaphore::new)).collect(),
-            target,
-            streams,
-            threads,
-            probe_rate: plan.probe_rate,
-            resends: plan.resends,
-            measured_from: clock::now() + clock::micros(plan.warm_up_seconds),
-            ends_at: AtomicU64::new(Micros::MAX),
-            connections: Semaphore::new(MAX_IN_FLIGHT),
-            progress: Default::default(),
-        });
+        let shared = Shared::new(target, streams, plan, threads);
         let spawn = |_| {
             let shared = shared.clone();
             std::thread::Builder::new().name("load".into()).spawn(|| Worker::run(shared))
@@ -131,11 +147,7 @@ impl Running {
 
     /// Stops, and blocks until every request has ended.
     pub fn finish(mut self) -> Result<Observations> {
-        let mut all = Observations {
-            span: self.measured_from()..self.stop(),
-            streams: self.shared.streams.iter().map(|stream| (stream.name, stream.work)).collect(),
-            ..Observations::default()
-        };
+        let mut all = self.shared.no_observations(self.stop());
         for thread in self.threads.drain(..) {
             all.absorb(thread.join().map_err(|_| anyhow!("a load thread panicked"))??);
         }

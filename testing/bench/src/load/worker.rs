@@ -62,11 +62,28 @@ struct Arrival {
 impl Worker {
     pub fn run(shared: Arc<Shared>) -> Result<Observations> {
         cores::raise_priority(None);
-        let sender = Sender::new(shared.clone());
-        let worker = Arc::new(Self { shared, sender, observations: Mutex::default() });
+        let worker = Self::new(shared);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(worker.follow_schedule())?;
-        Ok(std::mem::take(&mut worker.observations.lock()))
+        Ok(worker.take_observations())
+    }
+
+    pub fn new(shared: Arc<Shared>) -> Arc<Self> {
+        let sender = Sender::new(shared.clone());
+        Arc::new(Self { shared, sender, observations: Mutex::default() })
+    }
+
+    /// Sends one request of `stream` now, and waits for its end.
+    pub async fn send_now(self: &Arc<Self>, stream: usize, namespace: usize) -> Option<Record> {
+        let mut rng = SmallRng::from_rng(&mut rand::rng());
+        let node = self.shared.target.nodes.choose(None, &mut rng);
+        let earlier = self.observations.lock().records.len();
+        self.clone().serve(Arrival { due: clock::now(), stream, namespace, node, rng }).await;
+        self.observations.lock().records.get(earlier).copied()
+    }
+
+    pub fn take_observations(&self) -> Observations {
+        std::mem::take(&mut self.observations.lock())
     }
 
     async fn follow_schedule(self: &Arc<Self>) -> Result<()> {

@@ -1,13 +1,13 @@
 //! Namespaces that no node has in its cache.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use freshet_local::LocalCluster;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 
-use super::faults::owners;
 use crate::clock;
 use crate::load::Popularity;
 use crate::plan::Plan;
@@ -44,23 +44,30 @@ pub fn many_namespaces_plan() -> Plan {
 pub async fn released(session: &mut Session, rounds: usize) -> Result<()> {
     let target = session.populate().await?;
     for _ in 0..rounds {
-        let released = tokio::time::timeout(RELEASE_LIMIT, await_release(session, &target));
-        released.await.context("idle namespaces are not released")??;
+        await_release(&*session.cluster()?).await?;
         first_queries(session, &target).await?;
     }
     sum_up(session)
 }
 
-async fn await_release(session: &Session, target: &Target) -> Result<()> {
+/// Waits until no namespace has an owner.
+pub async fn await_release(cluster: &LocalCluster) -> Result<()> {
+    let began = Instant::now();
     loop {
-        let is_none_served =
-            owners(&*session.cluster()?, target).await?.iter().all(String::is_empty);
+        let status = cluster.client(0).get("/admin/status").await?.ok()?;
+        let lines = status["namespaces"].as_array().context("the status lists no namespaces")?;
         // The last release's swap may still be on its way.
         tokio::time::sleep(RELEASE_POLL).await;
-        if is_none_served {
+        if lines.iter().all(|line| !line["owner"].is_string()) {
             return Ok(());
         }
+        ensure!(began.elapsed() < RELEASE_LIMIT, "idle namespaces are not released");
     }
+}
+
+pub fn mean_round_trip_ms(session: &Session) -> f64 {
+    let latency = session.arguments.cluster.latency.to_string();
+    latency.split('-').flat_map(str::parse::<f64>).sum::<f64>() / 2.0
 }
 
 pub async fn after_a_crash(session: &mut Session) -> Result<()> {
@@ -119,8 +126,7 @@ fn sum_up(session: &mut Session) -> Result<()> {
         all.seconds += round.seconds;
         all.absorb(round);
     }
-    let latency = session.arguments.cluster.latency.to_string();
-    let round_trip_ms = latency.split('-').flat_map(str::parse::<f64>).sum::<f64>() / 2.0;
+    let round_trip_ms = mean_round_trip_ms(session);
     let queries = all.queries();
     all.note("first queries", queries.offered as f64);
     all.note("p50 in mean round trips", queries.quantile_ms(0.5).map(|ms| ms / round_trip_ms));

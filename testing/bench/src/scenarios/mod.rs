@@ -20,6 +20,7 @@ pub mod scorecard;
 mod skew;
 mod spread;
 mod write_costs;
+mod visit;
 
 use anyhow::{Result, bail};
 
@@ -72,6 +73,8 @@ pub enum Scenario {
     Sweep,
     /// Four nodes of one core get 1.3, 2 and 5 times the queries that they can serve, from clients that resend.
     Overload,
+    /// A lawyer's searches and uploads in an idle matter of 130,000 768-d rows with text.
+    Visit,
     /// The first query to released namespaces of up to 10,000 rows.
     ColdSmall,
     /// The first query to released namespaces of a million rows.
@@ -139,6 +142,7 @@ impl Scenario {
             Self::Surge | Self::Handover => Plan { seconds: 30.0, ..headline },
             Self::Sweep => Plan { seconds: 10.0, ..headline },
             Self::Overload => overload::PLAN,
+            Self::Visit => visit::PLAN,
             Self::ColdSmall => cold::released_plan(200, 10_000, 800_000, 20.0),
             Self::ColdLarge => cold::released_plan(4, 1_000_000, 4_000_000, 1.0),
             Self::ColdKeywords => {
@@ -186,6 +190,7 @@ impl Scenario {
             Self::Surge => ingestion::surge(session).await,
             Self::Sweep => capacity::sweep(session).await,
             Self::Overload => overload::play(session).await,
+            Self::Visit => visit::play(session).await,
             Self::ColdSmall => cold::released(session, 1).await,
             Self::ColdLarge | Self::ColdKeywords => {
                 cold::released(session, cold::LARGE_ROUNDS).await
