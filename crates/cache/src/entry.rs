@@ -35,6 +35,8 @@ pub(crate) struct Entry {
     pub new_queries: AtomicU64,
     /// The tenant of a recent query, whose share of the tiers the namespace uses.
     pub tenant: AtomicU64,
+    /// Likewise their requests to the bucket for records.
+    pub new_requests: AtomicU64,
 }
 
 /// The holdings, locked for a change. Queries see the change once this is dropped.
@@ -55,6 +57,7 @@ impl Entry {
             filled: watch::Sender::default(),
             new_queries: AtomicU64::new(0),
             tenant: AtomicU64::new(Tenant::NOBODY.0),
+            new_requests: AtomicU64::new(0),
         }
     }
 

@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Add, Range};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -437,6 +438,7 @@ async fn read_records(
                 reading = Cost::default();
             }
             reading = reading + cost;
+            entry.new_requests.fetch_add(1, Ordering::Relaxed);
             reads.push(read_verified(entry, permit, segment, range, split));
         }
     }

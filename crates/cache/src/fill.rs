@@ -24,6 +24,7 @@ use crate::fetched::{Blocks, FetchError};
 use crate::holdings::{Arrival, CachedPart, Filling, InMemory, OnDisk};
 use crate::part::{FileName, Part, length};
 use crate::read::{Accepted, Read};
+use crate::runs::BUCKET_GAP_BYTES;
 use crate::space::Reservation;
 use crate::splitter::Splitter;
 use crate::tiers::{Keys, Tiers, count_loaded, latest};
@@ -99,6 +100,12 @@ struct Job {
     arrival: Arc<Arrival>,
 }
 
+/// Whole blocks that are to be downloaded, and those after them that need not be.
+struct Stretch {
+    lacking: Range<u64>,
+    at_hand: Blocks,
+}
+
 /// The pieces of a part, in order. Each is being read, and counts as memory until its permit is dropped.
 struct Pieces<T> {
     /// The device's queue bounds this one.
@@ -161,6 +168,31 @@ impl Job {
         }
     }
 
+    /// Divides `range` by what opening and queries have left of it in the block cache. Among rows that may be
+    /// single records, which could not be told from blocks.
+    fn find_stretches(&self, mut range: Range<u64>) -> Vec<Stretch> {
+        let holdings = self.entry.holdings();
+        let segment =
+            holdings.segments.get(&self.name.segment).filter(|_| self.name.part != Part::Rows);
+        let loose = segment.into_iter().flat_map(|it| it.loose_blocks.range(..range.end));
+        let (loose, mut stretches) = (Vec::from_iter(loose.copied()), Vec::new());
+        drop(holdings);
+        let mut rest = range.clone();
+        for offset in loose {
+            if offset < rest.start {
+                continue;
+            }
+            rest.start = offset;
+            let at_hand = take_at_hand(&self.entry, self.name.segment, &mut rest);
+            if rest.start - offset > BUCKET_GAP_BYTES || rest.is_empty() {
+                stretches.push(Stretch { lacking: range.start..offset, at_hand });
+                range.start = rest.start;
+            }
+        }
+        stretches.push(Stretch { lacking: range, at_hand: Vec::new() });
+        stretches
+    }
+
     /// Whether the rest is worth its cost. The segment may have died, or its namespace been evicted.
     fn is_wanted(&self) -> bool {
         let holdings = self.entry.holdings();
@@ -216,15 +248,18 @@ impl Copy<'_> {
         };
         let (mut blocks, range) = self.job.compute(begin).await;
         self.write_blocks(&blocks).await;
-        let splitter = Splitter::new(self.job.name.segment, range.clone(), self.keeps_blocks);
         let rest = match source {
-            Some(file) => self.read_file(&file, range, splitter).await,
-            None => self.download(range, splitter).await?,
+            Some(file) => self.read_file(&file, range.clone(), self.splitter(range)).await,
+            None => self.download(range).await?,
         };
         Ok(rest.map(|rest| {
             blocks.extend(rest);
             blocks
         }))
+    }
+
+    fn splitter(&self, range: Range<u64>) -> Splitter {
+        Splitter::new(self.job.name.segment, range, self.keeps_blocks)
     }
 
     async fn write(&mut self, bytes: Bytes) {
@@ -287,32 +322,38 @@ impl Copy<'_> {
         splitter.finish().inspect_err(|_| entry.lose(file)).ok()
     }
 
-    async fn download(
-        &mut self,
-        range: Range<u64>,
-        mut splitter: Splitter,
-    ) -> Result<Option<Blocks>, FetchError> {
+    async fn download(&mut self, range: Range<u64>) -> Result<Option<Blocks>, FetchError> {
         let Job { entry, name, .. } = self.job;
+        let stretches = self.job.compute(|job| job.find_stretches(range)).await;
         let keys = entry.keys(name.segment);
         let damaged = |error| FetchError::Damaged(latest(&keys), error);
         let (job, source) = (self.job.clone(), keys.clone());
         let read = move |piece, permit| download_piece(job.clone(), source.clone(), piece, permit);
-        let ranges = pieces(range, PART_BYTES);
+        let ranges = stretches.iter().flat_map(|it| pieces(it.lacking.clone(), PART_BYTES));
+        let ranges = Vec::from_iter(ranges).into_iter();
         let mut reads = self.job.read_ahead(&entry.tiers.bucket_queue, ranges, read);
-        while let Some(read) = reads.started.recv().await {
-            let (body, _permit) = read.await;
-            let body = body?;
-            let piece = body.clone();
-            let push = move |job: &Job| (splitter.push(&piece), job.is_wanted(), splitter);
-            let (pushed, is_wanted);
-            (pushed, is_wanted, splitter) = self.job.compute(push).await;
-            pushed.map_err(damaged)?;
-            self.write(body).await;
-            if !is_wanted || (!self.keeps_blocks && self.draft.is_none()) {
-                return Ok(None);
+        let mut blocks = Vec::new();
+        for Stretch { lacking, at_hand } in stretches {
+            let mut splitter = self.splitter(lacking.clone());
+            for _ in pieces(lacking, PART_BYTES) {
+                let read = reads.started.recv().await.ok_or_else(FetchError::stopping)?;
+                let (body, _permit) = read.await;
+                let body = body?;
+                let piece = body.clone();
+                let push = move |job: &Job| (splitter.push(&piece), job.is_wanted(), splitter);
+                let (pushed, is_wanted);
+                (pushed, is_wanted, splitter) = self.job.compute(push).await;
+                pushed.map_err(damaged)?;
+                self.write(body).await;
+                if !is_wanted || (!self.keeps_blocks && self.draft.is_none()) {
+                    return Ok(None);
+                }
             }
+            blocks.extend(splitter.finish().map_err(damaged)?);
+            self.write_blocks(&at_hand).await;
+            blocks.extend(at_hand);
         }
-        splitter.finish().map(Some).map_err(damaged)
+        Ok(Some(blocks))
     }
 }
 

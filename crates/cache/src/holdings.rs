@@ -170,6 +170,12 @@ impl Holdings {
         self.note_uses((heat - self.heat.0).round() as u64, 0);
     }
 
+    pub(crate) fn note_requests(&mut self, requests: u64) {
+        for Place { rent, .. } in [&mut self.memory, &mut self.disk] {
+            rent.requests = rent.requests.saturating_add(requests);
+        }
+    }
+
     /// Whether either tier is to hold the part.
     pub(crate) fn wants(&self, part: Part) -> bool {
         self.memory.level.max(self.disk.level) >= Level::of(part)

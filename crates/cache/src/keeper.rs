@@ -127,6 +127,7 @@ fn survey(entry: &Entry, decay: f64, now: Instant) -> (Candidate, Candidate) {
     holdings.heat.0 *= if has_left { decay.powi(DEPARTED_COOLING) } else { decay };
     holdings.note_uses(entry.new_queries.swap(0, Ordering::Relaxed), 0);
     holdings.standby.take_if(|it| now >= it.until);
+    holdings.note_requests(entry.new_requests.swap(0, Ordering::Relaxed));
     // Of a closed namespace with no part cached, only blocks are left, which nothing would confirm.
     let is_wanted = !holdings.heat.is_idle() || holdings.standby.is_some() || holdings.is_held();
     if !is_wanted && !holdings.has_parts() {

@@ -170,6 +170,7 @@ impl NamespaceCache {
     pub fn purge(&self) {
         let (tiers, mut holdings) = (&self.0.tiers, self.0.holdings_mut());
         self.0.new_queries.store(0, Ordering::Relaxed);
+        self.0.new_requests.store(0, Ordering::Relaxed);
         (holdings.memory, holdings.disk, holdings.heat) = Default::default();
         evict(tiers, &mut holdings);
         let segments = holdings.segments.iter_mut();
@@ -214,6 +215,11 @@ impl NamespaceCache {
         records: &[(ObjectId, RecordRef)],
     ) -> Result<Fetched, FetchError> {
         fetch::fetch_cached(&self.0, blocks, records).await
+    }
+
+    /// Whether a query is likely to wait for the bucket.
+    pub fn lacks_rows(&self) -> bool {
+        self.0.view().has_rows_only_in_bucket
     }
 
     /// Whether some of the namespace is only on a disk that can be [read in place](Self::fetch_in_place).

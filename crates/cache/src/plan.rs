@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_governor::Tenant;
+use freshet_bucket::PART_BYTES;
 
 use crate::part::Part;
 
@@ -36,7 +37,7 @@ const CODES_WEIGHT: f64 = 128.0;
 const HALF_LIFE: Duration = Duration::from_secs(120);
 /// A namespace is idle below this heat, which one query leaves behind for a quarter of an hour.
 const IDLE_HEAT: f64 = 0.005;
-/// A query that reads its rows from the bucket makes about as many requests as it takes to
+/// A query that reads its rows from the bucket makes at least about as many requests as it takes to
 /// download this much.
 const RENT_BYTES: u64 = 64 << 20;
 
@@ -76,6 +77,8 @@ pub(crate) struct Rent {
     pub queries: u64,
     /// New segments. Writes read only the index.
     pub writes: u64,
+    /// Those that the queries have made of the bucket for rows. Hard queries make many times the usual number.
+    pub requests: u64,
 }
 
 impl Rent {
@@ -90,7 +93,8 @@ impl Rent {
             Part::Codes | Part::Detail | Part::Index => self.queries.saturating_add(self.writes),
             Part::Rows => self.queries.saturating_sub(1),
         };
-        uses.saturating_mul(RENT_BYTES) >= bytes.max(1)
+        let paid_bytes = uses.saturating_mul(RENT_BYTES);
+        uses > 0 && paid_bytes.max(self.requests.saturating_mul(PART_BYTES)) >= bytes
     }
 }
 
@@ -106,7 +110,7 @@ impl Heat {
 
     /// Whether this many queries pay for so many bytes of rows.
     pub(crate) fn pays_for(self, row_bytes: u64) -> bool {
-        Rent { queries: self.0 as u64, writes: 0 }.pays_for(Part::Rows, row_bytes)
+        Rent { queries: self.0 as u64, ..Rent::default() }.pays_for(Part::Rows, row_bytes)
     }
 
     pub(crate) fn is_idle(self) -> bool {
@@ -248,7 +252,7 @@ mod tests {
 
     /// A namespace of 1 GiB of rows, which has paid for them.
     fn busy(heat: f64, level: Level) -> Candidate {
-        let place = Place { level, rent: Rent { queries: 1000, writes: 0 } };
+        let place = Place { level, rent: Rent { queries: 1000, ..Rent::default() } };
         Candidate {
             place,
             heat: Heat(heat),
@@ -301,7 +305,7 @@ mod tests {
     #[test]
     fn rows_are_bought_once_queries_have_paid_for_them_and_writes_buy_only_the_index() {
         let after = |queries, writes| {
-            let place = Place { level: Nothing, rent: Rent { queries, writes } };
+            let place = Place { level: Nothing, rent: Rent { queries, writes, requests: 0 } };
             allot(100 * GIB, &[Candidate { place, ..busy(1.0, Nothing) }])[0]
         };
         assert_eq!([after(0, 0), after(1, 0), after(0, 99)], [Nothing, Index, Index]);
@@ -326,6 +330,13 @@ mod tests {
             allot(11 * GIB / 2, &candidates)[..5],
             [Everything, Index, Index, Everything, Everything]
         );
+    }
+
+    #[test]
+    fn queries_that_make_many_requests_buy_the_rows_sooner_but_one_alone_never_does() {
+        let pays =
+            |queries, requests| Rent { queries, writes: 0, requests }.pays_for(Part::Rows, GIB);
+        assert_eq!([pays(1, 9_999), pays(2, 511), pays(2, 512)], [false, false, true]);
     }
 
     #[test]

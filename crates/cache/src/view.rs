@@ -18,6 +18,7 @@ use crate::tiers::Keys;
 pub(crate) struct View {
     pub segments: BTreeMap<ObjectId, SegmentView>,
     pub has_parts_only_on_disk: bool,
+    pub has_rows_only_in_bucket: bool,
 }
 
 pub(crate) struct SegmentView {
@@ -40,7 +41,9 @@ impl View {
         let mut parts =
             holdings.segments.values().flat_map(|it| Part::ALL.map(|part| it.part(part)));
         let has_parts_only_on_disk = parts.any(|part| part.tier() == Tier::Disk);
-        Self { segments: segments.collect(), has_parts_only_on_disk }
+        let mut rows = holdings.segments.values().map(|it| it.part(Part::Rows));
+        let has_rows_only_in_bucket = rows.any(|part| part.tier() == Tier::Bucket);
+        Self { segments: segments.collect(), has_parts_only_on_disk, has_rows_only_in_bucket }
     }
 
     /// Whether this is still what [`Self::of`] would give. It allocates nothing.
