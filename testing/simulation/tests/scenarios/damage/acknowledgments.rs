@@ -290,6 +290,7 @@ fn the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged() {
     tell_afresh(async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 0..1).await;
+        sleep(FLOOR_LAG).await;
         let refused = rig.world.refuse_floors(NODE);
         let write = || rig.try_write(NAME, &[], &[0], Some("key"));
         tokio::time::timeout(ms(1_000), write()).await.unwrap_err();
