@@ -427,6 +427,8 @@ fn stops_crashes_and_releases_neither_hasten_a_purge_nor_put_it_off() {
             // The wait is half of the time, and then one round.
             assert!(world.now() - deleted < ms(660_000), "the purge was put off");
             client.perform(NAME, READ).await;
+            // Unlike a single query, this needs an owner.
+            client.perform(NAME, Operation::Read(Query::Size)).await;
             let owner = fleet.holders(NAME)[0];
             match round % 3 {
                 0 => fleet.kill(owner),
