@@ -6,15 +6,16 @@
  *   Commit. An owner PUTs an entry under both keys, if absent. It acknowledges it once it has seen
  *     both hold it, like all before it, and a roll call has then shown that it is not fenced.
  *   Replay. A slot counts if either key holds an entry. An empty key is filled from the other.
+ *   Spare. An entry with a seal beside it is copied to a third key, which is read only before a recorded end.
  *   Seal. An epoch ends at the first slot in which both keys are taken and neither holds an entry.
  *   Record. A successor saves that end in the head before it serves. A recorded end is final.
  *   Handover. An owner settles its entries, and records its own end in the swap that names its heir.
- *   Creation. Nothing is acknowledged or shown until the head says that the namespace exists.
+ *   Creation. Nothing is acknowledged or shown until the head says that the namespace exists. A new name is in cold.pml.
  *   Upgrade. The first owner uses one key until it has saved a head that says otherwise.
  *   Follower. It reads both keys, crosses any seal, and then holds what it found against the head.
  *
- * Checked: freshness and order, as in ownership.pml, and that after one loss no replay gives up on an
- * acknowledged entry. Each BUG_* and WITNESS_* must fail.
+ * Checked: freshness and order, as in ownership.pml, and that after one loss no replay gives up.
+ * Each BUG_* and WITNESS_* must fail.
  */
 #ifndef NODES
 #define NODES      3
@@ -57,6 +58,7 @@
 #define IS_ENTRY(it)  ((it) != EMPTY && (it) < SEAL)
 
 byte log[2 * NODES * SLOTS];
+byte spared;                /* The writes that have a spare key. */
 
 /* The head. Only the latest claimant's swaps succeed. */
 byte epoch, position, indexed;
@@ -187,6 +189,12 @@ inline repair(side) {
   if :: found[side] == EMPTY -> create(side, found[1 - side]) :: else fi
 #endif
 }
+inline spare(side) {
+#ifndef BUG_NO_SPARE
+  if :: !IS_ENTRY(found[side]) && KEY(my.applied, side) >= SEAL -> spared = spared | found[1 - side] :: else fi;
+#endif
+  skip
+}
 
 #define HAS_ENTRY (IS_ENTRY(found[0]) || IS_ENTRY(found[1]))
 #define THE_ENTRY found[(IS_ENTRY(found[0]) -> 0 : 1)]
@@ -227,17 +235,13 @@ active [NODES] proctype takeover() {
 #ifdef WITNESS_REPAIR   /* An acknowledged entry is served from its one remaining key. */
           assert(!(found[0] == EMPTY && (acknowledged & found[1]) && losses > 0 && epoch == me));
 #endif
-          repair(0); repair(1); my.state = my.state | THE_ENTRY; my.applied++; FORGET }
+          repair(0); repair(1); spare(0); spare(1);
+          my.state = my.state | THE_ENTRY; my.applied++; FORGET }
      :: d_step { !COUNTS && RECORDED_END == UNKNOWN -> RECORDED_END = my.applied; FORGET }
-     /* Damage is reported. After one loss, that takes an entry which had a seal under its other key. */
-     :: d_step { !COUNTS && RECORDED_END != UNKNOWN ->
-          if
-          :: LOSSES == 1 && epoch == me ->
-             assert(IS_TAKEN);
-             for (k : 0 .. WRITES - 1) { assert(sent_to[k] != my.applied || !(acknowledged & BIT(k))) }
-          :: else
-          fi; skip };
-        false
+     :: d_step { !COUNTS && RECORDED_END != UNKNOWN -> FORGET;
+          for (k : 0 .. WRITES - 1) { found[0] = found[0] | (sent_to[k] == my.applied -> spared & BIT(k) : 0) };
+          assert(found[0] != EMPTY || LOSSES > 1 || epoch != me) };   /* Otherwise damage is reported. */
+        d_step { found[0] != EMPTY -> my.state = my.state | found[0]; my.applied++; FORGET }
      fi
   od;
 

@@ -229,6 +229,7 @@ There are 353: 11 open, 21 partly fixed, 320 fixed, 1 refuted.
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
 | [dev_with_fewer_nodes](dev_with_fewer_nodes.md) | fixed | lost service | After a reboot, `freshet dev` with fewer nodes took no writes to most namespaces |
+| [entry_beside_seal](entry_beside_seal.md) | fixed | lost service | The loss of an unacknowledged entry that had a seal beside it made its namespace answer 500 |
 | [expired_token_waits](expired_token_waits.md) | fixed | lost service | An expired session token did not stop a process at its start |
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |

@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_governor::Tenant;
 use freshet_bucket::PART_BYTES;
+use freshet_governor::Tenant;
 
 use crate::part::Part;
 

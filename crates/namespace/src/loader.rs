@@ -11,6 +11,7 @@ use freshet_model::{Error, Name};
 use freshet_search::{IdLookups, Purpose, Segment, SegmentInfo, ranges_to_open};
 use freshet_storage::errors::{damaged, unreadable};
 use freshet_storage::paths;
+use futures::future::join_all;
 
 use crate::context::Context;
 use crate::failure::fetch_failed;
@@ -23,6 +24,8 @@ const MAX_ROUNDS: usize = 1 << 20;
 const MAX_ROUNDS_IN_PLACE: usize = 6;
 /// It may pin this much meanwhile. That needs no turn, since the threads bound how many do.
 const MAX_BYTES_IN_PLACE: u64 = 2 * MAX_UNCHARGED_BYTES;
+/// A hybrid query has two searches. A request with more than this would take too much memory at once.
+const MAX_SIDE_BY_SIDE: usize = 4;
 /// A query waits this long for a turn at the bucket, and is then refused. Longer queues would leave it
 /// too little time for its other rounds.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(2);
@@ -147,6 +150,41 @@ impl<'a> Loader<'a> {
             return Box::pin(self.run_with(self.reader(), Some(Lane::Query), step)).await;
         }
         self.run_with(self.reader(), lane, step).await
+    }
+
+    /// Does the `work` for each of a request's `items`, which gets a loader and the item's index. If a few would each wait
+    /// for the bucket, they go side by side, and so share their round trips. The first error in their order counts.
+    pub async fn run_each<I, T, E, F: Future<Output = Result<(T, Self), E>>>(
+        &mut self,
+        items: Vec<I>,
+        work: impl Fn(Self, usize, I) -> F,
+    ) -> Result<Vec<T>, E> {
+        let is_side_by_side =
+            (2..=MAX_SIDE_BY_SIDE).contains(&items.len()) && self.cache.lacks_rows();
+        let (mut outputs, mut begun) = (Vec::new(), Vec::new());
+        for (index, item) in items.into_iter().enumerate() {
+            if is_side_by_side {
+                begun.push(work(self.sibling(), index, item));
+            } else {
+                let done = work(self.sibling(), index, item).await?;
+                outputs.push(self.absorb(done));
+            }
+        }
+        for done in join_all(begun).await {
+            outputs.push(self.absorb(done?));
+        }
+        Ok(outputs)
+    }
+
+    fn sibling(&self) -> Self {
+        let (cache, memory) = (self.cache.clone(), self.memory.clone());
+        Self { cache, memory, fetched: 0, from_bucket: 0, ..*self }
+    }
+
+    fn absorb<T>(&mut self, (output, sibling): (T, Self)) -> T {
+        self.fetched += sibling.fetched;
+        self.from_bucket += sibling.from_bucket;
+        output
     }
 
     /// Opens segments in one round trip, then runs `step` on them with their fronts at hand.

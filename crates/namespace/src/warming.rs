@@ -30,14 +30,20 @@ pub(crate) fn adopt(cache: &NamespaceCache, name: &Name, segments: &[Arc<Segment
     cache.set_segments(&Vec::from_iter(segments.iter().map(|it| segment_ref(name, it.info()))));
 }
 
+/// The same for segments that are not open. Nothing else on this node may be speaking for the namespace.
+pub fn list_segments(context: &Context, name: &Name, segments: &[SegmentInfo]) -> NamespaceCache {
+    let cache = context.cache.namespace(name);
+    cache.set_segments(&Vec::from_iter(segments.iter().map(|info| segment_ref(name, info))));
+    cache
+}
+
 /// Caches segments that this node does not search yet but may have to, as far as there is room.
 pub(crate) async fn prefetch(
     context: &Context,
     name: &Name,
     segments: &[SegmentInfo],
 ) -> Result<(), Error> {
-    let cache = context.cache.namespace(name);
-    cache.set_segments(&Vec::from_iter(segments.iter().map(|info| segment_ref(name, info))));
+    let cache = list_segments(context, name, segments);
     cache.expect_queries();
     context.cache.settle(&cache).await.map_err(fetch_failed)
 }

@@ -219,14 +219,20 @@ impl Namespaces {
                 answer => return answer,
             }
         }
+        let purpose = if request.ranks_by_score() { Purpose::Keywords } else { Purpose::Query };
+        if let Some(released) = self.registry.open_unclaimed(call, request, purpose).await
+            && let Some(answer) = Box::pin(released.query(call, request)).await
+        {
+            return answer;
+        }
         let answer = async {
-            self.open_for_query(call).await?.for_request().query(call, request, true).await
+            self.open_for(purpose, call).await?.for_request().query(call, request, true).await
         };
         self.beside_dry_run(&call.name, request, answer).await
     }
 
-    async fn open_for_query(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
-        let intent = Intent { purpose: Purpose::Query, ..Intent::existing(call.may_claim) };
+    async fn open_for(&self, purpose: Purpose, call: &Call) -> Result<Arc<Owned>, Failure> {
+        let intent = Intent { purpose, ..Intent::existing(call.may_claim) };
         let host = &self.registry.context.host;
         let began = host.now();
         let opened = self.registry.open(&call.name, intent, call.deadline).await;
@@ -235,15 +241,19 @@ impl Namespaces {
     }
 
     /// A fresh snapshot for a query across namespaces, and whether this one had to be opened first.
-    pub async fn part(&self, call: &Call) -> Result<(Part, bool), Failure> {
-        let (owned, was_cold) = match self.registry.serving(&call.name) {
-            Some(owned) => (owned, false),
-            None => {
-                self.registry.context.cluster.check_no_outage()?;
-                (Box::pin(self.open_for_query(call)).await?, true)
-            }
-        };
-        Ok((owned.for_request().part(call).await?, was_cold))
+    pub async fn part(&self, call: &Call, request: &QueryRequest) -> Result<(Part, bool), Failure> {
+        match self.registry.serving(&call.name) {
+            Some(owned) => Ok((owned.for_request().part(call).await?, false)),
+            None => Ok((Box::pin(self.open_part(call, request)).await?, true)),
+        }
+    }
+
+    async fn open_part(&self, call: &Call, request: &QueryRequest) -> Result<Part, Failure> {
+        self.registry.context.cluster.check_no_outage()?;
+        match self.registry.open_unclaimed(call, request, Purpose::Part).await {
+            Some(released) => Ok(released.into_part(call)),
+            None => self.open_for(Purpose::Part, call).await?.for_request().part(call).await,
+        }
     }
 
     /// Awaits `answer`. If that opens the namespace, what `request` will need is fetched meanwhile.
@@ -289,8 +299,8 @@ impl Namespaces {
     ) -> Result<(WriteOutcome, Option<Arc<Owned>>), Failure> {
         let first = FirstBinding::new(&self.registry.context, call, request.clone());
         let purpose = if request.reads_rows() { Purpose::Query } else { Purpose::Write };
-        let creation = Creation::ByWrite(first.clone()).or_for_receipt(identity);
-        let intent = Intent { may_claim: call.may_claim, creation, purpose, has_traces: false };
+        let intent = Intent::to_change(call.may_claim, Creation::ByWrite(first.clone()), identity);
+        let intent = Intent { purpose, ..intent };
         match self.registry.open(&call.name, intent, call.deadline).await {
             Ok(owned) => {
                 let outcome =
@@ -542,8 +552,7 @@ impl Namespaces {
     }
 
     async fn open_to_change(&self, call: &Call, identity: Identity) -> Result<Arc<Owned>, Failure> {
-        let creation = Creation::Never.or_for_receipt(identity);
-        let intent = Intent { creation, ..Intent::existing(call.may_claim) };
+        let intent = Intent::to_change(call.may_claim, Creation::Never, identity);
         self.registry.open(&call.name, intent, call.deadline).await
     }
 

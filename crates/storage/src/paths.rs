@@ -30,6 +30,8 @@ pub const USAGE: &str = "usage/";
 pub const BACKUP_NOTES: &str = "backed-up-to/";
 /// Within a log, holds the second key of each slot.
 const MIRROR: &str = "mirror/";
+/// Within a log, holds the third key of the few slots that have one.
+const SPARE: &str = "spare/";
 /// Precedes the time in a reminder's key.
 const DUE: &str = ".due-";
 
@@ -111,18 +113,21 @@ pub fn namespace_of(key: &str) -> Option<Name> {
     Name::new(key.strip_prefix(NAMESPACES)?.split_once('/')?.0).ok()
 }
 
-/// One of the two keys of a log slot.
+/// One of the keys of a log slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Side {
     /// The key that every slot has.
     Primary,
     /// The key that a [mirrored](crate::head::mirroring) slot has besides.
     Mirror,
+    /// Where a successor copies an entry that has a seal under its other key.
+    Spare,
 }
 
 impl Side {
-    /// In the order of a listing.
+    /// Those that an owner writes and a successor seals, in the order of a listing.
     pub const BOTH: [Self; 2] = [Self::Primary, Self::Mirror];
+    const ALL: [Self; 3] = [Self::Primary, Self::Mirror, Self::Spare];
 
     /// The keys that a slot has.
     pub fn of_slot(is_mirrored: bool) -> &'static [Self] {
@@ -136,15 +141,22 @@ impl Side {
 
     /// Where it is in the bucket.
     pub fn key(self, name: &Name, slot: Position) -> String {
-        let folder = if self == Self::Mirror { MIRROR } else { "" };
+        let folder = match self {
+            Self::Primary => "",
+            Self::Mirror => MIRROR,
+            Self::Spare => SPARE,
+        };
         format!("{NAMESPACES}{name}/log/{folder}{:010}/{:012}", slot.epoch.0, slot.slot.0)
     }
 
     /// The inverse of [`Self::key`].
     pub fn parse(name: &Name, key: &str) -> Option<(Self, Position)> {
         let place = key.strip_prefix(&prefix(name))?.strip_prefix("log/")?;
-        let (side, place) =
-            place.strip_prefix(MIRROR).map_or((Self::Primary, place), |it| (Self::Mirror, it));
+        let (side, place) = match (place.strip_prefix(MIRROR), place.strip_prefix(SPARE)) {
+            (Some(place), _) => (Self::Mirror, place),
+            (_, Some(place)) => (Self::Spare, place),
+            _ => (Self::Primary, place),
+        };
         let (epoch, slot) = place.split_once('/')?;
         let slot = Position { epoch: Epoch(epoch.parse().ok()?), slot: Slot(slot.parse().ok()?) };
         (side.key(name, slot) == key).then_some((side, slot))
@@ -154,7 +166,7 @@ impl Side {
 /// An immutable object of a namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Part {
-    /// An entry or a seal, under either key of its slot.
+    /// An entry or a seal, under any key of its slot.
     Log(Position),
     /// A segment.
     Segment(ObjectId),
@@ -187,7 +199,7 @@ impl Part {
     /// Every key that may hold it, all of which must go when it is deleted.
     pub fn keys(self, name: &Name) -> Vec<String> {
         match self {
-            Self::Log(at) => Side::BOTH.map(|side| side.key(name, at)).into(),
+            Self::Log(at) => Side::ALL.map(|side| side.key(name, at)).into(),
             _ => vec![self.key(name)],
         }
     }

@@ -59,7 +59,7 @@ impl Client {
 
     /// As [`Self::try_once`], perhaps with a key, under which the router resends by itself. The client
     /// does not, so a refusal that is untrue shows.
-    pub(crate) async fn try_once_under(
+    pub async fn try_once_under(
         &self,
         key: Option<u64>,
         node: usize,

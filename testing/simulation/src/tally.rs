@@ -61,6 +61,7 @@ const MARKS: &[&str] = &[
     "freshet_cache_disk_lost_files_total",
     "freshet_claims_total handover",
     "freshet_claims_total takeover",
+    "freshet_unclaimed_reads_total",
     "freshet_follower_doubts_total harmless",
     "freshet_follower_doubts_total query",
     "freshet_follower_doubts_total rows",

@@ -113,6 +113,12 @@ pub struct RecallRequest {
 }
 
 impl QueryRequest {
+    /// Whether any of its queries ranks by a score, which nearly always has keywords.
+    pub fn ranks_by_score(&self) -> bool {
+        let mut outputs = self.0.iter().map(|query| &query.output);
+        outputs.any(|it| matches!(it, OutputRequest::Rows { rank_by: RankBy::Score(_), .. }))
+    }
+
     /// Checks every query against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Vec<Query>, Error> {
         let binder = Binder::new(schema, Purpose::Query);

@@ -68,7 +68,10 @@ async fn follow_log_once(knowledge: &Knowledge, heard: Heard) -> Result<(), Erro
         return Ok(());
     }
     append_up_to(knowledge, target).await?;
-    knowledge.note_caught_up();
+    // The head that records a creation is about to begin another generation, for which we must load again.
+    if !(head.is_new() && replica.documents()?.snapshot().is_some()) {
+        knowledge.note_caught_up();
+    }
     Ok(())
 }
 

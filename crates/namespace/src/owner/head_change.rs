@@ -16,6 +16,7 @@
 use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::head::{Head, SavedHead};
+use tokio::sync::MutexGuard;
 
 use crate::owner::collect::{Collector, Output};
 use crate::owner::ending::Ending;
@@ -50,6 +51,22 @@ pub(crate) async fn expire_points(tenure: &Tenure, collector: &Collector) -> Res
     let mut head = tenure.revise(&saved);
     head.restore_points.expire(tenure.context.host.wall_time());
     change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await
+}
+
+/// Makes the head say that the namespace exists, if so far only its log does.
+pub(crate) async fn record_creation(
+    tenure: &Tenure,
+    collector: &Collector,
+    mut saved: MutexGuard<'_, SavedHead>,
+) -> Result<(), Error> {
+    if saved.head.contents.is_none()
+        && let Documents::Live(live) = tenure.replica.documents()?
+    {
+        let mut head = tenure.revise(&saved);
+        head.replace_contents(Some(live.contents()));
+        change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await?;
+    }
+    Ok(())
 }
 
 /// The caller holds the head's lock. After an error, `saved` shows whether the swap is known to stand.

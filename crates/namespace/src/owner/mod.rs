@@ -7,6 +7,7 @@ pub(crate) mod backlog;
 pub(crate) mod collect;
 pub(crate) mod copy;
 pub(crate) mod description;
+pub(crate) mod early_receipts;
 pub(crate) mod ending;
 pub(crate) mod fence;
 pub(crate) mod head_change;
@@ -52,8 +53,9 @@ use crate::owner::copy::choice::Asker;
 use crate::owner::copy::incoming::StagedCopy;
 use crate::owner::copy::outgoing::OutgoingCopies;
 use crate::owner::copy::rewind::{Rewind, Source};
+use crate::owner::early_receipts::EarlyReceipts;
 use crate::owner::fence::floor_keeper::FirstFloor;
-use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::head_change::{HeadChange, change_head, record_creation};
 use crate::owner::index::PublisherHandle;
 use crate::owner::leaving::Leaving;
 use crate::owner::tenure::Tenure;
@@ -97,6 +99,12 @@ impl Owner {
             borrower.start();
         }
         Self { replica, tenure, writer, publisher, collector, outgoing_copies, borrower }
+    }
+
+    /// Spares the first change its read of the receipts.
+    pub fn with_receipts(self, early: Option<EarlyReceipts>) -> Self {
+        *self.tenure.early_receipts.lock() = early;
+        self
     }
 
     /// Its copy of the namespace.
@@ -390,16 +398,7 @@ impl Owner {
     /// Makes the head say that the namespace exists, if its creator died between the first entry
     /// and that swap. Listing goes by the head, so this must come before any answer.
     pub async fn finish_creation(&self) -> Result<(), Error> {
-        let mut saved = self.tenure.head.lock().await;
-        if saved.head.contents.is_none()
-            && let Documents::Live(live) = self.replica.documents()?
-        {
-            let mut head = self.tenure.revise(&saved);
-            head.replace_contents(Some(live.contents()));
-            let creation = HeadChange::bare(head);
-            change_head(&self.tenure, &self.collector, &mut saved, creation).await?;
-        }
-        Ok(())
+        record_creation(&self.tenure, &self.collector, self.tenure.head.lock().await).await
     }
 
     /// Makes the head say what opening the namespace has shown: that it can be opened, if earlier failures

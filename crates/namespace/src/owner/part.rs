@@ -34,9 +34,14 @@ impl Part {
     pub(crate) async fn new(tenure: &Arc<Tenure>, call: &Call) -> Result<Self, Failure> {
         let replica = tenure.replica.clone();
         let live = replica.fresh(&**tenure, call.deadline).await?;
+        Ok(Self { tenure: Arc::downgrade(tenure), ..Self::without_owner(replica, live, call) })
+    }
+
+    /// The caller vouches for `live`. If that turns out to be damaged, the query begins again.
+    pub(crate) fn without_owner(replica: Arc<Replica>, live: Live, call: &Call) -> Self {
         replica.cache().note_query();
         let divided = Divided::of(&replica, call);
-        Ok(Self { replica, tenure: Arc::downgrade(tenure), live, kept: Mutex::default(), divided })
+        Self { replica, tenure: Weak::new(), live, kept: Mutex::default(), divided }
     }
 
     /// Its snapshot.

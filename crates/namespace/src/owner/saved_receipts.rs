@@ -36,14 +36,16 @@ pub(crate) async fn load_receipts(
     let check_memory = || memory.may_inherit().then_some(()).ok_or_else(receipt_table::full);
     let read = async |info: &ReceiptsInfo| {
         check_memory()?;
-        let receipts = read_receipts(&context.bucket, &tenure.name, info).await?;
+        let receipts = read_object(tenure, info).await?;
         memory.inherit(receipts.iter().map(|it| it.memory_bytes() as u64).sum());
         check_memory().map(|()| receipts)
     };
     let reads = objects
         .filter(|info| !table.is_expired(info.last_issued, now) && !lost.contains(&info.object))
         .map(read);
-    let mut lists = try_join_all(reads).await?;
+    let lists = try_join_all(reads).await;
+    *tenure.early_receipts.lock() = None;
+    let mut lists = lists?;
     lists.push(tenure.replica.read(|state| state.tail_receipts().cloned().collect())?);
     drop(saved);
     if planted("successor-forgets-resends") {
@@ -57,6 +59,16 @@ pub(crate) async fn load_receipts(
         table
     };
     Ok(context.host.compute(Lane::Write, fill).await)
+}
+
+async fn read_object(tenure: &Tenure, info: &ReceiptsInfo) -> Result<Vec<Receipt>, Error> {
+    let early = tenure.early_receipts.lock().clone();
+    if let Some(early) = early
+        && let Some(receipts) = early.get(info.object).await
+    {
+        return Ok(receipts);
+    }
+    read_receipts(&tenure.context.bucket, &tenure.name, info).await
 }
 
 /// The receipts that are still owed in the log of a namespace that is damaged or set aside, with
@@ -88,14 +100,11 @@ pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
 /// The head's objects of receipts that are missing or damaged.
 pub(crate) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ReceiptsInfo>, Error> {
     let objects = tenure.head.lock().await.head.receipts.clone();
-    let check =
-        async |info: ReceiptsInfo| match read_receipts(&tenure.context.bucket, &tenure.name, &info)
-            .await
-        {
-            Ok(_) => Ok(None),
-            Err(Error::Damaged(_)) => Ok(Some(info)),
-            Err(error) => Err(error),
-        };
+    let check = async |info: ReceiptsInfo| match read_object(tenure, &info).await {
+        Ok(_) => Ok(None),
+        Err(Error::Damaged(_)) => Ok(Some(info)),
+        Err(error) => Err(error),
+    };
     let checked = try_join_all(objects.into_iter().map(check)).await?;
     Ok(checked.into_iter().flatten().collect())
 }

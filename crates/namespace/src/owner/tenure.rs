@@ -36,6 +36,7 @@ use crate::context::Context;
 use crate::failure::{Failure, unsettled};
 use crate::feed::Feed;
 use crate::owner::backlog::Backlog;
+use crate::owner::early_receipts::EarlyReceipts;
 use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
 use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
@@ -75,6 +76,8 @@ pub struct Tenure {
     pub(crate) fence: Fence,
     pub(crate) renewals: Renewals,
     pub(super) spreader: Spreader,
+    /// Until the earlier owners' receipts are loaded.
+    pub(crate) early_receipts: Mutex<Option<EarlyReceipts>>,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     end: EndSignal,
@@ -134,6 +137,7 @@ impl Tenure {
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
             renewals: Renewals::new(&saved.head.copies, age),
+            early_receipts: Mutex::default(),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
             sent_generation: AtomicU64::new(saved.head.generation.0),
             replica,
@@ -332,7 +336,12 @@ impl Tenure {
         }
         assert_eq!(head.revision, saved.head.revision.wrapping_add(1), "it revises the saved head");
         let (key, body) = (paths::head(&self.name), head.encode());
-        self.sent_generation.store(head.generation.0, Ordering::SeqCst);
+        // Its first entry has created the namespace, so this head changes nothing that a client can see.
+        let is_shown_already = saved.head.is_new()
+            && self.replica.read(|state| state.documents.snapshot().is_some()) == Ok(true);
+        if !is_shown_already {
+            self.sent_generation.store(head.generation.0, Ordering::SeqCst);
+        }
         let swap = || async {
             match self.context.bucket.swap(&key, Some(&saved.tag), body.clone()).await {
                 Swapped::Saved(tag) => Ok(tag),
@@ -346,7 +355,8 @@ impl Tenure {
         };
         // First, so that whoever reads any of the change waits for the floor.
         if self.floor.is_active() || head.generation != saved.head.generation {
-            self.floor.note_head(&head, head.change_since(&saved.head));
+            self.floor
+                .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
         }
         self.fence.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);

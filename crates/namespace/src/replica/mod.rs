@@ -8,9 +8,10 @@
 //!   make a [dry run](Replica::dry_run) of a query;
 //! - the final state of a handover, which waits to hear that the handover took place;
 //! - the owner's own copy, for which its lease vouches;
-//! - a *follower's* copy, for which the owner or the bucket vouches, anew for each query.
+//! - a *follower's* copy, for which the owner or the bucket vouches, anew for each query;
+//! - a [released](crate::released) namespace, for which a read of its head vouches, for one query.
 //!
-//! Only the last two have a `Freshness` to give, so only they ever answer.
+//! Only the last three have a `Freshness` to give, so only they ever answer.
 
 mod audit;
 mod freeing;
@@ -86,6 +87,11 @@ impl Replica {
     /// shared, which is why [stopping](Self::stop) is final.
     pub fn with_state(self, state: State) -> Self {
         warming::adopt(&self.cache, &self.name, &state.documents.segments());
+        self.with_unlisted_state(state)
+    }
+
+    /// The same, without telling the cache that these segments are the namespace's. They may be out of date.
+    pub(crate) fn with_unlisted_state(self, state: State) -> Self {
         self.measurements.follow(state.generation);
         Self { state: RwLock::new(Some(state)), ..self }
     }

@@ -60,8 +60,8 @@ impl Replica {
     }
 
     /// Answers `queries`, which are bound from `request`. The caller vouches for `snapshot`.
-    pub(crate) async fn answer(
-        self: &Arc<Self>,
+    pub(crate) async fn answer<'a>(
+        self: &'a Arc<Self>,
         freshness: &impl Freshness,
         deadline: Instant,
         Live { snapshot, updated_at, .. }: Live,
@@ -73,19 +73,20 @@ impl Replica {
         let _hold = self.context.holds.for_query(&snapshot);
         self.cache.note_query();
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
-        let mut answers = Vec::new();
-        for (query, asked) in queries.into_iter().zip(&request.0) {
+        let searched = &snapshot;
+        let search = |mut loader: Loader<'a>, index: usize, query: Query| async move {
             if planted_cost("search-twice") {
-                let _ = Search::new(snapshot.clone(), query.clone()).run(&loader.reader());
+                let _ = Search::new(searched.clone(), query.clone()).run(&loader.reader());
             }
             let (answer, served) =
-                self.search(freshness, deadline, &mut loader, &snapshot, query).await?;
+                self.search(freshness, deadline, &mut loader, searched, query).await?;
             if let Some(served) = served {
-                audit::consider(self, &snapshot, asked, served);
+                audit::consider(self, searched, &request.0[index], served);
             }
-            answers.push(answer);
             Account::note_step();
-        }
+            Ok::<_, Failure>((answer, loader))
+        };
+        let answers = loader.run_each(queries, search).await?;
         let cache_hit_ratio = if was_cold { 0.0 } else { loader.cache_hit_ratio() };
         Ok(QueryOutcome {
             schema: snapshot.schema().clone(),
@@ -111,18 +112,19 @@ impl Replica {
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
     /// away, so the state need not be fresh.
-    pub async fn dry_run(&self, request: &QueryRequest) -> Result<(), Error> {
+    pub async fn dry_run<'a>(&'a self, request: &QueryRequest) -> Result<(), Error> {
         if self.is_spread() {
             return Ok(());
         }
-        let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
+        let snapshot = &self.documents()?.into_live(&self.name)?.snapshot;
         let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
-        for query in bind(&self.context, request, &snapshot).await? {
-            check_text_is_indexed(&snapshot, &query)?;
+        let search = |mut loader: Loader<'a>, _, query: Query| async move {
+            check_text_is_indexed(snapshot, &query)?;
             let mut search = plan(&self.context, snapshot.clone(), query, Search::new).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
-        }
-        Ok(())
+            Ok(((), loader))
+        };
+        loader.run_each(bind(&self.context, request, snapshot).await?, search).await.map(drop)
     }
 
     /// The documents with every acknowledged write, or an error if the namespace does not exist.

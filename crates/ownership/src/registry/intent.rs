@@ -6,6 +6,8 @@
 
 use freshet_namespace::{FirstBinding, Identity};
 use freshet_search::Purpose;
+use freshet_storage::head::{Aspect, Head};
+use tokio::sync::mpsc;
 
 #[derive(Clone, Default)]
 pub(crate) struct Intent {
@@ -16,6 +18,29 @@ pub(crate) struct Intent {
     pub has_traces: bool,
     /// What is worth reading beside the claim.
     pub purpose: Purpose,
+    /// A change is waiting that the receipts will have to judge.
+    pub needs_receipts: bool,
+    /// That of the query which started the opening. One that joins it may have come after the head was read.
+    pub guess: Option<Guess>,
+}
+
+/// A query's belief that the head is still the one which this node released.
+#[derive(Clone)]
+pub(crate) struct Guess {
+    pub token: u64,
+    /// If it is right, nobody needs an owner.
+    pub spares_claim: bool,
+    /// Is told if it is right, and otherwise dropped.
+    pub confirm: mpsc::Sender<()>,
+}
+
+impl Guess {
+    /// Whether `head` is that one, and its floor leaves an owner nothing to check or to wait for.
+    pub fn is_right(&self, head: &Head) -> bool {
+        head.token == self.token
+            && head.stored.is_some()
+            && head.ahead_of_floor != Some(Aspect::Contents)
+    }
 }
 
 /// Whether a namespace that does not exist is worth owning.
@@ -41,6 +66,16 @@ impl Intent {
         Self { may_claim, ..Self::default() }
     }
 
+    /// For a change that is attempted as `identity`.
+    pub fn to_change(may_claim: bool, creation: Creation, identity: Identity) -> Self {
+        let creation = creation.or_for_receipt(identity);
+        Self {
+            creation,
+            needs_receipts: identity != Identity::Anonymous,
+            ..Self::existing(may_claim)
+        }
+    }
+
     pub async fn may_create(&self) -> bool {
         match &self.creation {
             Creation::Never => false,
@@ -54,6 +89,8 @@ impl Intent {
     pub fn join(&mut self, other: &Self) {
         self.may_claim |= other.may_claim;
         self.has_traces |= other.has_traces;
+        self.needs_receipts |= other.needs_receipts;
+        self.guess.iter_mut().for_each(|guess| guess.spares_claim = false);
         self.purpose = self.purpose.max(other.purpose);
         if matches!(self.creation, Creation::Never) || matches!(other.creation, Creation::Always) {
             self.creation = other.creation.clone();

@@ -8,8 +8,10 @@ pub(crate) mod incoming_copy;
 pub(crate) mod intent;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
+pub(crate) mod released_heads;
 pub(crate) mod successors;
 pub(crate) mod sweep_order;
+mod unclaimed;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,8 +23,8 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{
-    Context, Ending, Failure, FirstFloor, Follower, Followers, Owner, Replica, Upstream,
-    no_longer_owner,
+    Context, EarlyReceipts, Ending, Failure, FirstFloor, Follower, Followers, Owner, Replica,
+    Upstream, no_longer_owner,
 };
 use freshet_search::Purpose;
 use freshet_storage::errors::{report_damage, unavailable};
@@ -45,6 +47,7 @@ use crate::placement::{Assignment, Followed};
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
 use crate::registry::passed_on::PassedOn;
+use crate::registry::released_heads::ReleasedHeads;
 use crate::registry::successors::Successors;
 use crate::registry::sweep_order::SweepOrder;
 use crate::transfer::claim::{self, Facts};
@@ -96,6 +99,7 @@ pub(crate) struct Registry {
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
     pub passed_on: PassedOn,
+    released_heads: ReleasedHeads,
     pub sweep_order: Mutex<SweepOrder>,
     /// Held by the first of the visits that wait for a place. The lock is fair, so it is their queue.
     sweep_queue: tokio::sync::Mutex<()>,
@@ -105,6 +109,7 @@ impl Registry {
     pub fn new(context: Context, upstream: fn(Weak<Self>) -> Arc<dyn Upstream>) -> Arc<Self> {
         Arc::new_cyclic(|registry| Self {
             followers: Followers::new(&context, upstream(registry.clone())),
+            released_heads: ReleasedHeads::new(&context),
             context: Arc::new(context),
             held: RwLock::default(),
             followed: RwLock::default(),
@@ -331,6 +336,7 @@ impl Registry {
             () = self.evicted(tenure.incarnation) => tenure.end(Ending::Untidy),
         }
         self.remove(&owned);
+        self.released_heads.note(owned.name(), &tenure.saved_head().await.head);
     }
 
     async fn evicted(&self, incarnation: Incarnation) {
@@ -369,7 +375,13 @@ impl Registry {
         let unwritten = Head::unwritten();
         let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
         // Read only now, so that it includes the requests that joined while the head was read.
+        let guess = intent.lock().guess.take();
         let intent = intent.lock().clone();
+        let guess = self.check_guess(name, guess.filter(|_| note == NameNote::Sound), head);
+        if guess.as_ref().is_some_and(|it| it.spares_claim) {
+            // Whoever has joined in this instant starts another opening.
+            return Err(Failure::Elsewhere(None));
+        }
         // If the floor does not show the deletion, an owner must raise it before anyone is told.
         let is_gone = head.is_blank() && head.ahead_of_floor != Some(Aspect::Contents);
         let is_unwanted = head.owner.is_none() && is_gone && !intent.may_create().await;
@@ -398,7 +410,13 @@ impl Registry {
         // The follower carries on meanwhile, so it can answer during the quarantine.
         let held = self.follower(name).and_then(|it| it.replica().read(State::clone).ok());
         let held = held.filter(|state| state.can_resume(head));
+        if guess.is_some() {
+            // Its query is not going to ask the owner, but counts as use.
+            replica.usage().note_request();
+        }
+        let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
         let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
+        let owner = owner.with_receipts(receipts.flatten());
         let inherited = self.followed.read().assignment(name).cloned();
         Ok(Arc::new(Owned::new(owner, inherited)))
     }
@@ -411,7 +429,7 @@ impl Registry {
         let context = &self.context;
         let fenced = Box::pin(context.cluster.fence(owner)).await;
         // With a lease, a follower's probes would trust our clock, which the query's router may not.
-        if fenced.is_err() && purpose == Purpose::Query && !context.cluster.has_lease() {
+        if fenced.is_err() && purpose != Purpose::Write && !context.cluster.has_lease() {
             let replica = || Replica::new(context.clone(), name.clone());
             let start = || Follower::start(replica(), owner, &self.followers);
             self.followed.write().stand_in_for(name, owner, context.host.now(), start);

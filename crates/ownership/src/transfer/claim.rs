@@ -13,6 +13,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -128,8 +129,8 @@ impl Decision {
     }
 }
 
-/// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If there
-/// is a log to seal first, `preview` meanwhile gets a replica of the indexed part alone. If this
+/// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If the
+/// claim or a seal is still awaited, `preview` meanwhile gets a replica of the indexed part alone. If this
 /// node `held` a state as a follower, it goes on from there.
 pub(crate) async fn take(
     replica: Replica,
@@ -302,12 +303,14 @@ async fn swap_and_load(
     let claim = swap(context, name, expected, head);
     let claim = Box::pin(check_epoch_is_new(host, bucket, (name, head), claim));
     let room = &Arc::new(Room::new(host, &context.memory));
+    let is_claimed = AtomicBool::new(false);
     // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
     // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
     let log = async {
         let from = held.as_ref().map_or(head.position, State::end);
         let replay = Replay::read_within(host, bucket, name, (from, head), room.clone());
         let (tag, replay) = futures::try_join!(claim, replay)?;
+        is_claimed.store(true, Ordering::Relaxed);
         Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
     };
     let segments = async {
@@ -315,7 +318,10 @@ async fn swap_and_load(
             return Ok(Ok(None));
         }
         let indexed = State::load_segments(context, name, head, purpose).await;
-        if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
+        // If nothing else is left to wait for, a dry run would only be in the real search's way.
+        if let (Ok(Some(live)), false) =
+            (&indexed, is_claimed.load(Ordering::Relaxed) && found.is_closed())
+        {
             let state =
                 State::replay(context, name, head, Some(live.clone()), (vec![], room)).await?;
             let replica = Replica::new(context.clone(), name.clone()).with_state(state);

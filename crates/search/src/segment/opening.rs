@@ -12,6 +12,8 @@ use super::SegmentInfo;
 
 /// A namespace up to this size is read whole. That is 15,000 rows of 768 dimensions.
 const MAX_WHOLE_BYTES: u64 = 64 << 20;
+/// One of many is read whole only if that takes a request or two.
+const MAX_WHOLE_PART_BYTES: u64 = 4 << 20;
 /// Beyond this, moving and verifying the bytes takes longer than the round trip that they save.
 const MAX_INDEX_BYTES: u64 = 192 << 20;
 /// Codes are asked for in ranges of about one request, so that each is verified as it arrives.
@@ -25,8 +27,12 @@ pub enum Purpose {
     /// A write that reads no rows, or anything else that needs at most their ids.
     #[default]
     Write,
+    /// A query across namespaces, which opens many at once and returns rows of only a few.
+    Part,
     /// A query, or a write with patches, conditions or a filter.
     Query,
+    /// A query with keywords, whose lists may be anywhere in the index.
+    Keywords,
 }
 
 /// How much of a segment is read. Each includes those before it.
@@ -38,6 +44,8 @@ enum Depth {
     Front,
     /// A search then reads rows.
     Codes,
+    /// So does a search for keywords.
+    Index,
     Whole,
 }
 
@@ -57,10 +65,15 @@ pub fn ranges_to_open(
     };
     let depths: &[_] = match purpose {
         Purpose::Write => &[Depth::Ids],
-        Purpose::Query => &[Depth::Whole, Depth::Codes, Depth::Front, Depth::Ids],
+        Purpose::Part | Purpose::Query => &[Depth::Whole, Depth::Codes, Depth::Front, Depth::Ids],
+        Purpose::Keywords => &[Depth::Whole, Depth::Index, Depth::Codes, Depth::Front, Depth::Ids],
     };
     let affordable = depths.iter().find_map(|&depth| {
-        let limit = if depth == Depth::Whole { MAX_WHOLE_BYTES } else { MAX_INDEX_BYTES };
+        let limit = match (depth, purpose) {
+            (Depth::Whole, Purpose::Part) => MAX_WHOLE_PART_BYTES,
+            (Depth::Whole, _) => MAX_WHOLE_BYTES,
+            _ => MAX_INDEX_BYTES,
+        };
         let ranges = to_depth(depth);
         let sizes = ranges.iter().map(|(_, range)| range.end.saturating_sub(range.start));
         (sizes.fold(0, u64::saturating_add) <= limit.min(allowance_bytes)).then_some(ranges)
@@ -85,6 +98,16 @@ fn ranges(info: &SegmentInfo, depth: Depth) -> Vec<Range<u64>> {
             let starts = (start..end).step_by(step as usize);
             let codes = starts.map(|start| start..end.min(start.saturating_add(step)));
             front.for_queries.iter().cloned().chain(codes).collect()
+        }
+        Depth::Index => {
+            let (mut all, index) = (ranges(info, Depth::Codes), info.index_part());
+            all.sort_by_key(|range| range.start);
+            let starts = std::iter::once(index.start).chain(all.iter().map(|range| range.end));
+            let ends = all.iter().map(|range| range.start).chain([index.end]);
+            let gaps =
+                starts.zip(ends).map(|(start, end)| start.max(index.start)..end.min(index.end));
+            all.extend(Vec::from_iter(gaps.filter(|gap| !gap.is_empty())));
+            all
         }
         Depth::Whole => std::iter::once(0..info.bytes).collect(),
     }

@@ -72,7 +72,7 @@ impl Owner {
         step: &Step,
         visit: &Visit<'_>,
     ) -> Result<Done, Failure> {
-        let (part, was_cold) = self.namespaces.part(call).await?;
+        let (part, was_cold) = self.namespaces.part(call, &visit.request).await?;
         let node = self.cluster.view().me.ok_or_else(no_longer_owner)?;
         let (live, token) = (part.live(), self.host.random());
         let opened = Opened {

@@ -424,6 +424,18 @@ impl Head {
         self.position.epoch <= self.epoch
     }
 
+    /// Whether the name has never been a namespace, so that its [first entry](crate::lineage::creation) creates it.
+    pub fn is_new(&self) -> bool {
+        self.generation == Generation::default()
+            && self.contents.is_none()
+            && self.mirroring.is_some()
+    }
+
+    /// Whether it alone holds the whole namespace, to which nobody can add without replacing it.
+    pub fn is_closed(&self) -> bool {
+        self.owner.is_none() && !self.has_open_log()
+    }
+
     /// Whether an owner would find nothing: no documents, no past, and nothing for a resent change.
     pub fn is_blank(&self) -> bool {
         self.contents.is_none()

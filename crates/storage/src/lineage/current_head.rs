@@ -78,6 +78,10 @@ fn find_lead(head: &Head, floor: Option<Floor>) -> Option<Aspect> {
         _ if head.name.is_none() => None,
         Some(floor) if floor.revision == head.revision => None,
         Some(floor) if floor.replacements == Some(head.replacements()) => Some(Aspect::Settings),
+        // Its first entry has created it, which any older head's log would do too.
+        Some(floor) if floor.is_new && head.replacements() == 1 && !head.log_ends.is_empty() => {
+            Some(Aspect::Settings)
+        }
         _ => Some(Aspect::Contents),
     }
 }

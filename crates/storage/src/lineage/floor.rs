@@ -19,7 +19,7 @@ use crate::position::{Epoch, Position, Slot};
 /// A swap is lost only to an earlier owner's last one, or to a late copy of our own.
 const MAX_SWAPS: usize = 4;
 
-/// The size of every floor that says that its namespace does not exist. Any other floor is smaller, so
+/// The size of every floor that says that its namespace was deleted. Any other floor is smaller, so
 /// it cannot come to this size by being cut short. It is odd, which is all that earlier builds look at.
 pub(crate) const DELETED_FLOOR_BYTES: u64 = 511;
 
@@ -41,6 +41,9 @@ pub struct Floor {
     /// That head's count of [replacements](Head::replacements). Earlier builds leave it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replacements: Option<u64>,
+    /// Whether that head [was new](Head::is_new), and so may have been followed by a creation in the log alone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_new: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +77,7 @@ impl Floor {
         origin: None,
         claim: None,
         replacements: None,
+        is_new: false,
     };
 
     /// Refuses every head, until an operator puts the right head and floor back.
@@ -88,7 +92,13 @@ impl Floor {
             origin: head.origin,
             claim: head.claims.stamp(),
             replacements: Some(head.replacements()),
+            is_new: head.is_new(),
         }
+    }
+
+    /// Whether a creation may have been acknowledged on its strength.
+    pub fn may_exist(self) -> bool {
+        self.exists || self.is_new
     }
 
     /// All that the two say.
@@ -107,6 +117,7 @@ impl Floor {
         let file = FloorFile { name: name.clone(), floor: self };
         envelope::encode_padded(&file, |bytes| match self.exists {
             true => bytes % 2,
+            false if self.is_new => (bytes + 1) % 2,
             false => DELETED_FLOOR_BYTES as usize - bytes,
         })
     }
@@ -137,7 +148,8 @@ impl Floor {
     /// Whether the floor is sound, and says that the namespace does not exist.
     pub(crate) async fn confirms_deletion(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
         let object = bucket.get(&paths::floor(name)).await.map_err(unreachable)?;
-        Ok(object.is_some_and(|it| Self::decode(&it.body, name).is_ok_and(|floor| !floor.exists)))
+        Ok(object
+            .is_some_and(|it| Self::decode(&it.body, name).is_ok_and(|floor| !floor.may_exist())))
     }
 }
 
@@ -228,9 +240,10 @@ mod tests {
             origin: Some(u64::MAX),
             claim: claims.stamp(),
             replacements: Some(u64::MAX),
+            is_new: true,
         };
         assert!((largest.encode(&name).len() as u64) < DELETED_FLOOR_BYTES);
-        let deleted = Floor { exists: false, ..largest };
+        let deleted = Floor { exists: false, is_new: false, ..largest };
         assert_eq!(deleted.encode(&name).len() as u64, DELETED_FLOOR_BYTES);
         assert_eq!(Floor::decode(&deleted.encode(&name), &name), Ok(deleted));
     }

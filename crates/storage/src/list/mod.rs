@@ -1,5 +1,6 @@
 //! Listing namespaces. A head's size says whether its namespace exists, and creation and deletion
-//! swap the head before they are acknowledged, so the bucket's listing alone is the answer.
+//! swap the head before they are acknowledged, so the bucket's listing alone is the answer. Only a
+//! name's very first [creation] is acknowledged sooner, which its floor warns of.
 //!
 //! A damaged head may have any size, or be missing. So a name is left out only if its floor agrees, by a
 //! size that no other floor can be cut to, or else once the floor or the head has been read. One that has
@@ -30,6 +31,7 @@ pub use self::scan::Wanted;
 use self::scan::{Candidate, SHORT_PAGE_TIME, Scan};
 use crate::errors::{unavailable, unreachable};
 use crate::head::{Aspect, Head, SavedHead};
+use crate::lineage::creation;
 use crate::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use crate::lineage::floor::{Floor, SavedFloor};
 use crate::paths;
@@ -171,9 +173,10 @@ async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     }
     let exists = match saved {
         Err(Error::Damaged(_)) => {
-            Floor::read(bucket, name).await.map(|it| it.is_none_or(|it| it.exists))
+            Floor::read(bucket, name).await.map(|it| it.is_none_or(Floor::may_exist))
         }
-        saved => saved.map(|it| it.is_some_and(|saved| saved.head.contents.is_some())),
+        Ok(Some(SavedHead { head, .. })) => creation::exists(bucket, name, &head).await,
+        saved => saved.map(|_| false),
     };
     match exists {
         Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),

@@ -7,7 +7,7 @@
 //! it was filled, the bucket has lost something. That is reported as damage, and the slot is left
 //! unsealed so that the object can be put back. So a replay reads some way beyond an empty slot.
 //!
-//! Where slots have two keys, that takes the loss of both. An entry that has only one is given the other,
+//! Where slots have two keys, that takes the loss of both. An entry that has only one is given a second,
 //! since the new owner is about to show it.
 
 use std::sync::Arc;
@@ -19,13 +19,12 @@ use freshet_model::{Error, Name};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::slot::{Reading, Slots, read_seals, seal};
+use super::slot::{Reading, Slots, lost_entry, read_seals, seal};
 use super::{Entry, Record, Room, short_of_memory};
-use crate::errors::{damaged, missing};
 use crate::head::Head;
 use crate::head::claims::Claims;
 use crate::head::old_entries::OldEntries;
-use crate::paths::{Part, Side};
+use crate::paths::Side;
 use crate::position::{Epoch, Position};
 
 /// Slots read at once. Most logs are empty, so the first window is small; a full backlog then
@@ -65,8 +64,8 @@ struct EpochLog {
     is_mirrored: bool,
     /// Where an earlier owner found it to end.
     recorded_end: Option<Position>,
-    /// The keys that `entries` lack.
-    empty_keys: Vec<(Position, Side)>,
+    /// Those of `entries` that have only one key.
+    lone_entries: Vec<Position>,
     /// `None` if its entries are not to be loaded.
     room: Option<Arc<Room>>,
     /// Only the last epoch is likely to lack a seal, and so to need a look beyond its end.
@@ -133,7 +132,7 @@ impl Replay {
                 sealed: false,
                 is_mirrored: head.mirrors(next.epoch),
                 recorded_end,
-                empty_keys: Vec::new(),
+                lone_entries: Vec::new(),
                 room: room.cloned(),
                 is_last,
                 claims: head.claims.clone(),
@@ -191,8 +190,8 @@ impl EpochLog {
         let room = self.room.as_deref().filter(|_| self.entries.iter().all(Result::is_ok));
         let Some(room) = room else { return Ok(()) };
         let slots = Slots { host, bucket, name, room, lineage: None };
-        let empty_keys = stream::iter(std::mem::take(&mut self.empty_keys));
-        let repairs = empty_keys.map(|(position, side)| slots.repair(position, side));
+        let lone_entries = stream::iter(std::mem::take(&mut self.lone_entries));
+        let repairs = lone_entries.map(|position| slots.repair(position));
         repairs.buffer_unordered(CONCURRENT_REPAIRS).try_collect().await
     }
 
@@ -201,14 +200,17 @@ impl EpochLog {
         let (room, claims, old) =
             (self.room.clone(), &self.claims.clone(), &self.old_entries.clone());
         let (room, is_mirrored) = (room.as_deref(), self.is_mirrored);
+        let reader = move || {
+            let room = room.filter(|room| !room.has_run_out())?;
+            Some(Slots { host, bucket, name, room, lineage: Some((claims, old)) })
+        };
         let read = |position| async move {
-            if let Some(room) = room.filter(|room| !room.has_run_out()) {
-                let slots = Slots { host, bucket, name, room, lineage: Some((claims, old)) };
+            if let Some(slots) = reader() {
                 let reading = match is_mirrored {
                     true => Box::pin(slots.read_both(position)).await,
                     false => slots.read_key(position, Side::Primary).await.map(Reading::whole),
                 };
-                if reading.is_ok() || !room.has_run_out() {
+                if reading.is_ok() || !slots.room.has_run_out() {
                     return reading;
                 }
             }
@@ -230,9 +232,17 @@ impl EpochLog {
                     self.sealed = !record.is_ok_and(|it| it.empty.is_some());
                     return Ok(());
                 }
+                if record.as_ref().is_ok_and(|it| it.has_seal && !it.has_entry())
+                    && self.is_too_soon(true)
+                    && let Some(slots) = reader()
+                    && let Some(entry) = Box::pin(slots.read_spare(self.next)).await?
+                {
+                    record = Ok(Reading::whole(Some(Record::Entry(entry))));
+                }
                 match record {
-                    Ok(Reading { record: Some(Record::Entry(entry)), empty, .. }) => {
-                        self.empty_keys.extend(empty.map(|side| (self.next, side)));
+                    Ok(Reading { record: Some(Record::Entry(entry)), empty, has_seal, .. }) => {
+                        self.lone_entries
+                            .extend((empty.is_some() || has_seal).then_some(self.next));
                         self.entries.push(Ok(entry));
                     }
                     Err(error @ Error::Damaged(_)) => self.entries.push(Err(error)),
@@ -342,10 +352,4 @@ async fn read_slots<Read: Future<Output = Result<Reading, Error>>>(
 /// was applied up to `confirmed`. An owner seals all earlier epochs before it applies anything.
 pub fn ends_too_soon(end: Position, is_sealed: bool, confirmed: Position) -> bool {
     end < confirmed && (!is_sealed || end.epoch == confirmed.epoch)
-}
-
-/// The error for a log that ends too soon at `end`.
-pub fn lost_entry(name: &Name, end: Position, is_sealed: bool) -> Error {
-    let key = Part::Log(end).key(name);
-    if is_sealed { damaged(&key, "a seal has taken the place of an entry") } else { missing(&key) }
 }

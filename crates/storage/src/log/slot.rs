@@ -2,7 +2,8 @@
 //!
 //! An entry counts if either key holds it, whatever the other holds. It is acknowledged only once both
 //! have, so the loss of one loses nothing, and one seal is enough to prevent that acknowledgment.
-//! No key is ever overwritten.
+//! No key is ever overwritten. So an entry with a seal beside it, which nobody has acknowledged but a successor
+//! is about to show, gets its second copy under a third key. That *spare* never decides whether a slot counts.
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created, Object};
@@ -58,6 +59,8 @@ pub(crate) struct Reading {
     pub empty: Option<Side>,
     /// What is wrong with one of the keys.
     pub damage: Option<Error>,
+    /// Whether either key holds a seal.
+    pub has_seal: bool,
 }
 
 impl Reading {
@@ -70,6 +73,7 @@ impl Reading {
     fn of(keys: [Held; 2]) -> Result<Self, Error> {
         let mut reading = Self::default();
         for (side, held) in Side::BOTH.into_iter().zip(keys) {
+            reading.has_seal |= matches!(held, Ok(Some(Record::Seal(_))));
             match held {
                 Ok(None) => reading.empty = Some(side),
                 Ok(_) if reading.has_entry() => {}
@@ -144,10 +148,10 @@ impl Slots<'_> {
         let mirror = match (&first, start) {
             (Err(error), _) if !matches!(error, Error::Damaged(_)) => Ok(None),
             (_, None) => Ok(None),
-            (Ok(Some(Record::Entry(_))), Some(_)) => return first.map(Reading::whole),
             (_, Some(whole)) if whole.len() as u64 <= SEAL_BYTES => {
                 self.decode(position, Side::Mirror, whole).await.map(Some)
             }
+            (Ok(Some(Record::Entry(_))), Some(_)) => return first.map(Reading::whole),
             _ => Box::pin(self.read_key(position, Side::Mirror)).await,
         };
         Reading::of([first, mirror])
@@ -160,16 +164,53 @@ impl Slots<'_> {
         }
     }
 
-    /// Copies the slot's entry to its `empty` key. A seal that gets there first stays, and the entry still counts.
-    pub async fn repair(self, position: Position, empty: Side) -> Result<(), Error> {
-        let gone = || unavailable("a log entry has changed since it was read");
-        let original = self.room.get(self.bucket, &empty.other().key(self.name, position)).await?;
-        let Object { body, .. } = original.ok_or_else(gone)?;
-        let Ok(Record::Entry(_)) = self.decode(position, empty.other(), body.clone()).await else {
-            return Err(gone());
+    /// The entry of a slot that is known to count. A further key is read only if those before it fail.
+    pub async fn read_committed(self, position: Position) -> Result<Entry, Error> {
+        let record = match self.read_key(position, Side::Primary).await {
+            Ok(None | Some(Record::Seal(_))) | Err(Error::Damaged(_)) => {
+                Box::pin(self.read(position)).await
+            }
+            first => first,
         };
+        match record? {
+            Some(Record::Entry(entry)) => Ok(entry),
+            Some(Record::Seal(_)) => Box::pin(self.read_spare(position))
+                .await?
+                .ok_or_else(|| lost_entry(self.name, position, true)),
+            None => Err(lost_entry(self.name, position, false)),
+        }
+    }
+
+    /// The copy of an entry that had a seal beside it, if there is a sound one.
+    pub async fn read_spare(self, position: Position) -> Result<Option<Entry>, Error> {
+        match read_twice_if_damaged(|| self.read_key(position, Side::Spare)).await {
+            Ok(Some(Record::Entry(entry))) => Ok(Some(entry)),
+            Ok(_) | Err(Error::Damaged(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Copies an entry that has only one key to the other, or to the spare if a seal gets there first.
+    pub async fn repair(self, position: Position) -> Result<(), Error> {
+        let read = |side: Side| async move {
+            let object = self.room.get(self.bucket, &side.key(self.name, position)).await?;
+            let Some(Object { body, .. }) = object else { return Ok::<_, Error>(None) };
+            let record = self.decode(position, side, body.clone()).await;
+            Ok(matches!(record, Ok(Record::Entry(_))).then_some((side.other(), body)))
+        };
+        let (first, mirror) = futures::try_join!(read(Side::Primary), read(Side::Mirror))?;
+        let gone = || unavailable("a log entry has changed since it was read");
+        let (other, body) = first.or(mirror).ok_or_else(gone)?;
         metrics::counter!("freshet_log_repairs_total").increment(1);
-        create(self.bucket, empty.key(self.name, position), body).await.map(drop)
+        let mut is_copied =
+            create(self.bucket, other.key(self.name, position), body.clone()).await?;
+        if planted("no-spare") {
+            is_copied = true;
+        }
+        if !is_copied {
+            create(self.bucket, Side::Spare.key(self.name, position), body).await?;
+        }
+        Ok(())
     }
 
     async fn decode(self, position: Position, side: Side, body: Bytes) -> Result<Record, Error> {
@@ -229,7 +270,7 @@ pub async fn read_record_within(
     Slots { host, bucket, name, room, lineage: None }.read(position).await
 }
 
-/// Reads entries that are known to be committed. A mirror is read only if the first key fails.
+/// Reads entries that are known to be committed.
 pub async fn read_entries(
     host: &Host,
     bucket: &Bucket,
@@ -239,29 +280,30 @@ pub async fn read_entries(
 ) -> Result<Vec<Entry>, Error> {
     let (bucket, room) = (&bucket.replaying(), &Room::default());
     let slots = Slots { host, bucket, name, room, lineage };
-    let read = |position| async move {
-        let record = match slots.read_key(position, Side::Primary).await {
-            Ok(None | Some(Record::Seal(_))) | Err(Error::Damaged(_)) => {
-                Box::pin(slots.read(position)).await
-            }
-            first => first,
-        };
-        match record? {
-            Some(Record::Entry(entry)) => Ok(entry),
-            _ => Err(missing(&Part::Log(position).key(name))),
-        }
-    };
+    let read = |position| slots.read_committed(position);
     stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await
 }
 
 /// Whether either key of the slot holds anything.
 pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    for key in Part::Log(position).keys(name) {
-        if bucket.get_range(&key, 0..SEAL_BYTES).await.map_err(unreachable)?.is_some() {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    Ok(longest_start(bucket, name, position).await?.is_some())
+}
+
+/// Whether either key of the slot holds something that is too large for a seal.
+pub async fn holds_entry(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
+    Ok(longest_start(bucket, name, position).await? > Some(SEAL_BYTES))
+}
+
+/// The size of the larger of the slot's two objects, as far as it takes to tell an entry from a seal.
+async fn longest_start(
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+) -> Result<Option<u64>, Error> {
+    let keys = Side::BOTH.map(|side| side.key(name, position));
+    let starts =
+        try_join_all(keys.iter().map(|key| bucket.get_range(key, 0..SEAL_BYTES + 1))).await;
+    Ok(starts.map_err(unreachable)?.iter().flatten().map(|start| start.len() as u64).max())
 }
 
 /// Puts a seal under each key of `position`. False if anything else got to one of them first.
@@ -305,4 +347,10 @@ pub(super) async fn read_seals(
     }
     let (first, mirror) = futures::try_join!(read(Side::Primary), read(Side::Mirror))?;
     Reading::of([Ok(first), Ok(mirror)])
+}
+
+/// The error for a log that ends too soon at `end`.
+pub fn lost_entry(name: &Name, end: Position, is_sealed: bool) -> Error {
+    let key = Part::Log(end).key(name);
+    if is_sealed { damaged(&key, "a seal has taken the place of an entry") } else { missing(&key) }
 }

@@ -57,16 +57,35 @@ pub async fn put_receipts(
 pub async fn read_receipts(
     bucket: &Bucket,
     name: &Name,
+    info: &ReceiptsInfo,
+) -> Result<Vec<Receipt>, Error> {
+    let key = Part::Receipts(info.object).key(name);
+    let object = bucket.get(&key).await.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
+    decode(&key, &object.body, info)
+}
+
+/// The same, unless that fails or would take more than `max_bytes`.
+pub async fn read_small_receipts(
+    bucket: &Bucket,
+    name: &Name,
+    info: &ReceiptsInfo,
+    max_bytes: u64,
+) -> Option<Vec<Receipt>> {
+    let key = Part::Receipts(info.object).key(name);
+    decode(&key, &bucket.get_range(&key, 0..max_bytes).await.ok()??, info).ok()
+}
+
+fn decode(
+    key: &str,
+    body: &[u8],
     &ReceiptsInfo { object: id, last_issued, .. }: &ReceiptsInfo,
 ) -> Result<Vec<Receipt>, Error> {
-    let key = Part::Receipts(id).key(name);
-    let object = bucket.get(&key).await.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
     let ReceiptFile { receipts, object } =
-        envelope::decode(&object.body).map_err(|error| unreadable(&key, error))?;
+        envelope::decode(body).map_err(|error| unreadable(key, error))?;
     // An earlier build's object has no id. But the head has the age of its last receipt, to the nanosecond.
     let is_as_old = || receipts.iter().map(|it| it.issued).max().unwrap_or_default() == last_issued;
     if !object.map_or_else(is_as_old, |object| object == id) {
-        return Err(damaged(&key, "it holds another object's receipts"));
+        return Err(damaged(key, "it holds another object's receipts"));
     }
     Ok(receipts)
 }

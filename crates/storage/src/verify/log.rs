@@ -54,7 +54,14 @@ impl Round<'_> {
         let (slots, ends) = (verifier.slots(name, head, room), head.recorded_ends());
         let read = async |at: Position| match at {
             _ if ends.is_end(at) => Ok(Reading::whole(Some(Record::Seal(at)))),
-            _ if head.mirrors(at.epoch) => Box::pin(slots.check_both(at)).await,
+            _ if head.mirrors(at.epoch) => {
+                let mut reading = Box::pin(slots.check_both(at)).await?;
+                if reading.has_seal && !reading.has_entry() && ends.of(at.epoch) > Some(at) {
+                    let spare = Box::pin(slots.read_spare(at)).await?;
+                    reading.record = spare.map(Record::Entry).or(reading.record);
+                }
+                Ok(reading)
+            }
             _ => slots.read(at).await.map(Reading::whole),
         };
         let read = async |at| (at, read(at).await);
@@ -119,10 +126,7 @@ impl Round<'_> {
     pub(super) async fn check_kept_entries(&mut self) -> Result<(), Error> {
         let (name, head, room) = (self.name, self.head, &Room::default());
         let slots = self.verifier.slots(name, head, room);
-        let check = async |at: Position| match slots.read(at).await? {
-            Some(Record::Entry(_)) => Ok(()),
-            other => Err(lost_entry(name, at, other.is_some())),
-        };
+        let check = async |at: Position| slots.read_committed(at).await.map(drop);
         let kept = head.restore_points.all().iter().flat_map(|point| point.past.log.iter());
         let is_unread = |at: &Position| !self.sound.contains(&Part::Log(*at));
         let entries = Vec::from_iter(kept.filter(|at| *at < head.position).filter(is_unread));

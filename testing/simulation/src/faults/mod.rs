@@ -5,6 +5,7 @@
 mod ambush;
 mod followers;
 mod handovers;
+mod idle;
 mod links;
 pub(crate) mod long;
 mod moves;
@@ -69,6 +70,8 @@ pub(crate) enum Fault {
     SpoilKeys,
     /// The two keys of one slot fare differently, mostly while its owner is replaced.
     SplitSlot,
+    /// A node that has released a namespace is away while another changes it, and is then asked for it.
+    OutdateReleasedHead,
     /// An owner without a lease is frozen in the instant of a roster read, and replaced.
     FreezeAtRead,
     /// An owner and some of its sponsors are cut off and frozen together.
@@ -184,6 +187,7 @@ impl Strike {
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
             Fault::FreezeAtRead => self.at_owner().freeze_at_read().await,
             Fault::SplitSlot => self.at_owner().split_slot().await,
+            Fault::OutdateReleasedHead => self.at_owner().outdate_released_head().await,
             Fault::Maroon => self.at_owner().maroon().await,
             Fault::Vanish => self.at_owner().vanish().await,
             Fault::StallHandover => self.stall_handover().await,
@@ -261,6 +265,7 @@ impl Strike {
             | Fault::Detour
             | Fault::FreezeAtRead
             | Fault::SplitSlot
+            | Fault::OutdateReleasedHead
             | Fault::Maroon
             | Fault::Vanish
             | Fault::StallHandover

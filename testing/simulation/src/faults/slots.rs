@@ -74,7 +74,7 @@ impl Strike {
         }
     }
 
-    /// The entry gets one key, after a seal has got the other.
+    /// The entry gets one key, after a seal has got the other. It loses that key once it has been shown.
     async fn land_beside_seal(&self, slot: Position, sealed: Side) {
         let _loser = self.hold_key(Step::Append, slot, sealed);
         let [entry, seal] =
@@ -93,7 +93,11 @@ impl Strike {
             metrics::counter!("entries beside a seal").increment(1);
         }
         drop(seal);
-        self.await_successor(slot).await;
+        let key = sealed.other().key(&self.name(), slot);
+        if self.await_successor(slot).await && !self.world().storage.is_sealed(&key) {
+            self.spoil(slot, sealed.other());
+            self.replace_successor().await;
+        }
     }
 
     /// The entry arrives after a takeover, and finds that one seal or both have gone.

@@ -14,10 +14,11 @@ use crate::world::{Dice, Step, Weather, ms};
 type Theme = fn(Plan, &Dice) -> Plan;
 
 /// Runs with no theme count twice, since only they mix many kinds of fault.
-const THEMES: [(&str, Theme); 13] = [
+const THEMES: [(&str, Theme); 14] = [
     ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
+    ("idling", idling),
     ("takeovers", takeovers),
     ("sponsors", sponsors),
     ("slots", slots),
@@ -91,6 +92,24 @@ fn moves(plan: Plan, dice: &Dice) -> Plan {
     }
     let lease = draw_lease(dice, &[1_000, 3_000, 3_000]);
     Plan { lease, move_gap: Some(ms(dice.pick(&[500, 2_000]))), ..plan }
+}
+
+/// Namespaces that are released between most of their requests, and answered for without a claim.
+fn idling(plan: Plan, dice: &Dice) -> Plan {
+    let steps = [Step::HeadRead, Step::Release, Step::Claim, Step::Download, Step::Floor];
+    let mut plan = aimed_at(&steps, plan, dice);
+    plan.faults.extend([Fault::OutdateReleasedHead; 6]);
+    plan.settings.idle_release = ms(dice.pick(&[100, 1_000]));
+    Plan {
+        writers: 1,
+        read_gap: ms(dice.pick(&[1_000, 4_000])),
+        write_gap: ms(dice.pick(&[3_000, 8_000])),
+        length: ms(70_000),
+        follow_gap: None,
+        has_ballast: false,
+        later_namespaces: dice.pick(&[0, 3]),
+        ..plan
+    }
 }
 
 /// Owners that are replaced without knowing it, with clocks as far apart as is allowed.

@@ -304,6 +304,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Holds back the swaps by which a head comes to say that its namespace exists.
+    pub fn hold_creations(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Creation];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its swaps of heads that hand a namespace over.
     pub fn hold_handovers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Handover];

@@ -5,6 +5,7 @@ mod absences;
 mod bodies;
 mod caches;
 mod clocks;
+mod cold_opens;
 mod commits;
 mod containment;
 mod copies;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
-use freshet_model::{Error, Name};
+use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::paths::{self, Part, Side};
@@ -92,9 +92,13 @@ impl Garbage {
         }
     }
 
-    fn keys(self, name: &Name) -> Vec<String> {
+    fn keys(self, Tenure { name, epoch, .. }: &Tenure) -> Vec<String> {
         match self {
             Self::Part(part) if planted("leak-mirrors") => vec![part.key(name)],
+            // Only a successor gives a slot a spare key, and then collects that itself.
+            Self::Part(Part::Log(slot)) if slot.epoch == *epoch => {
+                Side::BOTH.map(|side| side.key(name, slot)).into()
+            }
             Self::Part(part) => part.keys(name),
             Self::BesideSeal(slot, side) => vec![side.key(name, slot)],
             Self::Marker(marker) => vec![paths::marker(name, marker)],
@@ -345,12 +349,12 @@ impl Collector {
 /// Deletes garbage as it falls due, until ownership has ended and none is left.
 async fn run(collector: Arc<Collector>) {
     let tenure = &*collector.tenure;
-    let Tenure { context, name, .. } = tenure;
+    let context = &tenure.context;
     let (host, grace) = (&context.host, context.settings.grace);
     loop {
         let ending = tenure.ending();
         let due = collector.take_due(host.now());
-        let keyed = |it: &Garbage| std::iter::repeat(*it).zip(it.keys(name));
+        let keyed = |it: &Garbage| std::iter::repeat(*it).zip(it.keys(tenure));
         let (due, keys): (Vec<Garbage>, Vec<String>) = due.iter().flat_map(keyed).unzip();
         let is_inherited = |it: &Garbage| it.part().is_some_and(|part| part.epoch() < tenure.epoch);
         let delete = async {

@@ -5,7 +5,7 @@
 //!
 //! The listing is first [held against the head](super::history), which may be an old one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_bucket::{Listed, parse_upload_note};
@@ -58,13 +58,15 @@ impl Collector {
             self.check_seals().await?;
             self.check_uncommitted(&beyond_seals, &saved.head, &tail).await?;
         }
-        let seals = listed.iter().filter(|it| it.bytes == SEAL_BYTES && !planted("collect-seals"));
-        let seals = seals.filter_map(|it| Side::parse(name, &it.key));
-        let seals = BTreeMap::from_iter(seals.map(|(side, slot)| (Part::Log(slot), (side, slot))));
-        let garbage = orphans.iter().map(|part| match seals.get(part) {
-            Some(&(sealed, slot)) => Garbage::BesideSeal(slot, sealed.other()),
-            None => Garbage::Part(*part),
-        });
+        let is_seal = |it: &&Listed| it.bytes == SEAL_BYTES && !planted("collect-seals");
+        let place = |it: &Listed| Side::parse(name, &it.key);
+        let sealed = listed.iter().filter(is_seal).filter_map(place);
+        let sealed = &BTreeSet::from_iter(sealed.map(|(_, slot)| Part::Log(slot))) & &orphans;
+        let entries = listed.iter().filter(|it| !is_seal(it)).filter_map(place);
+        let beside_seals = entries
+            .filter(|(_, slot)| sealed.contains(&Part::Log(*slot)))
+            .map(|(side, slot)| Garbage::BesideSeal(slot, side));
+        let garbage = orphans.difference(&sealed).copied().map(Garbage::Part).chain(beside_seals);
         self.schedule(context.host.now() + context.settings.grace, garbage);
 
         // Whether its segment was published or given up, an upload that is not awaited is of no use.

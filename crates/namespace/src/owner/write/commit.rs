@@ -17,10 +17,10 @@ use freshet_host::{Lane, Task, planted};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
 use freshet_storage::errors::damaged;
-use freshet_storage::head::Contents;
+use freshet_storage::head::{Contents, SavedHead};
 use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
 use freshet_storage::paths::Part;
-use tokio::sync::{OwnedRwLockReadGuard, mpsc};
+use tokio::sync::{MutexGuard, OwnedRwLockReadGuard, mpsc};
 
 use super::queue::Reply;
 use super::sequencer::Draft;
@@ -28,7 +28,7 @@ use super::store::store;
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::fence::{PROOF_LIMIT, Saved};
-use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::head_change::{HeadChange, change_head, record_creation};
 use crate::owner::planted::acknowledge_unordered;
 use crate::owner::tenure::Tenure;
 use crate::replica::{Committed, Update};
@@ -87,16 +87,18 @@ pub(super) async fn run(
         };
         let append = with_live_keys(tenure, append);
         let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
-        if let Err(error) = tenure.share().scope(applied).await {
+        let lagging_head = tenure.share().scope(applied).await.inspect_err(|error| {
             // The replica must stop before anyone takes this entry for settled.
             tenure.replica.stop();
             tracing::warn!(namespace = %tenure.name, %error, "an entry was not committed");
-            return Err(error);
-        }
+        })?;
         tenure.charge_excess();
         // The entry got in before any seal, which proves these replies fresh.
         for (reply, result) in commit.replies {
             let _ = reply.send(result);
+        }
+        if let Some(saved) = lagging_head {
+            Box::pin(record_creation(tenure, collector, saved)).await?;
         }
     }
 }
@@ -160,14 +162,27 @@ async fn append(
     Ok(Committed { entry, schema, chunk, written_at })
 }
 
-async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> Result<(), Error> {
+/// If the entry has created the namespace and the head has yet to say so, this keeps the head locked.
+async fn apply<'a>(
+    tenure: &'a Tenure,
+    collector: &Collector,
+    committed: Committed,
+) -> Result<Option<MutexGuard<'a, SavedHead>>, Error> {
     if !matches!(tenure.replica.documents()?, Documents::Absent) {
-        return tenure.replica.apply(Update::Append(committed), None).await.map(drop);
+        return tenure.replica.apply(Update::Append(committed), None).await.map(|_| None);
     }
-    // Listing goes by the head, so it must say that the namespace exists. That swap follows the
+    let mut saved = tenure.head.lock().await;
+    // The floor of a new name sends the list call to the log.
+    let mut is_listed = saved.head.is_new() && tenure.floor.saved().is_some_and(|it| it.is_new);
+    if planted("recreation-ahead-of-head") {
+        is_listed = true;
+    }
+    if is_listed {
+        return tenure.replica.apply(Update::Append(committed), None).await.map(|_| Some(saved));
+    }
+    // Otherwise it goes by the head, which must say that the namespace exists. That swap follows the
     // first entry, so that a first write which fails never leaves an empty namespace behind.
     let (schema, now) = (committed.schema.clone(), committed.written_at);
-    let mut saved = tenure.head.lock().await;
     let mut head = tenure.revise(&saved);
     head.replace_contents(Some(Contents {
         schema,
@@ -180,7 +195,7 @@ async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> 
     change_head(tenure, collector, &mut saved, creation).await?;
     drop(saved);
     // Should the head be damaged, listing goes by the floor.
-    tenure.fence.before_acknowledging(Saved::Creation).await
+    tenure.fence.before_acknowledging(Saved::Creation).await.map(|()| None)
 }
 
 /// Awaits an entry. If that creates the namespace, its live keys are stored beside it.

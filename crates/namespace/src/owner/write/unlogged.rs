@@ -22,6 +22,7 @@ use freshet_storage::lineage::newer_objects::has_foreign_entry;
 use freshet_storage::log::Room;
 use freshet_storage::receipts::{Gap, Receipt};
 use freshet_storage::retention::purging::PurgeRequest;
+use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
 use super::group_commit::{GroupCommit, PausedWrites};
@@ -257,12 +258,8 @@ async fn swap(
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
     let is_deletion =
         matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
-    let is_log_foreign = is_deletion && Box::pin(is_log_foreign(tenure)).await;
     let mut saved = tenure.head.lock().await;
     let mut head = tenure.revise(&saved);
-    if is_log_foreign {
-        head.foreign_log_before = Some(paused.end);
-    }
     if is_deletion {
         let cluster = tenure.context.cluster.view().roster.cluster_id();
         let pulse = Some(tenure.context.cluster.pulse_mark());
@@ -315,13 +312,21 @@ async fn swap(
         Update::Replace(documents) => Some(documents.clone()),
         _ => None,
     };
-    collector.ensure_marker().await?;
     receipts.extend(issued.clone());
     if planted("metadata-leaves-no-receipt") && replacement.is_none() {
         receipts.clear();
     }
-    if !receipts.is_empty() {
-        let (info, output) = collector.store_receipts(receipts).await?;
+    // If we die with only the receipts stored, the census finds them.
+    let stored =
+        OptionFuture::from((!receipts.is_empty()).then(|| collector.store_receipts(receipts)));
+    let is_foreign = async { is_deletion && Box::pin(is_log_foreign(tenure)).await };
+    let (marked, stored, is_foreign) =
+        futures::join!(collector.ensure_marker(), stored, is_foreign);
+    marked?;
+    if is_foreign {
+        head.foreign_log_before = Some(paused.end);
+    }
+    if let Some((info, output)) = stored.transpose()? {
         head.receipts.push(info);
         outputs.push(output);
     }

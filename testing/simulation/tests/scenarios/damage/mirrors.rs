@@ -1,6 +1,8 @@
 //! The loss of one of a slot's two keys costs nothing.
 
 use freshet_cluster::{FORMAT_6, turn_on};
+use freshet_storage::log::seal;
+use freshet_storage::position::Epoch;
 
 use super::every_object::{EXTRA, Shape, build, harms, kind};
 use super::log::entry_of_another_cluster;
@@ -152,5 +154,46 @@ fn an_unacknowledged_entry_may_lose_its_only_key_while_a_successor_is_copying_it
             rig.restart_node().await;
             assert_eq!(rig.rows(NAME).await, expected);
         });
+    }
+}
+
+#[test]
+fn no_harm_to_one_object_loses_an_unacknowledged_entry_that_has_a_seal_beside_it() {
+    let spare = slot(NAME, 1, 1).replace("/log/", "/log/spare/");
+    for sealed in both_keys(1, 1) {
+        let (expected, shown) = tell_afresh(async |rig| {
+            let (storage, keys) = (&rig.world.storage, both_keys(1, 1));
+            rig.kill_indexer();
+            rig.append(NAME, 0..1).await;
+            let held = rig.world.hold_append(NODE, keys[0].clone());
+            tokio::time::timeout(ms(500), rig.write(NAME, &[7], &[])).await.unwrap_err();
+            rig.fleet.kill(NODE);
+            drop(held);
+            sleep(ms(10)).await;
+            // As if a successor had got to this key first, and had then died.
+            storage.overwrite_one(&sealed, None);
+            let host = Computer::new(&rig.world, "operator", Default::default()).host();
+            let (name, place) = (Name::new(NAME).unwrap(), Epoch(1).start().next());
+            seal(&rig.world.bucket(OPERATOR, &host), &name, place, true).await.unwrap();
+            rig.restart_node().await;
+            (rig.rows(NAME).await, rig.objects())
+        });
+        assert_eq!(expected.as_ref().unwrap()[1]["id"], 7);
+        for key in both_keys(1, 1).iter().chain([&spare]) {
+            for body in [None, Some(Bytes::from(vec![1; 300]))] {
+                let mut objects = shown.clone();
+                objects.remove(key);
+                objects.extend(body.map(|body| (key.clone(), body)));
+                let told = tell_from(1, &objects, async |rig| {
+                    assert_eq!(rig.damage().await, [""; 0]);
+                    assert_eq!(rig.rows(NAME).await, expected);
+                    rig.index(NAME).await;
+                    assert_eq!(rig.world.storage.read(&spare), None, "it goes with its slot");
+                    rig.restart_node().await;
+                    assert_eq!(rig.rows(NAME).await, expected);
+                });
+                told.unwrap_or_else(|reason| panic!("{key}: {reason}"));
+            }
+        }
     }
 }
