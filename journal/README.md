@@ -92,6 +92,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Reading rows one at a time](row-reads.md)
 - [A node's memory when the data does not fit](memory.md)
 - [Cold opens](cold-opens.md)
+- [A visit to an idle namespace](idle-visits.md)
 - [Restarts: the reads that end misses go first](restarts.md)
 
 ## Serving requests
