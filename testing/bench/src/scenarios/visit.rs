@@ -3,7 +3,7 @@
 //! Each round begins on nodes that remember nothing. The matter is then released and taken out of the caches,
 //! for one search and one upload by themselves. Last, a new matter is created, left idle and deleted.
 //!
-//! Times are also given in mean round trips. With `--latency 1000-1000` that is nearly their true number.
+//! Times are also given in mean round trips, which overstates their number: a round waits for its slowest read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
