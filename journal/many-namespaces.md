@@ -18,6 +18,14 @@ Deleted names [made it slower without bound](bugs/listing_takes_too_long.md). Th
 A creation takes two more PUTs. Stored after the first entry, they cost it a sixth round trip, so they go beside that entry.
 The check costs a GET for each name, so a listing turns to the keys only once fewer than a quarter of its names are live. Other listings are as they were, with all their checks for damage.
 
+On a simulated clock, with 1.5 s for a page of keys and 150 ms for a read, 30,000 live names with `limit=20000` came at these rates:
+
+| Deleted for each live name | 0 | 1 | 4, and so by the live keys |
+|---|--:|--:|--:|
+| Names a second | 2,500 | 2,220 | 2,020 |
+
+At first a listing asked whether the keys were complete only once it wanted them. That cost a cluster without them a whole round, so it now asks beside its first.
+
 ## Open namespaces
 
 Releases began only past the limit, and shared the budget for moves: 128 in each tick of a second. They now have 256 of their own, and ticks come faster while more wait.

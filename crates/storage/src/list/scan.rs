@@ -11,7 +11,7 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
 use super::cuts::cuts_after;
 use super::live_keys;
@@ -31,6 +31,8 @@ const MAX_SPANS_AT_ONCE: usize = 64;
 const GROWTH: usize = 8;
 /// If fewer than one name in this many is live, a read for each of those is faster than listing the rest.
 const SPARSE_ONE_IN: usize = 4;
+/// A listing does without the live keys, unless it learns within this time that they are complete.
+const MAX_TIME_TO_ASK: Duration = Duration::from_secs(2);
 const HEAD_FOLDERS: [&str; 3] = [paths::HEADS, paths::FLOORS, paths::NAMES];
 
 /// The names that a listing is of.
@@ -138,15 +140,12 @@ impl<'a> Scan<'a> {
         Self { may_turn_to_live_keys: false, ..Self::new(host, bucket, "", (&[""]).into(), None) }
     }
 
-    /// Goes on from the last name that it has given, if every namespace has those keys.
-    async fn turn_to_live_keys(&mut self) -> Result<(), Error> {
-        if self.source.wanted.have_live_keys || live_keys::are_complete(self.source.bucket).await? {
-            let first = self.spans.pop_front();
-            self.spans =
-                first.map(|it| Span { after: it.after, ..Span::default() }).into_iter().collect();
-            (self.source.lists_live_keys, self.pages_listed, self.candidates_found) = (true, 0, 0);
-        }
-        Ok(())
+    /// Goes on from the last name that it has given.
+    fn turn_to_live_keys(&mut self) {
+        let first = self.spans.pop_front();
+        self.spans =
+            first.map(|it| Span { after: it.after, ..Span::default() }).into_iter().collect();
+        (self.source.lists_live_keys, self.pages_listed, self.candidates_found) = (true, 0, 0);
     }
 
     pub fn has_ended(&self) -> bool {
@@ -156,7 +155,7 @@ impl<'a> Scan<'a> {
     /// Lists for one round, and gives the candidates that come next, which may be none or more than are `wanted`.
     pub async fn next(&mut self, wanted: usize) -> Result<Vec<Candidate>, Error> {
         if self.is_sparse && std::mem::take(&mut self.may_turn_to_live_keys) {
-            self.turn_to_live_keys().await?;
+            self.turn_to_live_keys();
         }
         let likely_pages = wanted.saturating_mul(self.pages_listed) / self.candidates_found.max(1);
         let needed_pages = if self.candidates_found == 0 { usize::MAX } else { likely_pages };
@@ -174,7 +173,15 @@ impl<'a> Scan<'a> {
         });
         let open = near.filter(|span| !span.is_done).take(width);
         let pages = Vec::from_iter(open.map(|span| span.list_page(self.source)));
-        let yields = try_join_all(pages).await?;
+        let Source { host, bucket, wanted: Wanted { have_live_keys, .. }, .. } = self.source;
+        let must_ask = self.may_turn_to_live_keys && !have_live_keys && self.pages_listed == 0;
+        // Beside the first round, so that a cluster without the keys loses no time.
+        let may_lack_keys = async {
+            let asked = host.timeout(MAX_TIME_TO_ASK, live_keys::are_complete(bucket));
+            Ok(must_ask && asked.await != Ok(Ok(true)))
+        };
+        let (yields, may_lack_keys) = try_join(try_join_all(pages), may_lack_keys).await?;
+        self.may_turn_to_live_keys &= !may_lack_keys;
         let sum = |count: fn(&Yield) -> usize| yields.iter().map(count).sum::<usize>();
         self.pages_listed += yields.len();
         self.candidates_found += sum(|it| it.candidates);
