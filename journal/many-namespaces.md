@@ -38,3 +38,14 @@ The controller now judges an unused namespace that needs nothing once a minute a
 
 It was suggested that nodes divide it by name. They would have to agree on the cuts through every change of the roster, or a span is missed. Instead each page of heads marks out a span, and the one node lists 32 of those at once.
 By arithmetic it is then bound by the listing of heads, at 670 a second, or 15 minutes for 600,000, for up to 30 objects in each.
+
+## On real processes
+
+`freshet bench archive` has run once to its end, with 4,000 namespaces on two nodes of a busy machine, `--max-open-namespaces 1700` and `--purge-within 120s`. The full size has not been run, nor this size before the changes.
+
+| | |
+|---|---|
+| 200 first queries a second, beside 500 others | none missed; at most 1,612 open on a node |
+| A census | 15 s, in a period of 60 |
+| 2,996 open and idle | 0.16 of a core on both nodes together, while they were also listing the bucket. So it does not show that idle ones cost nothing |
+| The list call | 472 names a second in pages of 1,000, and 726 with `limit`. So few names still take three rounds of listings |
