@@ -29,6 +29,9 @@ The last row had [5-15 ms](tenants.md) on a machine of its own. Whether the mach
 The lobby alone left tens of milliseconds. By reading, each sweep woke 6,000 connections together, ten times a second, and those that it closed were at once replaced.
 It also made the keyed flood's failures worse. The door counted only queries, so the one key that made any was the heaviest, and was refused.
 
+One run each of `freshet bench overload` compared the first 2 s. At twice the capacity, 1.64 of it was answered in time, against 1.44 before. At five times it was 0.58 against 1.34, with a p99 of 10 s against 0.6.
+An earlier build had [0.46](retry-storms.md#figures) there, so that may be chance, but **the lobby is not cleared.** The later seconds were alike.
+
 ## Writes
 
 Bodies under 32 KiB are parsed where they arrive, which was thought to take 100 µs. In a profile of the flood, over half of the node's time was on the network threads, and parsing led it.

@@ -16,6 +16,7 @@ The mean namespace in use gets 1.3 queries a second, and a follower needs ten. S
 - **A class, and not a discount.** Ranking copies at a fraction of their heat would still let a small one displace a large namespace in use. They also leave room for the largest one in use to be rewritten.
 - **An owner's word confirms nothing.** One that had been replaced could otherwise keep purged rows on a disk for ever. So the holder still reads the head as often as before.
 - **Two copies if the next in rank shares the owner's zone.** The best of the other zones is just the node that takes over when that zone is lost.
+- **Use is counted in seconds with requests.** At first it was the time from the opening to the last request, so one burst of warm queries set off a download, which a test of the promises caught.
 - **The copy brings its owner's heat,** so that after a takeover its index is read into memory at once, with no rent to pay.
 
 `freshet bench standby` has 1.6 GB in 36 namespaces on three nodes, with memory for a tenth on each. One is killed.
@@ -72,7 +73,7 @@ A rolling restart had 9 seconds of 110 over 50 ms, up to 219, so **that target i
 
 A follower in the router's zone must still ask the owner, so it saves no trip across zones. But that question is 85 bytes and is shared, where a query and its reply are kilobytes.
 Going only by load would miss a follower that is slower because it has less cached. So a router keeps each side's usual time, and sends one query in 64 to the other side.
-With that, 2,400 queries and 200 batches a second sent 3.6-3.8 MB a second between zones, in three runs.
+With that, 2,400 queries and 200 batches a second sent 3.6-3.8 MB a second between zones, in three runs. Without it they sent 4.3, in one.
 
 ## Not built
 

@@ -18,7 +18,7 @@ Connections that have shown no key have a limit of their own, which is three qua
 
 ## Cost
 
-A *new* connection still waits behind a flood, since nothing tells it from a stranger's before it is accepted.
+A *new* connection still waited behind a flood, until the port got [a lobby](../floods.md#connections).
 
 ## Attempts to break it
 

@@ -26,7 +26,7 @@ pub(super) fn tell_holders(
     let me = view.me.and_then(|me| view.member(me));
     let Some(me) = me.filter(|_| view.roster.all_have(FORMAT_6)) else { return };
     let is_due = |Surveyed { owned, record, residency, .. }: &&Surveyed| {
-        let spell = record.last_used.map_or(Duration::ZERO, |used| record.owned_for(used));
+        let spell = record.time_in_use;
         // No one node could hold a namespace that is spread over several.
         !owned.owner.replica().is_spread()
             && owned.record.lock().standby.take_turn(residency, spell, view.roster.version, now)

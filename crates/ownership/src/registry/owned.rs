@@ -35,6 +35,8 @@ pub(crate) struct Record {
     pub is_leaving: bool,
     /// Neither starts before this, because the last one failed.
     pub next_try: Instant,
+    /// The ticks in which it has had requests, added up.
+    pub time_in_use: Duration,
     /// What the holders of its standby copies know.
     pub standby: Told,
     /// Set while the controller need not look at it.
@@ -156,6 +158,9 @@ impl Record {
             (self.last_used, self.rest) = (Some(now), None);
         }
         let elapsed = now - self.last_seen.replace(now).unwrap_or(now);
+        if activity.requests > 0 {
+            self.time_in_use += elapsed.min(Duration::from_secs(1));
+        }
         self.usage.add(activity, elapsed);
     }
 
