@@ -93,7 +93,7 @@ Five still failed. Each also failed with neither sponsors nor a lease:
 
 Which tests fail changes from build to build, since some depend on the timing of their seeds. The first two passed once a commit took one round trip.
 The other three had limits that assume a lease. They keep those under one, and otherwise allow for the second round trip, and for the evicted node's 503.
-A new failure turned out to be [a fault of the system](bugs/trial_dropped_while_failing.md). CI now tells every story both ways.
+A new failure turned out to be [a fault of the system](bugs/trial_dropped_while_failing.md). CI now tells every story both ways, but for one in which a change of sponsors meets [an open bug](bugs/misled_pair_stops_sound_node.md).
 
 ## The models
 

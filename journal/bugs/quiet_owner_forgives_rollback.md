@@ -17,3 +17,5 @@ With one key, every commit swaps the floor, and so repairs it. The older story o
 ## Fix
 
 The owner reads the floor afresh and raises it, whatever it has saved before. That costs nothing until a loss is found. The first fix tried once, so a bucket that also refused that write still hid the loss. It is now tried for two minutes, like the commit itself.
+If reads of the floor failed too, its keeper could repair it before the check had seen it, and one more write got a 200. The check now also asks the keeper.
+A second write could also end the tenure while the first was still trying, so both now go the same way.

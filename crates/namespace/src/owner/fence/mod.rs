@@ -148,12 +148,9 @@ impl Fence {
         let recent = context
             .persist(|| recent_writes::are_there(&context.bucket, name, &self.floor, previous));
         let ((), are_there) = futures::try_join!(self.confirm_saved(Needed::Settings), recent)?;
-        if !are_there {
-            // So that the next claim misses them too.
-            if let Err(error) = Box::pin(context.persist(|| self.floor.restore(name))).await {
-                tracing::error!(namespace = %name, %error, "could not record the loss of writes");
-            }
-            return Err(self.distrust_store());
+        // The floor's keeper may have met the loss first, and have repaired what was read.
+        if !are_there || self.floor.has_gone_back() {
+            return Err(Box::pin(self.record_loss()).await);
         }
         Ok(())
     }
@@ -226,10 +223,22 @@ impl Fence {
             context.cluster.raise_floor(self.first_roster).await.map_err(unreachable)
         });
         let ((), is_same_store, ()) = futures::try_join!(floor, store, roster)?;
-        if !is_same_store || self.floor.has_gone_back() {
+        if !is_same_store {
             return Err(self.distrust_store());
         }
+        if self.floor.has_gone_back() {
+            return Err(Box::pin(self.record_loss()).await);
+        }
         Ok(())
+    }
+
+    /// Ends the tenure once the floor has been raised again, so that the next claim misses what was lost too.
+    async fn record_loss(&self) -> Error {
+        let name = self.replica.name();
+        if let Err(error) = self.context().persist(|| self.floor.restore(name)).await {
+            tracing::error!(namespace = %name, %error, "could not record the loss of writes");
+        }
+        self.distrust_store()
     }
 
     /// Ends the tenure, since the store may lack what we have applied. The next claim holds it against the floor.

@@ -169,6 +169,19 @@ fn it_leaves_the_next_owner_a_floor_that_shows_the_loss_however_long_it_was_quie
 }
 
 #[test]
+fn a_rollback_is_recorded_though_the_floor_cannot_be_written_for_a_minute() {
+    tell_afresh(async |rig| {
+        roll_back_a_quiet_namespace(rig).await;
+        // One write starts the minute.
+        rig.world.storage.throttle("floors/", ms(60_000));
+        let bucket = rig.world.bucket(NODE, &rig.fleet.computer(NODE).unwrap().host());
+        bucket.put(FLOOR, rig.world.storage.read(FLOOR).unwrap()).await.unwrap();
+        let status = rig.try_write(NAME, &[200], &[], None).await;
+        assert_eq!((status, rig.rows(NAME).await), (500, Err(500)));
+    });
+}
+
+#[test]
 fn a_rollback_is_recorded_though_the_bucket_refuses_the_floor_for_a_minute() {
     tell_afresh(async |rig| {
         roll_back_a_quiet_namespace(rig).await;
