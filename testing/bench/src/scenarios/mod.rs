@@ -19,8 +19,8 @@ mod replicas;
 pub mod scorecard;
 mod skew;
 mod spread;
-mod write_costs;
 mod visit;
+mod write_costs;
 
 use anyhow::{Result, bail};
 
