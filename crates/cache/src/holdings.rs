@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 use crate::fetched::{Blocks, FetchError};
 use crate::part::{FileName, Part, SegmentRef, length};
-use crate::plan::{Heat, Level, Place};
+use crate::plan::{Heat, Place};
 use crate::report::{Residency, State};
 use crate::space::Reservation;
 use crate::standby::Standby;
@@ -178,7 +178,7 @@ impl Holdings {
 
     /// Whether either tier is to hold the part.
     pub(crate) fn wants(&self, part: Part) -> bool {
-        self.memory.level.max(self.disk.level) >= Level::of(part)
+        self.memory.level.includes(part) || self.disk.level.includes(part)
     }
 
     pub(crate) fn residency(&self) -> Residency {

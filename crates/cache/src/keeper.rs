@@ -139,8 +139,16 @@ fn survey(entry: &Entry, decay: f64, now: Instant) -> (Candidate, Candidate) {
         holdings.disk.rent = Rent::default();
     }
     let tenant = Tenant(entry.tenant.load(Ordering::Relaxed));
-    let candidate = |place| Candidate { place, heat: holdings.heat, bytes, tenant, standby: None };
+    let candidate = |place| Candidate {
+        place,
+        heat: holdings.heat,
+        bytes,
+        tenant,
+        standby: None,
+        is_index_on_disk: false,
+    };
     let mut candidates = (candidate(holdings.memory), candidate(holdings.disk));
+    candidates.0.is_index_on_disk = holdings.disk.level.includes(Part::Index);
     if let Some(Standby { level, heat, .. }) = holdings.standby {
         (candidates.1.standby, candidates.1.heat) = (Some(level), heat);
     }

@@ -32,6 +32,7 @@ const INCUMBENT_WEIGHT: f64 = 2.0;
 const INDEX_WEIGHT: f64 = 16.0;
 /// The same for its codes, of which it would otherwise read megabytes (journal/beyond-memory.md).
 const CODES_WEIGHT: f64 = 128.0;
+const DETAIL_WEIGHT: f64 = 32.0;
 
 /// Uses count for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(120);
@@ -47,13 +48,16 @@ pub(crate) enum Level {
     #[default]
     Nothing,
     Codes,
+    /// With the codes.
     Detail,
+    /// The codes and the index, without the detail.
+    BareIndex,
     Index,
     Everything,
 }
 
 impl Level {
-    /// The lowest level that includes `part`.
+    /// The level that has `part` and all before it.
     pub(crate) fn of(part: Part) -> Self {
         match part {
             Part::Codes => Self::Codes,
@@ -64,7 +68,10 @@ impl Level {
     }
 
     pub(crate) fn includes(self, part: Part) -> bool {
-        self >= Self::of(part)
+        match (self, part) {
+            (Self::BareIndex, Part::Detail | Part::Index) => part == Part::Index,
+            _ => self >= Self::of(part),
+        }
     }
 }
 
@@ -90,7 +97,8 @@ impl Rent {
     /// Whether `bytes` of the part are worth downloading. One query never pays for rows.
     pub(crate) fn pays_for(self, part: Part, bytes: u64) -> bool {
         let uses = match part {
-            Part::Codes | Part::Detail | Part::Index => self.queries.saturating_add(self.writes),
+            Part::Codes | Part::Index => self.queries.saturating_add(self.writes),
+            Part::Detail => self.queries,
             Part::Rows => self.queries.saturating_sub(1),
         };
         let paid_bytes = uses.saturating_mul(RENT_BYTES);
@@ -135,6 +143,8 @@ pub(crate) struct Candidate {
     pub tenant: Tenant,
     /// For a standby copy, how much of it is wanted. Its heat is then its owner's.
     pub standby: Option<Level>,
+    /// Whether the disk supplies its index if this tier does not.
+    pub is_index_on_disk: bool,
 }
 
 /// Every claim of one class is met before any of the next.
@@ -162,21 +172,37 @@ impl Candidate {
         self.bytes[..=part as usize].iter().copied().fold(0, u64::saturating_add)
     }
 
-    /// What keeping the part is worth for each byte. Never more than for a part that comes before it.
+    /// What keeping the part is worth for each byte. Never more than for a part that it [needs](Self::raise).
     pub(crate) fn value(&self, part: Part) -> f64 {
-        let weight = match part {
-            Part::Codes => CODES_WEIGHT,
-            Part::Detail | Part::Index => INDEX_WEIGHT,
-            Part::Rows => 1.0,
+        let (weight, last) = match part {
+            Part::Codes => (CODES_WEIGHT, part),
+            Part::Detail if self.is_index_on_disk => (DETAIL_WEIGHT, part),
+            // It saves only CPU, where the index saves round trips.
+            Part::Detail => (INDEX_WEIGHT / 4.0, Part::Index),
+            Part::Index => (INDEX_WEIGHT, part),
+            Part::Rows => (1.0, part),
         };
         let bonus = if self.place.level.includes(part) { INCUMBENT_WEIGHT } else { 1.0 };
-        self.heat.0 * weight * bonus / self.bytes_up_to(part).max(1) as f64
+        self.heat.0 * weight * bonus / self.bytes_up_to(last).max(1) as f64
     }
 
     fn may_have(&self, part: Part) -> bool {
         let is_paid = self.place.rent.pays_for(part, self.bytes(part))
             || self.standby.is_some_and(|level| level.includes(part));
         self.has(part) && (self.place.level.includes(part) || is_paid)
+    }
+
+    /// `level` with `part` too, unless it lacks what that needs. All need the codes, and the rows need all.
+    fn raise(&self, level: Level, part: Part) -> Option<Level> {
+        let lacks = |part| self.has(part) && !level.includes(part);
+        match part {
+            Part::Codes => Some(Level::Codes),
+            _ if lacks(Part::Codes) => None,
+            Part::Detail if level == Level::BareIndex => Some(Level::Index),
+            Part::Index if lacks(Part::Detail) => Some(Level::BareIndex),
+            Part::Rows if level != Level::Index => None,
+            _ => Some(Level::of(part)),
+        }
     }
 
     fn has(&self, part: Part) -> bool {
@@ -211,17 +237,15 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
         let share =
             if part != Part::Rows && !has_rows { share + INDEXES_ONLY_SHARE } else { share };
         let with_it = used_bytes.saturating_add(candidate.bytes(part));
-        let mut earlier = Part::ALL[..part as usize].iter().filter(|&&it| candidate.has(it));
-        let has_earlier = earlier.all(|&it| levels[index].includes(it));
         // Standby copies leave room for any one namespace in use to be rewritten whole.
         let spare_bytes = if candidate.class() == Class::Standby { largest_in_use } else { 0 };
         let fits = with_it as f64 <= capacity_bytes as f64 * share
             && with_it.saturating_add(spare_bytes) <= capacity_bytes;
-        if has_earlier && fits {
+        if fits && let Some(level) = candidate.raise(levels[index], part) {
             if candidate.class() == Class::InUse {
                 largest_in_use = largest_in_use.max(candidate.bytes_up_to(part));
             }
-            (levels[index], used_bytes) = (Level::of(part), with_it);
+            (levels[index], used_bytes) = (level, with_it);
             has_rows |= part == Part::Rows;
         }
     }
@@ -259,6 +283,7 @@ mod tests {
             bytes: [0, 0, GIB / 20, GIB],
             tenant: Tenant(1),
             standby: None,
+            is_index_on_disk: true,
         }
     }
 
@@ -278,6 +303,20 @@ mod tests {
         assert_eq!(allot(GIB / 5, &candidates), [Level::Codes, Level::Detail]);
         assert_eq!(allot(GIB * 3 / 10, &candidates), [Level::Detail, Index]);
         assert_eq!(allot(2 * GIB, &candidates), [Index, Everything]);
+    }
+
+    #[test]
+    fn detail_never_takes_the_room_of_an_index_that_would_be_read_from_the_bucket() {
+        let bytes = [GIB / 20, GIB / 20, GIB / 20, GIB];
+        for level in [Nothing, Level::Detail, Index] {
+            let alone = [Candidate { bytes, is_index_on_disk: false, ..busy(10.0, level) }];
+            assert_eq!(allot(GIB / 8, &alone), [Level::BareIndex]);
+            assert_eq!(allot(GIB / 5, &alone), [Index]);
+        }
+        assert_eq!(
+            Part::ALL.map(|part| Level::BareIndex.includes(part)),
+            [true, false, true, false]
+        );
     }
 
     #[test]
