@@ -231,7 +231,7 @@ impl<'a, 't> Scorer<'a, 't> {
         }
         // Measured distances need no second pass, however many rows nearly tie.
         if !*measures_early {
-            shortlist.tighten_by_estimates();
+            shortlist.tighten_by_estimates(target.index.directory.refinements.is_some());
         }
         Ok(())
     }

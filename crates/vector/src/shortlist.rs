@@ -16,6 +16,8 @@ use crate::top_k::TopK;
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
 /// least of many uncertain estimates is far too low, and must not displace a row with a good one.
 const CAUTION: f32 = 1.1;
+/// Refined estimates need less to place the answer's last row, since fewer lie near enough to be lucky.
+const REFINED_CAUTION: f32 = 0.55;
 /// The same for a cutoff that is too low about once in a hundred searches (journal/refinements.md).
 const LIKELY: f32 = 0.35;
 const LIKELY_UNREFINED: f32 = 0.7;
@@ -173,6 +175,8 @@ pub struct Shortlist {
     pub inner_radius: Option<f32>,
     /// The least `count` cautious estimates.
     least: Vec<f32>,
+    /// The least of all, at the full [`CAUTION`].
+    nearest: f32,
     cutoff: Cutoff,
     /// Whether the cutoff was given, so that estimates do not tighten it.
     is_fixed: bool,
@@ -194,6 +198,7 @@ impl Shortlist {
     pub fn reset(&mut self, count: usize, fixed: Option<Cutoff>) {
         self.count = count;
         self.least.clear();
+        self.nearest = f32::INFINITY;
         self.cutoff = fixed.unwrap_or(Cutoff::NONE);
         self.is_fixed = fixed.is_some();
         self.entries.clear();
@@ -232,15 +237,19 @@ impl Shortlist {
     }
 
     /// Lowers its cutoff as far as the latest batch's estimates suggest. That may prove too far.
-    pub fn tighten_by_estimates(&mut self) {
+    pub fn tighten_by_estimates(&mut self, has_refinements: bool) {
         if self.is_fixed {
             return;
         }
         // An estimate beyond the cutoff cannot tighten it, however little it is raised.
         let (limit, known) = (self.cutoff.radius.powi(2), self.least.len());
         let counts = |entry: &&Entry| entry.is_promising(self.inner_radius, limit);
-        let raised = self.entries[self.latest..].iter().filter(counts).map(|it| it.raised(CAUTION));
-        self.least.extend(raised.filter(|&raised| raised < limit));
+        for entry in self.entries[self.latest..].iter().filter(counts) {
+            self.nearest = self.nearest.min(entry.raised(CAUTION));
+            let is_refined = has_refinements && entry.unrefined.is_none();
+            let raised = entry.raised(if is_refined { REFINED_CAUTION } else { CAUTION });
+            self.least.extend((raised < limit).then_some(raised));
+        }
         if self.least.len() > known && self.least.len() >= self.count {
             self.tighten_cutoff();
         }
@@ -276,15 +285,15 @@ impl Shortlist {
     /// Cuts the cautious estimates down to the least, and sets the cutoff by them.
     fn tighten_cutoff(&mut self) {
         least(&self.least, self.count, &mut self.places);
-        let (mut first, mut last) = (f32::INFINITY, 0.0f32);
+        let mut last = 0.0f32;
         for (kept, &place) in self.places.iter().enumerate() {
             let estimate = self.least[place as usize];
             self.least[kept] = estimate;
-            (first, last) = (first.min(estimate), last.max(estimate));
+            last = last.max(estimate);
         }
         self.least.truncate(self.places.len());
         if self.least.len() == self.count {
-            self.tighten(Cutoff::of_estimates(radius_of(last), radius_of(first)));
+            self.tighten(Cutoff::of_estimates(radius_of(last), radius_of(self.nearest.min(last))));
         }
     }
 
