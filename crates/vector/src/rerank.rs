@@ -114,7 +114,9 @@ impl Rerank {
             sort_by_row(rest, entries, index_of, reader)?;
         }
         // The attributes that came with the vectors will be needed, so they stay if there is room.
-        let has_more = !rest.is_empty() || !resumed.is_empty() && *next < entries.len();
+        let cutoff = Cutoff::of_measured(best);
+        let has_more = !rest.is_empty()
+            || !resumed.is_empty() && entries[*next..].iter().any(|entry| cutoff.admits(entry));
         let is_between_windows = waiting.is_empty() && has_more;
         if is_between_windows && reader.pinned_bytes() > window / 2 {
             reader.unpin_all();

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use freshet_format::{Block, Tier};
-use freshet_model::Metric;
+use freshet_format::{Block, ReadError, Reader, RowRecord, Tier};
+use freshet_model::{Metric, Vector};
 
 use super::fixture::*;
-use crate::{Neighbor, Rotation};
+use crate::{Nearest, Neighbor, Parts, Rotation};
 
 const DIMENSIONS: usize = 500;
 const ROWS: usize = 9000;
@@ -94,6 +94,29 @@ fn refinements_halve_the_rows_that_are_read_and_leave_the_highest_recall_target_
         let mean = queries.iter().zip(&distances).map(recall).sum::<f64>() / queries.len() as f64;
         assert!(mean >= 0.99, "{mean} at top {count}");
     }
+}
+
+/// Their attributes would otherwise cost another round trip.
+#[test]
+fn a_cold_search_that_needs_one_wave_keeps_its_rows_however_little_room_it_has() {
+    let (attribute, vectors) = (attribute(DIMENSIONS, Metric::Cosine), topics(5000, DIMENSIONS, 1));
+    let fixture = Fixture::new(attribute, vectors, &[5000]);
+    let index = &fixture.segments[0].0;
+    let parts = Parts { segments: &[(index, &Everything(5000))], tail: &[] };
+    let keeps_its_rows = |query: &Vec<f32>| {
+        let reader = Reader::new(Arc::new(fixture.fronts.clone())).with_windows_divided_by(3);
+        let mut nearest = Nearest::new(&fixture.attribute, Vector(query[..].into()), 10, false);
+        assert_eq!(nearest.run(&parts, &reader).err(), Some(ReadError::Missing));
+        reader.take_missing();
+        // These fill over half of its window.
+        let keys = index.rows.blocks().map(|block| block.key(index.object));
+        reader.pin(keys.map(|key| (key, fixture.blocks[&key].clone())));
+        let is_kept =
+            |it: &Neighbor| index.rows.get(it.row, RowRecord::Attributes, &reader).is_ok();
+        nearest.run(&parts, &reader).is_ok_and(|found| found.iter().all(is_kept))
+    };
+    let kept = topics(20, DIMENSIONS, 2).into_iter().filter(keeps_its_rows).count();
+    assert!(kept >= 18, "{kept} of 20");
 }
 
 #[test]
