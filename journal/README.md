@@ -90,6 +90,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Residency: which namespaces are in which cache](residency.md)
 - [The cache disk: a file for each part of each segment](cache-disk.md)
 - [Reading rows one at a time](row-reads.md)
+- [Refinements: a second bit for long vectors](refinements.md)
+- [Beyond memory: what to keep, and what a query then costs](beyond-memory.md)
 - [A node's memory when the data does not fit](memory.md)
 - [Cold opens](cold-opens.md)
 - [A visit to an idle namespace](idle-visits.md)

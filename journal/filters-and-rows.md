@@ -29,6 +29,4 @@ A plan now copies its first bitmap, flips the second and its postings in place, 
 ## What is left
 Finding a block is still two waits for memory, and 5% of a search. Re-ranking could overlap those for a batch of rows.
 
-**At 768 dimensions and beyond memory there is no profile yet.** `freshet bench matters --scale 0.25` was run once, on an overloaded machine with a shared drive, and was cut short in its measured phase.
-In the 90 s before that, its two nodes never got warm. They refused a fifth of 500 queries a second, and a query took 12 ms of CPU, 77 reads of the disk and 10 GETs. No answer was wrong.
-We do not know how much of that is the machine's doing.
+[Another page](beyond-memory.md) has the profile at 768 dimensions and beyond memory.
