@@ -1,12 +1,13 @@
 //! The source of a copy, the calls that run one in the background, and the call that undoes a deletion.
 
-use freshet_model::request::{format_datetime, parse_datetime, unsupported};
+use freshet_model::request::{format_datetime, parse_datetime};
 use freshet_model::{CopyKind, CopyRequest, Error, Name, refuse};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::encryption::{EncryptionBody, parse_encryption};
 use crate::json::{Later, Members, Object, as_text, parse_body, parse_part, refuse_later};
 
 #[derive(Deserialize)]
@@ -16,17 +17,7 @@ struct CopySource {
     as_of: Option<String>,
     source_region: Later,
     source_api_key: Later,
-    dest_encryption: Option<Object<Encryption>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Encryption {
-    mode: Option<String>,
-    key_name: Later,
-    encryption_context: Later,
-    /// The older SDKs' form of a customer's key.
-    cmek: Later,
+    dest_encryption: Option<Object<EncryptionBody>>,
 }
 
 impl CopySource {
@@ -35,12 +26,15 @@ impl CopySource {
             ("source_region", self.source_region),
             ("source_api_key", self.source_api_key),
         ])?;
-        check_encryption(&self.dest_encryption)?;
+        let encryption = parse_encryption(self.dest_encryption)?;
+        if kind == CopyKind::Branch && encryption.as_ref().is_some_and(Option::is_some) {
+            refuse!("a branch has its source's key: for another, copy the namespace");
+        }
         let as_of = match self.as_of.as_deref().map(parse_datetime) {
             Some(None) => refuse!("`as_of` must be a time such as \"2027-01-08T09:30:00Z\""),
             as_of => as_of.flatten(),
         };
-        Ok(CopyRequest { as_of, ..request_for(field, &self.source_namespace, kind)? })
+        Ok(CopyRequest { as_of, encryption, ..request_for(field, &self.source_namespace, kind)? })
     }
 }
 
@@ -59,18 +53,6 @@ pub(crate) fn parse_source(
         Some(name) => request_for(field, &name, kind),
         None => parse_part::<Object<CopySource>>(field, source)?.0.into_request(field, kind),
     }
-}
-
-/// Only the bucket's own encryption is accepted: a key that was ignored would mislead its owner.
-pub(crate) fn check_encryption(encryption: &Option<Object<Encryption>>) -> Result<(), Error> {
-    let Some(Object(Encryption { mode, key_name, encryption_context, cmek })) = encryption else {
-        return Ok(());
-    };
-    let names_key = key_name.is_some() || encryption_context.is_some() || cmek.is_some();
-    if names_key || mode.as_deref() != Some("default") {
-        return Err(unsupported(r#"`encryption` other than {"mode": "default"}"#));
-    }
-    Ok(())
 }
 
 /// Parses a body that is nothing but a source.

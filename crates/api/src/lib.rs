@@ -7,6 +7,7 @@ mod across;
 mod aggregate;
 mod computed;
 mod copy;
+mod encryption;
 mod explain;
 mod filter;
 mod fusion;

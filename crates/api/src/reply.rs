@@ -19,6 +19,7 @@ use serde_json::json;
 use zerocopy::IntoBytes;
 
 use crate::ReplyOptions;
+use crate::encryption::describe_encryption;
 use crate::schema::{describe, summarise};
 
 /// Enough for a reply's fixed fields.
@@ -190,7 +191,7 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
         "created_at": format_datetime(*created_at).to_string(),
         "updated_at": updated_at,
         "last_write_at": updated_at,
-        "encryption": {"mode": "default"},
+        "encryption": describe_encryption(&schema.encryption),
         "index": index,
     });
     if !recall.is_empty() {

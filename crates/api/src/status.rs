@@ -19,6 +19,7 @@ pub fn status(error: &Error) -> u16 {
         Error::Indexing(_) | Error::NameInUse(_) => 409,
         Error::TooLarge(_) => 413,
         Error::WrongShape(_) | Error::KeyReused => 422,
+        Error::KeyRefused(_) => 424,
         Error::Overloaded { .. } => 429,
         Error::Damaged(_) => 500,
         Error::Unavailable(_)

@@ -11,7 +11,8 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
-use crate::copy::{Encryption, check_encryption, parse_bare_source, parse_source, says_nothing};
+use crate::copy::{parse_bare_source, parse_source, says_nothing};
+use crate::encryption::{EncryptionBody, parse_encryption};
 use crate::filter::parse_filter;
 use crate::json::{Members, Object, parse_body};
 use crate::rows::{Columns, Ids, Patch, Rows};
@@ -60,7 +61,7 @@ struct WriteBody<'a> {
     _disable_backpressure: Option<bool>,
     branch_from_namespace: Option<&'a RawValue>,
     read_only: Option<bool>,
-    encryption: Option<Object<Encryption>>,
+    encryption: Option<Object<EncryptionBody>>,
     sharding: Option<Object<Sharding>>,
 }
 
@@ -80,14 +81,22 @@ struct PatchByFilter<'a> {
 
 /// Parses the body of a write, a copy or a branch.
 pub fn parse_write(body: &[u8]) -> Result<Write, Error> {
-    let write: WriteBody = parse_body(body)?;
-    check_encryption(&write.encryption)?;
+    let mut write: WriteBody = parse_body(body)?;
+    let encryption = parse_encryption(write.encryption.take())?;
     let shards = write.sharding.as_ref().map(|Object(sharding)| sharding.checked()).transpose()?;
     let read_only = write.read_only;
     let copy = |field, source, kind, allowed: &[&str]| {
         let request = parse_source(field, source, kind)?;
         check_alone(body, field, allowed)?;
-        Ok(Write::Copy(CopyRequest { shards, read_only, ..request }))
+        if encryption
+            .as_ref()
+            .zip(request.encryption.as_ref())
+            .is_some_and(|(one, other)| one != other)
+        {
+            refuse!("`encryption` and `dest_encryption` differ");
+        }
+        let encryption = encryption.clone().or(request.encryption);
+        Ok(Write::Copy(CopyRequest { shards, read_only, encryption, ..request }))
     };
     if let Some(source) = write.branch_from_namespace {
         return copy("branch_from_namespace", source, CopyKind::Branch, &["read_only"]);
@@ -99,7 +108,7 @@ pub fn parse_write(body: &[u8]) -> Result<Write, Error> {
     if read_only.is_some() {
         refuse!("only a copy or a branch takes `read_only`: to set it, PATCH the metadata");
     }
-    let operations = Operations { shards, ..write.into_operations()? };
+    let operations = Operations { shards, encryption, ..write.into_operations()? };
     Ok(Write::Batch(Arc::new(WriteRequest::new(operations)?)))
 }
 
@@ -179,6 +188,7 @@ impl WriteBody<'_> {
             schema: self.schema.map(declarations).transpose()?,
             metric: self.distance_metric.map(Metric::from),
             shards: None,
+            encryption: None,
             create_namespace: self.create_namespace,
             delete_by_filter: delete_by_filter.transpose()?,
             patch_by_filter: patch_by_filter.transpose()?,

@@ -5,8 +5,9 @@ use std::fmt;
 use bytes::Bytes;
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Block, BlockKey, Damaged, Feature, ObjectId};
-use freshet_model::{Error, Name, Properties};
+use freshet_model::{Encryption, Error, Name, Properties};
 use freshet_search::SegmentInfo;
+use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::{damaged, unreadable};
 use freshet_storage::features;
 use freshet_storage::head::{Contents, Head};
@@ -27,6 +28,9 @@ pub(crate) struct Image {
     pub properties: Properties,
     pub pinned_replicas: u16,
     pub purging: Purging,
+    /// That of its segments and entries in the archive.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_under: Encryption,
 }
 
 impl Stored for Image {
@@ -108,6 +112,7 @@ impl Image {
             log: log.iter().map(entry).collect(),
             properties: head.properties.clone(),
             pinned_replicas: head.pinned_replicas,
+            stored_under: contents.schema.encryption.clone(),
             contents,
             purging,
         }
@@ -119,11 +124,24 @@ impl Image {
         (digest(&body), body)
     }
 
+    pub fn entry_file(&self, entry: &LogEntry) -> File {
+        File::Entry(self.file_id(entry.id))
+    }
+
+    pub fn segment_file(&self, info: &SegmentInfo) -> File {
+        File::Segment(self.file_id(info.contents))
+    }
+
+    /// The same bytes under another key are another object.
+    fn file_id(&self, id: ObjectId) -> ObjectId {
+        ObjectId(id.0 ^ self.stored_under.as_deref().map_or(0, fingerprint))
+    }
+
     /// The objects that it names, with their sizes.
     pub fn files(&self) -> impl Iterator<Item = (File, u64)> {
         let segments = self.contents.segments.iter();
-        let entries = self.log.iter().map(|entry| (File::Entry(entry.id), entry.bytes));
-        entries.chain(segments.map(|info| (File::Segment(info.contents), info.bytes)))
+        let entries = self.log.iter().map(|entry| (self.entry_file(entry), entry.bytes));
+        entries.chain(segments.map(|info| (self.segment_file(info), info.bytes)))
     }
 }
 

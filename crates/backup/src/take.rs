@@ -11,8 +11,8 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Listed};
 use freshet_cluster::read_roster;
 use freshet_model::{Error, Name, refuse};
-use freshet_search::SegmentInfo;
 use freshet_storage::backup_notes::note_location;
+use freshet_storage::canary;
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::features;
 use freshet_storage::head::Head;
@@ -24,10 +24,11 @@ use parking_lot::Mutex;
 use crate::archive::{self, Archive, Inventory, list_in_ranges};
 use crate::capture::capture;
 use crate::catalog::{Catalog, Line, Selection};
-use crate::image::{File, Image, LogEntry, check_segment, decode_entry};
+use crate::image::{File, Image, check_segment, decode_entry};
 use crate::lock::{Lock, locked};
 use crate::passes::{self, CONCURRENT_OBJECTS};
 use crate::prune::{Pruned, prune};
+use crate::rekeying::{Rekey, rekey};
 use crate::transfer::{Original, Transfers};
 
 /// A backup that has been saved.
@@ -45,13 +46,23 @@ pub struct Taken {
     pub is_noted: bool,
 }
 
-/// Backs up the `selection` of the cluster in `source`, and then removes the backups that are older than `keep`.
+/// What the operator chose.
+#[derive(Debug, Default)]
+pub struct Options {
+    /// The namespaces to back up.
+    pub selection: Selection,
+    /// Backups that are older than this are removed afterwards.
+    pub keep: Option<Duration>,
+    /// The keys to use in the archive, in place of the namespaces' own.
+    pub rekeys: Vec<Rekey>,
+}
+
+/// Backs up the cluster in `source`.
 pub async fn take(
     source: &Bucket,
     archive: &Archive,
     transfers: &Transfers,
-    selection: &Selection,
-    keep: Option<Duration>,
+    Options { selection, keep, rekeys }: &Options,
 ) -> Result<Taken, Error> {
     let began = archive.host.wall_time();
     // A mistyped URL must not pass for a cluster that has lost its namespaces.
@@ -65,7 +76,8 @@ pub async fn take(
         let previous = latest_catalog(archive).await?;
         let names = list_names(source, selection, &previous).await?;
         let inventory = archive.inventory(names.iter()).await?;
-        let backup = Backup { source, archive, transfers, inventory: Mutex::new(inventory) };
+        let backup =
+            Backup { source, archive, transfers, rekeys, inventory: Mutex::new(inventory) };
         let results = passes::run(transfers, &names, |name| backup.back_up(name)).await;
 
         let (namespaces, failures) = lines(&previous, selection, results);
@@ -143,68 +155,79 @@ struct Backup<'a> {
     source: &'a Bucket,
     archive: &'a Archive,
     transfers: &'a Transfers,
+    rekeys: &'a [Rekey],
     inventory: Mutex<Inventory>,
 }
 
 impl Backup<'_> {
     /// Brings a new image of the namespace into the archive, with all that it names. `None` if it does not exist.
     async fn back_up(&self, name: &Name) -> Result<Option<Line>, Error> {
-        let Some((head, image)) = capture(&self.archive.host, self.source, name).await? else {
+        let Some((head, mut image)) = capture(&self.archive.host, self.source, name).await? else {
             return Ok(None);
         };
+        image.stored_under = rekey(self.rekeys, &image.stored_under);
+        let to = self.archive.bucket.encrypting(&image.stored_under)?;
         // The image goes first. If no catalog comes to name it, it leads pruning to whatever was copied for it.
         let (id, body) = image.encode();
         let (file, bytes) = (File::Image(id), body.len() as u64);
         if self.lacks(name, file, bytes) {
+            // A store that ignores the key shows that only once it has stored something.
+            if let Some(key) = &image.stored_under {
+                canary::try_key(&self.archive.bucket, key, true).await?;
+            }
             self.transfers.put(&self.archive.bucket, &archive::key(name, file), body).await?;
             self.note(name, file, bytes);
         }
-        self.copy_lacking(&Arc::new(head), &image).await?;
+        self.copy_lacking(&Arc::new(head), &image, &to).await?;
         let (bytes, is_held) = (image.files().map(|(_, it)| it).sum(), image.properties.read_only);
         Ok(Some(Line { image: id, bytes, is_held, carried_from: None }))
     }
 
-    async fn copy_lacking(&self, head: &Arc<Head>, image: &Image) -> Result<(), Error> {
+    /// Copies `to` the archive's bucket whatever that lacks of the image.
+    async fn copy_lacking(
+        &self,
+        head: &Arc<Head>,
+        image: &Image,
+        to: &Bucket,
+    ) -> Result<(), Error> {
         let name = &image.name;
         let lacking = image.files().filter(|(file, bytes)| self.lacks(name, *file, *bytes));
         self.transfers.progress.bytes.fetch_add(lacking.map(|(_, bytes)| bytes).sum(), Relaxed);
         // The log and the newest segments go first, since they are collected soonest.
-        let entries = image.log.iter().filter_map(|entry| self.copy_entry(name, head, *entry));
-        let segments = head.segments().iter().rev().filter_map(|it| self.copy_segment(name, it));
-        let copies = stream::iter(Vec::from_iter(entries.chain(segments)));
+        let mut copies = Vec::new();
+        for entry in &image.log {
+            let (owner, head, position) = (name.clone(), head.clone(), entry.position);
+            let check = move |key: &str, body: &[u8]| {
+                let entry = decode_entry(key, (&owner, position), body)?;
+                entry.check_claim(&owner, &head.claims, &head.old_entries)
+            };
+            let (file, keys) = (image.entry_file(entry), Part::Log(position).keys(name));
+            copies.extend(self.copy((name, file, entry.bytes), keys, check, to));
+        }
+        for info in head.segments().iter().rev() {
+            let expected = info.clone();
+            let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
+            let (file, keys) = (image.segment_file(info), vec![paths::segment(name, info)]);
+            copies.extend(self.copy((name, file, info.bytes), keys, check, to));
+        }
         // One that fails does not cancel the others, which serve the next pass too.
-        let results: Vec<_> = copies.buffer_unordered(CONCURRENT_OBJECTS).collect().await;
+        let results: Vec<_> =
+            stream::iter(copies).buffer_unordered(CONCURRENT_OBJECTS).collect().await;
         // The same damage must give the same error, whichever copy ends first.
         results.into_iter().filter_map(Result::err).min_by_key(Error::to_string).map_or(Ok(()), Err)
     }
 
-    fn copy_entry<'a>(&'a self, name: &'a Name, head: &Arc<Head>, entry: LogEntry) -> Copying<'a> {
-        let (owner, head) = (name.clone(), head.clone());
-        let check = move |key: &str, body: &[u8]| {
-            let entry = decode_entry(key, (&owner, entry.position), body)?;
-            entry.check_claim(&owner, &head.claims, &head.old_entries)
-        };
-        let keys = Part::Log(entry.position).keys(name);
-        self.copy(name, (File::Entry(entry.id), entry.bytes), keys, check)
-    }
-
-    fn copy_segment<'a>(&'a self, name: &'a Name, info: &SegmentInfo) -> Copying<'a> {
-        let expected = info.clone();
-        let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
-        let keys = vec![paths::segment(name, info)];
-        self.copy(name, (File::Segment(info.contents), info.bytes), keys, check)
-    }
-
+    /// `None` if the archive has the object already.
     fn copy<'a>(
         &'a self,
-        name: &'a Name,
-        (file, bytes): (File, u64),
+        (name, file, bytes): (&'a Name, File, u64),
         keys: Vec<String>,
         check: impl Fn(&str, &[u8]) -> Result<(), Error> + Send + Sync + 'static,
-    ) -> Copying<'a> {
+        to: &'a Bucket,
+    ) -> Option<BoxFuture<'a, Result<(), Error>>> {
         let copy = async move {
             let original = Original { bucket: self.source.clone(), keys, bytes, check };
-            let to = (self.archive.bucket.clone(), archive::key(name, file));
+            let to = (to.clone(), archive::key(name, file));
             self.transfers.copy(original, Some(to)).await.map(|()| self.note(name, file, bytes))
         };
         self.lacks(name, file, bytes).then(|| copy.boxed())
@@ -218,6 +241,3 @@ impl Backup<'_> {
         self.inventory.lock().entry(name.clone()).or_default().files.insert(file, bytes);
     }
 }
-
-/// `None` if the archive has the object already.
-type Copying<'a> = Option<BoxFuture<'a, Result<(), Error>>>;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshet_bucket::{Bucket, CONCURRENT_LARGE_PUTS, LARGE_PUT_BYTES};
+use freshet_bucket::{Bucket, CONCURRENT_LARGE_PUTS, LARGE_PUT_BYTES, Unreachable};
 use freshet_host::{Host, Lane};
 use freshet_model::Error;
-use freshet_storage::errors::{missing, unavailable};
+use freshet_storage::errors::{missing, unavailable, unreachable};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Memory is shared out in units of this, and every object takes at least one.
@@ -53,6 +53,11 @@ pub(crate) struct Original<Check> {
     pub bytes: u64,
     /// Given a key and its body.
     pub check: Check,
+}
+
+/// Unlike a client, the operator is told why the store cannot be reached.
+fn failure(error: Unreachable) -> Error {
+    if error.is_key_refused { unreachable(error) } else { unavailable(error) }
 }
 
 async fn acquire(semaphore: &Arc<Semaphore>, permits: u64) -> OwnedSemaphorePermit {
@@ -110,7 +115,7 @@ impl Transfers {
         let (check, mut damage) = (Arc::new(check), None);
         // Bytes can be damaged on their way too, so each key gets two tries.
         for key in [keys.clone(), keys].concat() {
-            let body = bucket.get_range(&key, 0..bytes).await.map_err(unavailable)?;
+            let body = bucket.get_range(&key, 0..bytes).await.map_err(failure)?;
             let check = check.clone();
             let checked = move || {
                 let body = body.ok_or_else(|| missing(&key))?;
@@ -126,6 +131,6 @@ impl Transfers {
 
     pub(crate) async fn put(&self, bucket: &Bucket, key: &str, body: Bytes) -> Result<(), Error> {
         let _turn = acquire(&self.large_puts, (body.len() >= LARGE_PUT_BYTES).into()).await;
-        bucket.put(key, body).await.map_err(unavailable)
+        bucket.put(key, body).await.map_err(failure)
     }
 }

@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, stream};
 
 use crate::archive::{self, Archive};
 use crate::catalog::Line;
-use crate::image::{File, LogEntry, check_segment, decode_entry};
+use crate::image::{Image, LogEntry, check_segment, decode_entry};
 use crate::passes::{self, CONCURRENT_OBJECTS};
 use crate::transfer::{Original, Transfers};
 
@@ -36,9 +36,9 @@ async fn verify_one(
     };
     transfers.progress.bytes.fetch_add(line.bytes, Relaxed);
     let entry =
-        |it: &LogEntry| transfers.copy(stored_entry(archive, name, *it, drop), None).boxed();
+        |it: &LogEntry| transfers.copy(stored_entry(archive, &image, *it, drop), None).boxed();
     let segment =
-        |it: &SegmentInfo| transfers.copy(stored_segment(archive, name, it), None).boxed();
+        |it: &SegmentInfo| transfers.copy(stored_segment(archive, &image, it), None).boxed();
     let checks = image.log.iter().map(entry).chain(image.contents.segments.iter().map(segment));
     let mut checks = stream::iter(Vec::from_iter(checks)).buffer_unordered(CONCURRENT_OBJECTS);
     let mut damage = Vec::new();
@@ -55,10 +55,11 @@ async fn verify_one(
 /// A segment in the archive.
 pub(crate) fn stored_segment(
     archive: &Archive,
-    name: &Name,
+    image: &Image,
     info: &SegmentInfo,
 ) -> Original<impl Fn(&str, &[u8]) -> Result<(), Error> + use<>> {
-    let (keys, expected) = (vec![archive::key(name, File::Segment(info.contents))], info.clone());
+    let (keys, expected) =
+        (vec![archive::key(&image.name, image.segment_file(info))], info.clone());
     let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
     Original { bucket: archive.bucket.clone(), keys, bytes: info.bytes, check }
 }
@@ -66,11 +67,12 @@ pub(crate) fn stored_segment(
 /// A log entry in the archive, of which its reader gets what it chooses to `keep`.
 pub(crate) fn stored_entry<T>(
     archive: &Archive,
-    name: &Name,
+    image: &Image,
     entry: LogEntry,
     keep: fn(freshet_storage::log::Entry) -> T,
 ) -> Original<impl Fn(&str, &[u8]) -> Result<T, Error> + use<T>> {
-    let (keys, name) = (vec![archive::key(name, File::Entry(entry.id))], name.clone());
+    let (keys, name) =
+        (vec![archive::key(&image.name, image.entry_file(&entry))], image.name.clone());
     let check =
         move |key: &str, body: &[u8]| decode_entry(key, (&name, entry.position), body).map(keep);
     Original { bucket: archive.bucket.clone(), keys, bytes: entry.bytes, check }

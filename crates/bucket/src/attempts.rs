@@ -41,10 +41,22 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 const TOO_MANY: &str = "too many requests are waiting";
 pub(crate) const NO_REPLY: &str = "no reply in time";
 
-/// The bucket did not answer within the bounded retries.
+/// The bucket did not answer within the bounded retries, or will not serve this one object.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("the bucket is unreachable: {0}")]
-pub struct Unreachable(pub String);
+#[error("the bucket is unreachable: {reason}")]
+pub struct Unreachable {
+    /// What the last attempt met.
+    pub reason: String,
+    /// The store is well, but refuses the customer's key that the object is under.
+    pub is_key_refused: bool,
+}
+
+impl Unreachable {
+    /// For any other reason than a key.
+    pub fn new(reason: String) -> Self {
+        Self { reason, is_key_refused: false }
+    }
+}
 
 /// Calls that are alike in cost and urgency.
 pub(crate) struct Kind {
@@ -211,6 +223,9 @@ where
             match self.host.until(wake, self.next_ended()).await {
                 Ok(Ok(output)) => return Ok(Some(output)),
                 Ok(Err(StoreError::Refused)) => return Ok(None),
+                Ok(Err(StoreError::KeyRefused(reason))) => {
+                    return Err(Unreachable { reason, is_key_refused: true });
+                }
                 Ok(Err(StoreError::Unacceptable(reason))) if self.failures >= LASTING_FAILURES => {
                     return Err(give_up(self.kind, &reason));
                 }
@@ -396,5 +411,5 @@ where
 
 fn give_up(kind: &Kind, reason: &str) -> Unreachable {
     counter!("freshet_bucket_calls_failed_total", "kind" => kind.name).increment(1);
-    Unreachable(reason.into())
+    Unreachable::new(reason.into())
 }

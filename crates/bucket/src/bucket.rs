@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_host::{Host, Lane};
+use freshet_model::{Encryption, Error};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::counter;
@@ -163,7 +164,8 @@ impl Bucket {
         outcome: Result<T, Unreachable>,
         trial: impl FnOnce() -> Option<Trial>,
     ) -> Result<T, Unreachable> {
-        if let Some(trial) = outcome.is_err().then(trial).flatten() {
+        let has_failed = outcome.as_ref().is_err_and(|error| !error.is_key_refused);
+        if let Some(trial) = has_failed.then(trial).flatten() {
             self.link.monitor.lock().trial = Some(trial);
         }
         outcome
@@ -186,6 +188,13 @@ impl Bucket {
     /// The same bucket, raising `doubt` whenever one of its PUTs may yet land unobserved.
     pub fn reporting_to(&self, doubt: &Doubt) -> Self {
         Self { doubt: doubt.clone(), ..self.clone() }
+    }
+
+    /// The same bucket, but what it writes or copies is under this `encryption`. It fails if the store has no such keys.
+    pub fn encrypting(&self, encryption: &Encryption) -> Result<Self, Error> {
+        let Some(key) = encryption else { return Ok(self.clone()) };
+        let refusal = || Error::KeyRefused("this kind of store takes no such key".into());
+        Ok(Self { store: self.store.encrypting(key).ok_or_else(refusal)?, ..self.clone() })
     }
 
     /// See [`Store::location`].
@@ -238,7 +247,7 @@ impl Bucket {
         self.link.monitor.lock().note_delay(self.host.now() - sent);
         reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into()))).map_err(|error| {
             counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
-            Unreachable(error.to_string())
+            Unreachable::new(error.to_string())
         })
     }
 
@@ -261,7 +270,7 @@ impl Bucket {
     ) -> Result<T, Unreachable> {
         let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, request).await;
         let reply = reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into())));
-        reply.map_err(|error| Unreachable(error.to_string()))
+        reply.map_err(|error| Unreachable::new(error.to_string()))
     }
 
     /// Part of an immutable object, cut short at its end. Hedged; a large range is read as

@@ -23,6 +23,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::digest::{Expected, Signer};
+use crate::encryption::{self, KeyRefusal};
 use crate::{foreign_keys, uncommitted};
 
 /// How much of a foreign reply is quoted in the error.
@@ -48,6 +49,8 @@ pub(crate) struct Dialect {
     pub has_uncommitted_blobs: bool,
     /// The header that tells an object from a page, where no listing is asked to.
     pub object_header: Option<&'static str>,
+    /// The header that names a customer's key, in a write and in its reply.
+    pub key_header: &'static str,
 }
 
 pub(crate) const S3: Dialect = Dialect {
@@ -58,9 +61,14 @@ pub(crate) const S3: Dialect = Dialect {
     saved: 200,
     has_uncommitted_blobs: false,
     object_header: None,
+    key_header: encryption::S3_KEY_HEADER,
 };
 
-pub(crate) const GOOGLE: Dialect = Dialect { refusals: &["PreconditionFailed"], ..S3 };
+pub(crate) const GOOGLE: Dialect = Dialect {
+    refusals: &["PreconditionFailed"],
+    key_header: "x-goog-encryption-kms-key-name",
+    ..S3
+};
 
 pub(crate) const AZURE: Dialect = Dialect {
     no_such_key: "BlobNotFound",
@@ -70,6 +78,7 @@ pub(crate) const AZURE: Dialect = Dialect {
     saved: 201,
     has_uncommitted_blobs: true,
     object_header: Some("x-ms-blob-type"),
+    key_header: "x-ms-encryption-scope",
 };
 
 /// Marks a request whose reply is to be checked. The client's requests for credentials share its
@@ -128,9 +137,14 @@ impl HttpService for CheckedClient {
         let call = Call::of(&request);
         // The parts of an upload carry no mark. The only PUT for credentials has no body.
         let is_part = request.method() == Method::PUT && request.body().content_length() > 0;
+        let key_header = self.dialect.key_header;
+        let has_key = creates_object(&request, call)
+            && encryption::add_headers(key_header, request.headers_mut()).map_err(failure)?;
         let mut expected = None;
         if call == Some(Call::Put) || is_part {
             expected = Some(Expected::add_to(&mut request, &self.signer).await.map_err(failure)?);
+        } else if has_key {
+            self.signer.sign_again(&mut request).await.map_err(failure)?;
         }
         let lists_uncommitted = call == Some(Call::List) && self.dialect.has_uncommitted_blobs;
         if lists_uncommitted {
@@ -138,7 +152,11 @@ impl HttpService for CheckedClient {
             self.signer.sign_again(&mut request).await.map_err(failure)?;
         }
         let may_be_typed = has_extension(request.uri().path());
-        let response = self.client.execute(request).await?;
+        let mut response = self.client.execute(request).await?;
+        if matches!(response.status().as_u16(), 400 | 403 | 409) {
+            response = Box::pin(unless_key_is_refused(response)).await?;
+        }
+        let ignores_key = has_key && !response.headers().contains_key(key_header);
         expected.inspect(|expected| expected.note(response.headers()));
         let Some(call) = call else { return Ok(response) };
         let status = response.status();
@@ -164,6 +182,9 @@ impl HttpService for CheckedClient {
             && may_be_typed
             && is_damaged_object(&head.headers, &body);
         if is_damaged || self.dialect.accepts(call, status.as_u16(), has_tag, &body) {
+            if ignores_key && call == Call::Put && status.is_success() {
+                return Err(refusal(KeyRefusal("the store ignores customers' keys".into())));
+            }
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
         let quoted = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
@@ -174,6 +195,26 @@ impl HttpService for CheckedClient {
         };
         Err(failure(format!("{problem}: {status} {quoted:?}")))
     }
+}
+
+/// Whether the request must name the key of what it writes. Only Azure wants that with each part of an upload.
+fn creates_object(request: &HttpRequest, call: Option<Call>) -> bool {
+    let mut parameters = request.uri().query().unwrap_or_default().split('&');
+    matches!(call, Some(Call::Put | Call::Copy))
+        || parameters.any(|it| matches!(it, "uploads" | "uploads=" | "comp=block"))
+}
+
+async fn unless_key_is_refused(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    match error_code(&body).and_then(|code| encryption::find_refusal(&code, &body)) {
+        Some(found) => Err(refusal(found)),
+        None => Ok(HttpResponse::from_parts(head, body.into())),
+    }
+}
+
+fn refusal(refusal: KeyRefusal) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, refusal)
 }
 
 fn failure(reason: impl ToString) -> HttpError {

@@ -10,6 +10,7 @@ mod cloud;
 mod digest;
 pub mod doctor;
 mod doubt;
+mod encryption;
 mod folder_store;
 mod foreign_keys;
 mod genuine;

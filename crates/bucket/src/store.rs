@@ -1,11 +1,13 @@
 //! The narrow interface to object storage: one call is one request, with no retry.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_model::CustomerKey;
 
 /// S3's limit on the keys in one deletion or one page of a listing.
 pub(crate) const KEYS_PER_REQUEST: usize = 1000;
@@ -63,6 +65,9 @@ pub enum StoreError {
     /// The store will never take this write, because of its name or its size.
     #[error("{0}")]
     Unacceptable(String),
+    /// The store will not use the customer's key that the object is under, or was to be.
+    #[error("{0}")]
+    KeyRefused(String),
     /// Anything else. A write may have been applied, or may yet be.
     #[error("{0}")]
     Failed(String),
@@ -108,6 +113,10 @@ pub trait Store: Send + Sync + 'static {
     /// The bucket's name and prefix as a URL, without the endpoint. Empty for a store with no name.
     fn location(&self) -> String {
         String::new()
+    }
+    /// The same store, but it has every object that it writes encrypted under `key`. `None` if it cannot.
+    fn encrypting(&self, _key: &Arc<CustomerKey>) -> Option<Arc<dyn Store>> {
+        None
     }
     /// How long the store wants between two writes of one key.
     fn rewrite_interval(&self) -> Duration {

@@ -27,12 +27,12 @@ pub enum FetchError {
 impl FetchError {
     /// Only the bucket has it, which the caller would not have read.
     pub(crate) fn not_cached() -> Self {
-        Unreachable("it is not cached".into()).into()
+        Unreachable::new("it is not cached".into()).into()
     }
 
     /// A task that we waited for was dropped.
     pub(crate) fn stopping() -> Self {
-        Unreachable("the process is stopping".into()).into()
+        Unreachable::new("the process is stopping".into()).into()
     }
 }
 

@@ -71,6 +71,9 @@ pub enum Error {
     /// An object that the namespace needs is missing or corrupt.
     #[error("{0}")]
     Damaged(String),
+    /// The store will not use the customer's key that the namespace is under.
+    #[error("the encryption key has been revoked, or cannot be used: {0}")]
+    KeyRefused(String),
     /// Several nodes have died while opening the namespace, or it does not fit this one. Until it is
     /// tried again, it can only be deleted.
     #[error("{reason}")]

@@ -6,6 +6,7 @@
 mod batch;
 mod computed;
 mod document;
+mod encryption;
 mod error;
 mod filter;
 mod name;
@@ -25,6 +26,7 @@ mod worth;
 pub use batch::*;
 pub use computed::*;
 pub use document::*;
+pub use encryption::{CustomerKey, Encryption};
 pub use error::*;
 pub use filter::*;
 pub use name::*;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Name, refuse};
+use crate::{Encryption, Error, Name, refuse};
 
 /// What a namespace's head says of it, and that ends when it is deleted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct CopyRequest {
     pub kind: CopyKind,
     /// Takes the place of the source's number of shards.
     pub shards: Option<u16>,
+    /// Takes the place of the source's key.
+    pub encryption: Option<Encryption>,
     /// Leaves out the changes whose commit stamps are later than this, in milliseconds since 1970.
     pub as_of: Option<i64>,
     /// Takes the place of the source's `read_only`.
@@ -59,7 +61,7 @@ pub enum CopyKind {
 impl CopyRequest {
     /// Asks for `source` as it is, or as it last was.
     pub fn new(source: Name, kind: CopyKind) -> Self {
-        Self { source, kind, shards: None, as_of: None, read_only: None }
+        Self { source, kind, shards: None, encryption: None, as_of: None, read_only: None }
     }
 }
 

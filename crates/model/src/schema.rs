@@ -279,6 +279,9 @@ pub struct Schema {
     /// The number of shards that the first write asked for. It is only echoed: nothing depends on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards: Option<u16>,
+    /// The key that the first write asked for. It is here so that it reaches whatever stores the namespace's rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption: crate::Encryption,
     /// Set until the first upsert. No row or delete has been stored, so any vector can still be added.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unsettled: bool,
@@ -301,6 +304,7 @@ impl Schema {
             vectors,
             attributes,
             shards: None,
+            encryption: None,
             unsettled: false,
             untyped_id: false,
             given_metric: None,

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
-use freshet_cluster::Cluster;
+use freshet_cluster::{Cluster, FORMAT_6};
 use freshet_governor::{Governor, Pool};
 use freshet_host::{Host, Instant};
-use freshet_model::Error;
+use freshet_model::{Error, refuse};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::verify::scrub::Scrubber;
 
 use crate::Settings;
+use crate::customer_keys::{CustomerKeys, KEY_CHECK_INTERVAL};
 use crate::fold_budget::FoldBudget;
 use crate::holds::Holds;
 use crate::inline_budget::InlineBudget;
@@ -22,6 +23,7 @@ use crate::receipts::inherited::InheritedReceipts;
 use crate::receipts::presence::ClockReading;
 use crate::receipts::recent_changes::RecentChanges;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
+use crate::settings::audit_interval;
 use crate::spread::Spreads;
 use crate::spread::layout::Capacity;
 
@@ -50,6 +52,8 @@ pub struct Context {
     pub settings: Settings,
     /// The memory of requests and of backlogs.
     pub memory: Governor,
+    /// The customers' keys of what is open or cached.
+    pub keys: CustomerKeys,
     /// The segments that queries are still reading.
     pub(crate) holds: Holds,
     pub(crate) spreads: Spreads,
@@ -95,6 +99,12 @@ impl Context {
             ),
             started: host.now(),
             put_budget: PutBudget::new(settings.log_put_budget),
+            // Each audit of the cache notes again what is still there.
+            keys: CustomerKeys::new(
+                host.clone(),
+                bucket.clone(),
+                3 * audit_interval(&settings).max(KEY_CHECK_INTERVAL),
+            ),
             scrubber: Scrubber::new(host.clone(), bucket.clone()),
             host,
             bucket,
@@ -111,6 +121,15 @@ impl Context {
             inline_writes: InlineBudget::default(),
             inherited_receipts,
         }
+    }
+
+    /// Refuses a request that needs `what`, until no member can be of an older build.
+    pub(crate) fn check_format_6_is_on(&self, what: &str) -> Result<(), Error> {
+        if !self.cluster.view().roster.is_on(FORMAT_6) {
+            let name = FORMAT_6.name;
+            refuse!("{what} needs a feature that is off: run `freshet features --enable {name}`");
+        }
+        Ok(())
     }
 
     /// The time, for a router that is to probe a client's connection.

@@ -12,6 +12,7 @@
 
 mod call;
 mod context;
+mod customer_keys;
 mod failure;
 mod feed;
 mod fold_budget;
@@ -36,6 +37,7 @@ mod warming;
 
 pub use call::{Call, QueryText};
 pub use context::Context;
+pub use customer_keys::{CustomerKeys, KEY_CHECK_INTERVAL};
 pub use failure::{Failure, no_longer_owner};
 pub use feed::{Confirmation, Confirmations, News, Pull};
 pub use follower::{Follower, Followers, Upstream};
@@ -56,7 +58,9 @@ pub use owner::renewals::MAX_READER_SILENCE;
 pub use owner::retention::check_undo_is_on;
 pub use owner::tenure::Tenure;
 pub use owner::write::FirstBinding;
-pub use parts::holder::{HeldPart, answer_cache_call, is_cache_call, is_handing_parts_over};
+pub use parts::holder::{
+    HeldPart, answer_cache_call, is_cache_call, is_handing_parts_over, wipe_caches,
+};
 pub use receipts::identity::{Identity, KeyOrigin};
 pub use receipts::presence::{ClockReading, MAX_PROBES, Presence, Probes};
 pub use released::Released;

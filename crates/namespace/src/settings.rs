@@ -83,3 +83,13 @@ impl Default for Settings {
         }
     }
 }
+
+/// A cached namespace that is not open here has its head read this many times in the period within
+/// which garbage is collected.
+const AUDITS_PER_COLLECTION: u32 = 4;
+const MIN_AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// For how long a node may keep a segment that it does not know any head to name.
+pub(crate) fn audit_interval(settings: &Settings) -> Duration {
+    (settings.collect_within() / AUDITS_PER_COLLECTION).max(MIN_AUDIT_INTERVAL)
+}

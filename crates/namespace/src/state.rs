@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_format::{Damaged, ObjectId};
 use freshet_governor::StepCost;
 use freshet_host::{Instant, Lane};
-use freshet_model::{Document, Error, Id, Name, Properties, Schema};
+use freshet_model::{Document, Encryption, Error, Id, Name, Properties, Schema};
 use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
 use freshet_storage::errors::{damaged, not_found};
 use freshet_storage::head::checkpoint::read_checkpoint;
@@ -150,6 +150,11 @@ impl Documents {
         Some(&self.existing().ok()??.snapshot)
     }
 
+    /// `None` also if the namespace does not exist or is damaged.
+    pub fn encryption(&self) -> Encryption {
+        self.snapshot()?.schema().encryption.clone()
+    }
+
     /// If not, a segment of `older` that has left the bucket was collected, which is no damage.
     pub(crate) fn has_segments_of(&self, older: &Snapshot) -> bool {
         let current = self.segments();
@@ -211,6 +216,7 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
         check_directories_fit(context, &segments)?;
+        context.keys.check_readable(name, &schema.encryption).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
             Snapshot::open(&Checkpoint::default(), schema.clone(), &opened, &mut lookups, reader)
@@ -228,6 +234,7 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
         check_directories_fit(context, &segments)?;
+        context.keys.check_readable(name, &schema.encryption).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let (opened, checkpoint) =
             futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);
@@ -257,6 +264,9 @@ impl Live {
         chunks: Vec<Chunk>,
         written_at: i64,
     ) -> Result<Self, Error> {
+        if before.is_none() {
+            context.keys.note(name, &schema.encryption);
+        }
         let created_at = before.as_ref().map_or(written_at, |live| live.created_at);
         let before = before.map_or_else(|| Snapshot::empty(schema.clone()), |live| live.snapshot);
         let (mut loader, mut lookups) = Loader::for_ids(context, name);

@@ -4,7 +4,6 @@
 //! the [`Loader`], it is all that a namespace knows of the cache.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_cache::{NamespaceCache, Residency};
 use freshet_model::{Error, Name};
@@ -15,12 +14,8 @@ use futures::{StreamExt, stream};
 use crate::context::Context;
 use crate::failure::fetch_failed;
 use crate::loader::{Loader, segment_ref};
-use crate::settings::Settings;
+use crate::settings::audit_interval;
 
-/// A cached namespace that is not open here has its head read this many times in the period within
-/// which garbage is collected.
-const AUDITS_PER_COLLECTION: u32 = 4;
-const MIN_AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 /// How late an audit may start, as a fraction of its interval.
 const AUDIT_DELAY_FRACTION: u32 = 8;
 const MAX_CONCURRENT_AUDITS: usize = 16;
@@ -71,11 +66,6 @@ pub(crate) async fn load_built(
     Loader::new(context, name).open(&[info], purpose, |mut opened, _| Ok(opened.remove(0))).await
 }
 
-/// For how long a node may keep a segment that it does not know any head to name.
-pub(crate) fn audit_interval(settings: &Settings) -> Duration {
-    (settings.collect_within() / AUDITS_PER_COLLECTION).max(MIN_AUDIT_INTERVAL)
-}
-
 /// Drops cached segments that were merged away or deleted while this node was down, or while another
 /// node owned their namespace. Runs for ever.
 pub async fn audit_cache(context: Arc<Context>) {
@@ -90,6 +80,7 @@ pub async fn audit_cache(context: Arc<Context>) {
 /// A head that cannot be read leaves the namespace unconfirmed, and so is tried again.
 async fn audit(context: &Context, name: Name) {
     if let Ok(saved) = SavedHead::read(&context.bucket, &name).await {
+        saved.iter().for_each(|saved| context.keys.note(&name, &saved.head.encryption()));
         let listed = saved.iter().flat_map(|saved| saved.head.segments());
         let listed: Vec<_> = listed.map(|info| info.contents).collect();
         context.cache.namespace(&name).retain_segments(&listed);

@@ -23,6 +23,7 @@ mod peer;
 mod placement;
 mod registry;
 mod release_request;
+mod revocation;
 mod transfer;
 
 pub use follower_rpc::Following;

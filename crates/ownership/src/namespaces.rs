@@ -38,8 +38,7 @@ use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
-use crate::release_request;
-use crate::{controller, copy, overview};
+use crate::{controller, copy, overview, release_request, revocation};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -94,7 +93,9 @@ impl Namespaces {
         let registry = Registry::new(context, follower_rpc::upstream);
         let sweeper = Sweeper::new(registry.clone());
         host.detach(controller::run(registry.clone()));
-        host.detach(freshet_namespace::audit_cache(registry.context.clone()));
+        let audits = freshet_namespace::audit_cache(registry.context.clone());
+        let revocations = revocation::run(registry.clone());
+        host.detach(async { _ = futures::join!(audits, revocations) });
         host.detach(sweeper.clone().run());
         host.detach(census::run(registry.context.clone()));
         host.detach(live_keys::run(registry.context.clone()));

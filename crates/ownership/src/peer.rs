@@ -91,6 +91,8 @@ pub(crate) enum Reply {
     DescribedPast(Rewind),
     /// That part of its past is not kept.
     Refused(String),
+    /// The source of a copy is under a key that the store refuses.
+    KeyRefused(String),
     Released(Box<SavedHead>),
 }
 

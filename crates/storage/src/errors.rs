@@ -18,6 +18,9 @@ pub fn not_found(name: &Name) -> Error {
 
 /// The cause names the bucket's address, so it goes to the log and not to the client.
 pub fn unreachable(error: Unreachable) -> Error {
+    if error.is_key_refused {
+        return Error::KeyRefused(error.reason);
+    }
     tracing::debug!(%error, "bucket request failed");
     unavailable("the bucket is unreachable")
 }

@@ -26,6 +26,8 @@ pub const MARKERS: &str = "chores/";
 pub const AUDIT: &str = "audit/";
 /// Holds the nodes' totals of requests.
 pub const USAGE: &str = "usage/";
+/// Holds a tiny object under each customer's key.
+pub const CANARIES: &str = "canaries/";
 /// Holds a note of each place that the cluster has been backed up to.
 pub const BACKUP_NOTES: &str = "backed-up-to/";
 /// Within a log, holds the second key of each slot.

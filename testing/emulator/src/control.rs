@@ -56,13 +56,15 @@ async fn answer(shared: &Shared, request: Request<Incoming>) -> Result<Vec<u8>> 
             let stats = shared.counters.lock().report(stored, parameter("namespace="));
             serde_json::to_vec(&stats)?
         }
-        ("GET", "objects") => {
-            let mut sizes = BTreeMap::new();
+        ("GET", "objects" | "encryption") => {
+            let mut facts = BTreeMap::new();
             shared.store.scan(parameter("prefix=").unwrap_or(""), "", |key, record| {
-                sizes.insert(key.to_owned(), record.bytes);
+                let fact =
+                    if path == "objects" { json!(record.bytes) } else { json!(record.key_name) };
+                facts.insert(key.to_owned(), fact);
                 true
             })?;
-            serde_json::to_vec(&sizes)?
+            serde_json::to_vec(&facts)?
         }
         _ => bail!("no such call: {method} {PREFIX}{path}"),
     })
@@ -79,7 +81,12 @@ async fn object(store: &Store, method: &str, key: String, body: Bytes) -> Result
         }
         "PUT" => {
             let part = store.intake(false).push(body).await?.finish().await?;
-            Change::Put { key, parts: vec![part], condition: Condition::None }
+            Change::Put {
+                key,
+                parts: vec![part],
+                condition: Condition::None,
+                key_name: String::new(),
+            }
         }
         "DELETE" => Change::Delete(vec![key]),
         _ => bail!("an object cannot take {method}"),

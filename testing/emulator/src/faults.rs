@@ -96,6 +96,9 @@ pub struct Faults {
     /// The habits of other stores that it imitates.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub quirks: Vec<Quirk>,
+    /// The customers' keys under which nothing can be read or written. Any other key exists.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub revoked_keys: Vec<String>,
 }
 
 /// How the bucket treats a client. A share is a probability from 0 to 1.

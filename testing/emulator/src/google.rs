@@ -8,10 +8,16 @@ use http::{HeaderMap, HeaderValue};
 
 /// The generation that stands for an absent object.
 const ABSENT: &str = "0";
+const GOOGLE_KEY: &str = "x-goog-encryption-kms-key-name";
+const S3_KEY: &str = "x-amz-server-side-encryption-aws-kms-key-id";
 
 pub(crate) fn translate_request(headers: &mut HeaderMap) {
     if let Some(source) = headers.remove("x-goog-copy-source") {
         headers.insert("x-amz-copy-source", source);
+    }
+    if let Some(key) = headers.remove(GOOGLE_KEY) {
+        headers.insert("x-amz-server-side-encryption", HeaderValue::from_static("aws:kms"));
+        headers.insert(S3_KEY, key);
     }
     let Some(generation) = headers.remove("x-goog-if-generation-match") else { return };
     if generation == ABSENT {
@@ -24,6 +30,9 @@ pub(crate) fn translate_request(headers: &mut HeaderMap) {
 }
 
 pub(crate) fn translate_response(headers: &mut HeaderMap) {
+    if let Some(key) = headers.get(S3_KEY).cloned() {
+        headers.insert(GOOGLE_KEY, key);
+    }
     let tag = headers.get(ETAG).and_then(|tag| tag.to_str().ok());
     if let Some(generation) = tag.and_then(|tag| tag.trim_matches('"').parse().ok()) {
         headers.entry("x-goog-generation").or_insert(generation);

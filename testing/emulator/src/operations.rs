@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use s3s::dto::*;
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::Instant;
 
 use crate::bodies::{receive, send};
@@ -61,6 +61,7 @@ impl S3 for Operations {
         if call.meets(Defect::StaleRead) {
             return Err(s3_error!(NoSuchKey));
         }
+        check_key(&self.shared, &record.key_name)?;
         check_read(&record, input.if_match, input.if_none_match)?;
         if input.range.is_some() && range.is_empty() {
             return Err(s3_error!(InvalidRange));
@@ -97,6 +98,8 @@ impl S3 for Operations {
         let key = full_key(&input.bucket, &input.key);
         let (condition, operation) = write_condition(input.if_match, input.if_none_match)?;
         let call = self.admit(&request.extensions, operation, &key).await;
+        let ssekms_key_id = input.ssekms_key_id;
+        let key_name = key_name(input.server_side_encryption, ssekms_key_id.clone())?;
         let intake = self.shared.store.intake(false);
         let part = receive(&call, intake, input.body, input.content_md5).await?.finish();
         let is_unchecked = call.meets(Defect::IgnoresCondition)
@@ -110,10 +113,11 @@ impl S3 for Operations {
             if is_lost {
                 return Ok(ETag::Strong(part.tag()));
             }
-            save(&shared.store, Change::Put { key, parts: vec![part], condition }).await
+            check_key(&shared, &key_name)?;
+            save(&shared.store, Change::Put { key, parts: vec![part], condition, key_name }).await
         };
         let e_tag = Some(call.perform_change(saving).await?);
-        Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
+        Ok(S3Response::new(PutObjectOutput { e_tag, ssekms_key_id, ..Default::default() }))
     }
 
     /// It takes as long as one connection would to carry the object, and counts as a PUT of no bytes.
@@ -125,8 +129,11 @@ impl S3 for Operations {
         let (from, key) = (full_key(bucket, from), full_key(&input.bucket, &input.key));
         let call = self.admit(&request.extensions, PLAIN_PUT, &key).await;
         let (shared, pacer) = (Arc::clone(&self.shared), call.clone());
+        // As on S3, a copy does not inherit its original's key.
+        let key_name = key_name(input.server_side_encryption, input.ssekms_key_id)?;
         let copying = async move {
             let Reading { record, pieces, .. } = read(&shared.store, &from, |bytes| 0..bytes)?;
+            check_key(&shared, &record.key_name).and(check_key(&shared, &key_name))?;
             if record.bytes > MAX_COPY_BYTES {
                 return Err(s3_error!(InvalidRequest, "the source is larger than 5 GiB"));
             }
@@ -137,7 +144,8 @@ impl S3 for Operations {
                 pacer.pace(start, intake.received_bytes()).await;
             }
             let parts = vec![intake.finish().await.map_err(internal)?];
-            save(&shared.store, Change::Put { key, parts, condition: Condition::None }).await
+            save(&shared.store, Change::Put { key, parts, condition: Condition::None, key_name })
+                .await
         };
         let e_tag = Some(call.perform_change(copying).await?);
         let copy_object_result = Some(CopyObjectResult { e_tag, ..Default::default() });
@@ -190,11 +198,18 @@ impl S3 for Operations {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
-        let CreateMultipartUploadInput { bucket, key, .. } = request.input;
+        let CreateMultipartUploadInput {
+            bucket, key, server_side_encryption, ssekms_key_id, ..
+        } = request.input;
+        let key_name = key_name(server_side_encryption, ssekms_key_id)?;
         let call = self.admit(&request.extensions, PLAIN_PUT, &full_key(&bucket, &key)).await;
         let has_long_ids = self.shared.faults.borrow().quirks.contains(&Quirk::ShortNames);
         let id_bytes = if has_long_ids { LONG_UPLOAD_ID_BYTES } else { 32 };
-        let upload_id = Some(call.perform(async { Ok(self.uploads.begin(id_bytes)) }).await?);
+        let begin = async {
+            check_key(&self.shared, &key_name)
+                .map(|()| self.uploads.begin(id_bytes, key_name.clone()))
+        };
+        let upload_id = Some(call.perform(begin).await?);
         let (bucket, key) = (Some(bucket), Some(key));
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket,
@@ -231,8 +246,10 @@ impl S3 for Operations {
         let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
         let (shared, uploads) = (Arc::clone(&self.shared), Arc::clone(&self.uploads));
         let saving = async move {
+            let key_name = uploads.key_name(&input.upload_id);
+            check_key(&shared, &key_name)?;
             let parts = uploads.complete(&input.upload_id, &listed)?;
-            save(&shared.store, Change::Put { key, parts, condition }).await
+            save(&shared.store, Change::Put { key, parts, condition, key_name }).await
         };
         let e_tag = Some(call.perform_change(saving).await?);
         let (bucket, key) = (Some(input.bucket), Some(input.key));
@@ -253,6 +270,27 @@ impl S3 for Operations {
         call.perform(async { self.uploads.abort(&request.input.upload_id) }).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
+}
+
+/// The customer's key that a write asks for, or empty.
+fn key_name(kind: Option<ServerSideEncryption>, id: Option<String>) -> S3Result<String> {
+    if id.is_some() && kind.is_none_or(|kind| kind.as_str() != ServerSideEncryption::AWS_KMS) {
+        return Err(s3_error!(
+            InvalidArgument,
+            "a key needs x-amz-server-side-encryption: aws:kms"
+        ));
+    }
+    Ok(id.unwrap_or_default())
+}
+
+fn check_key(shared: &Shared, key_name: &String) -> S3Result<()> {
+    if !shared.faults.borrow().revoked_keys.contains(key_name) {
+        return Ok(());
+    }
+    let code = S3ErrorCode::Custom("KMS.DisabledException".into());
+    let mut error = S3Error::with_message(code, format!("{key_name} is disabled."));
+    error.set_status_code(http::StatusCode::BAD_REQUEST);
+    Err(error)
 }
 
 fn full_key(bucket: &str, key: &str) -> String {

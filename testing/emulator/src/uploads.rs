@@ -17,17 +17,22 @@ const MIN_PART_BYTES: u64 = 5 << 20;
 struct Upload {
     parts: BTreeMap<i32, Part>,
     touched: Instant,
+    /// The customer's key that the object is to be under, or empty.
+    key_name: String,
 }
 
 #[derive(Default)]
 pub(crate) struct Uploads(Mutex<HashMap<String, Upload>>);
 
 impl Uploads {
-    pub fn begin(&self, id_bytes: usize) -> String {
+    pub fn begin(&self, id_bytes: usize, key_name: String) -> String {
         let id = format!("{:0id_bytes$x}", rand::random::<u128>());
         let mut uploads = self.0.lock();
         uploads.retain(|_, upload| upload.touched.elapsed() < ABANDONED_AFTER);
-        uploads.insert(id.clone(), Upload { parts: BTreeMap::new(), touched: Instant::now() });
+        uploads.insert(
+            id.clone(),
+            Upload { parts: BTreeMap::new(), touched: Instant::now(), key_name },
+        );
         id
     }
 
@@ -37,6 +42,10 @@ impl Uploads {
         upload.parts.insert(number, part);
         upload.touched = Instant::now();
         Ok(())
+    }
+
+    pub fn key_name(&self, id: &str) -> String {
+        self.0.lock().get(id).map(|upload| upload.key_name.clone()).unwrap_or_default()
     }
 
     pub fn abort(&self, id: &str) -> S3Result<()> {

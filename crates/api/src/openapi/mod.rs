@@ -13,7 +13,7 @@ use serde_json::{Map, Value, json};
 use self::shapes::{integer_up_to, named, one_of, string};
 use crate::list::DEFAULT_PAGE_SIZE;
 
-const FAILURES: [(&str, &str); 10] = [
+const FAILURES: [(&str, &str); 11] = [
     ("400", "The request is not JSON, breaks a rule, or uses a feature that is not built."),
     ("401", "The key is missing or wrong."),
     ("403", "The key does not allow this."),
@@ -24,6 +24,7 @@ const FAILURES: [(&str, &str); 10] = [
     ),
     ("413", "The request is too large ever to be accepted."),
     ("422", "The request is JSON of the wrong shape."),
+    ("424", "The store refuses the namespace's encryption key."),
     ("429", "A backlog or a queue is full. Nothing was applied; see `Retry-After`."),
     ("500", "An object that the namespace needs is missing or corrupt."),
     ("503", "The request cannot be served safely now. A write was applied wholly or not at all."),

@@ -38,7 +38,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("CopySource", copy_source()),
         ("Copy", copy()),
         ("Branch", branch()),
-        ("Encryption", record([("mode", one_of(&["default"]), "The bucket's own.")])),
+        ("Encryption", encryption()),
         ("Sharding", sharding()),
         ("Write", either(&[named("Batch"), named("Copy"), named("Branch")])),
         ("Query", query()),
@@ -427,4 +427,19 @@ fn recall() -> Value {
         ("rank_by", rank_by, "Your own query, in place of stored vectors. `num` is then 1."),
         ("include_ground_truth", boolean(), "Return each query with its exact answer."),
     ])
+}
+
+fn encryption() -> Value {
+    object(
+        &["mode"],
+        [
+            ("mode", one_of(&["default", "customer-managed"]), "The bucket's own key, or yours."),
+            (
+                "key_name",
+                string(),
+                "Its ARN on AWS, its resource name on Google, or a scope on Azure.",
+            ),
+            ("encryption_context", map(string()), "Sent with every use of the key. Only on AWS."),
+        ],
+    )
 }

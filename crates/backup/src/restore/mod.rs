@@ -6,6 +6,7 @@
 mod head;
 mod upload;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped};
@@ -13,6 +14,7 @@ use freshet_cluster::{Transport, read_roster};
 use freshet_format::ObjectId;
 use freshet_model::{Error, Name, refuse};
 use freshet_ownership::ask_for_release;
+use freshet_storage::canary;
 use freshet_storage::errors::unavailable;
 use freshet_storage::features::{FORMAT_5, FORMAT_6};
 use freshet_storage::head::{Head, SavedHead};
@@ -26,6 +28,7 @@ use crate::archive::Archive;
 use crate::capture::{list_log, read_head};
 use crate::catalog::Line;
 use crate::passes;
+use crate::rekeying::{Rekey, rekey};
 use crate::transfer::Transfers;
 
 /// A swap is lost to a node that claims the name for a request. It must then be asked to release it again.
@@ -56,6 +59,8 @@ pub struct Restorer<'a> {
     pub transport: &'a dyn Transport,
     /// Moves the objects.
     pub transfers: &'a Transfers,
+    /// The keys that namespaces get in place of their own.
+    pub rekeys: &'a [Rekey],
 }
 
 impl Restorer<'_> {
@@ -79,7 +84,13 @@ impl Restorer<'_> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
         // Read first, so that an image which cannot be restored leaves no trace.
-        let image = archive.image(from, id).await?;
+        let mut image = archive.image(from, id).await?;
+        let schema = Arc::make_mut(&mut image.contents.schema);
+        schema.encryption = rekey(self.rekeys, &schema.encryption);
+        if let Some(key) = &schema.encryption {
+            canary::try_key(bucket, key, true).await?;
+        }
+        let encrypting = &bucket.encrypting(&schema.encryption)?;
         let reserve = |head: &mut Head| {
             head::reserve(head, host.wall_time());
             Ok(())
@@ -95,7 +106,8 @@ impl Restorer<'_> {
                 note_used(bucket, name)
             )?;
             let (claims, is_resumed) = (&head.claims, epoch < head.epoch);
-            let upload = Upload { archive, transfers, bucket, name, epoch, claims, is_resumed };
+            let upload =
+                Upload { archive, transfers, bucket: encrypting, name, epoch, claims, is_resumed };
             let restored = upload.run(image).await?;
             let fill = |head: &mut Head| {
                 if head::reserved_epoch(head) != Some(epoch) {

@@ -3,6 +3,7 @@
 //! The log is folded here, since an entry belongs to one slot of one history, and a segment to none.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_bucket::Bucket;
@@ -84,7 +85,7 @@ impl Upload<'_> {
         for info in &image.contents.segments {
             let key = self.key_for(info.contents);
             if !present.contains(&(key.clone(), info.bytes)) {
-                let original = stored_segment(self.archive, &image.name, info);
+                let original = stored_segment(self.archive, image, info);
                 copies.push(self.transfers.copy(original, Some((self.bucket.clone(), key))));
                 bytes += info.bytes;
             }
@@ -97,8 +98,7 @@ impl Upload<'_> {
     async fn fold_run(&self, image: &mut Image, run: &[LogEntry]) -> Result<(), Error> {
         let bytes: u64 = run.iter().map(|entry| entry.bytes).sum();
         let _room = self.transfers.reserve(bytes * FOLD_BYTES_PER_STORED_BYTE).await;
-        let read =
-            |entry| self.transfers.read(stored_entry(self.archive, &image.name, entry, |it| it));
+        let read = |entry| self.transfers.read(stored_entry(self.archive, image, entry, |it| it));
         let entries = stream::iter(run.to_vec()).map(read).buffered(CONCURRENT_OBJECTS);
         let entries: Vec<Entry> = entries.map_ok(|(_, entry)| entry).try_collect().await?;
 
@@ -112,7 +112,11 @@ impl Upload<'_> {
             {
                 self.fold(contents, std::mem::take(&mut changes)).await?;
             }
-            contents.schema = entry.schema.unwrap_or(contents.schema.clone());
+            if let Some(mut schema) = entry.schema {
+                // The operator may have chosen another key.
+                Arc::make_mut(&mut schema).encryption.clone_from(&contents.schema.encryption);
+                contents.schema = schema;
+            }
             contents.updated_at = contents.updated_at.max(entry.written_at);
             changes.push(entry.changes);
         }

@@ -3,6 +3,7 @@
 use object_store::{Error, RetryError};
 
 use crate::StoreError;
+use crate::encryption::KeyRefusal;
 use crate::genuine::error_code;
 
 /// These come with a 400, as do some that a retry cures, such as `BadDigest` and `RequestTimeout`.
@@ -21,11 +22,22 @@ pub(super) fn failed(error: impl ToString) -> StoreError {
     StoreError::Failed(error.to_string())
 }
 
+/// For a request that may have needed a customer's key.
+pub(super) fn failed_request(error: Error) -> StoreError {
+    let refusal = find_cause(&error).map(|KeyRefusal(reason)| reason.clone());
+    refusal.map_or_else(|| failed(error), StoreError::KeyRefused)
+}
+
+fn find_cause<Cause: std::error::Error + 'static>(error: &Error) -> Option<&Cause> {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    causes.find_map(|cause| cause.downcast_ref())
+}
+
 pub(super) fn failed_write(error: Error) -> StoreError {
     if has_code(&error, &UNACCEPTABLE) {
         return StoreError::Unacceptable(error.to_string());
     }
-    failed(error)
+    failed_request(error)
 }
 
 /// Whether the store rejects our credentials.
@@ -35,7 +47,6 @@ pub(super) fn is_denial(error: &Error) -> bool {
 }
 
 pub(super) fn has_code(error: &Error, codes: &[&str]) -> bool {
-    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
-    let body = causes.find_map(|cause| cause.downcast_ref::<RetryError>()?.body());
+    let body = find_cause(error).and_then(RetryError::body);
     body.and_then(|body| error_code(body.as_bytes())).is_some_and(|code| codes.contains(&&*code))
 }

@@ -12,7 +12,7 @@ use object_store::multipart::PartId;
 use object_store::path::Path;
 use tokio::time::Instant;
 
-use super::errors::failed;
+use super::errors::{failed, failed_request};
 use super::provider::Client;
 use crate::attempts::NO_REPLY;
 use crate::{Progress, StoreError};
@@ -38,7 +38,7 @@ pub(super) struct Upload {
 
 impl Upload {
     pub(super) async fn begin(client: &Arc<dyn Client>, path: Path) -> Result<Self, StoreError> {
-        let id = client.create_multipart(&path).await.map_err(failed)?;
+        let id = client.create_multipart(&path).await.map_err(failed_request)?;
         Ok(Self { client: Arc::clone(client), path, id, complete: false })
     }
 
@@ -50,7 +50,7 @@ impl Upload {
         progress: &Progress,
     ) -> Result<(), StoreError> {
         let sent = self.put_parts(parts, max_in_flight, progress).await?;
-        self.client.complete_multipart(&self.path, &self.id, sent).await.map_err(failed)?;
+        self.client.complete_multipart(&self.path, &self.id, sent).await.map_err(failed_request)?;
         self.complete = true;
         Ok(())
     }
@@ -92,7 +92,7 @@ impl Upload {
             let put = self.client.put_part(&self.path, &self.id, index, part.clone().into());
             match tokio::time::timeout(limit, put).await {
                 Ok(Ok(part)) => return Ok(part),
-                Ok(Err(error)) => failure = failed(error),
+                Ok(Err(error)) => failure = failed_request(error),
                 Err(_) => {}
             }
         }

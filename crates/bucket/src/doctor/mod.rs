@@ -106,7 +106,7 @@ impl Doctor {
         let probe = bucket.probe_under(&self.subject.prefix);
         let outcome = tokio::try_join!(biased; probe, others).and_then(|((), worst)| match worst {
             Some(Finding::Unsafe(fault)) => Err(ProbeError::Unsafe(fault)),
-            Some(Finding::Unknown(reason)) => Err(Unreachable(reason).into()),
+            Some(Finding::Unknown(reason)) => Err(Unreachable::new(reason).into()),
             None => Ok(()),
         });
         bucket.clean_up_after(outcome, self.subject.keys.into_inner()).await
@@ -171,7 +171,7 @@ impl Doctor {
     async fn probe(&self) -> Result<(), Finding> {
         self.subject.bucket.probe_under(&self.subject.prefix).await.map_err(|error| match error {
             ProbeError::Unreachable(error) => error.into(),
-            ProbeError::Denied(reason) => Unreachable(reason).into(),
+            ProbeError::Denied(reason) => Unreachable::new(reason).into(),
             ProbeError::IgnoresConditions(how) => Finding::Unsafe(how.into()),
             ProbeError::Unsafe(fault) => Finding::Unsafe(fault),
         })

@@ -23,7 +23,7 @@ pub enum Finding {
 }
 
 impl From<Unreachable> for Finding {
-    fn from(Unreachable(reason): Unreachable) -> Self {
+    fn from(Unreachable { reason, .. }: Unreachable) -> Self {
         Self::Unknown(reason)
     }
 }

@@ -4,6 +4,7 @@
 
 mod contract;
 mod credentials;
+mod encryption;
 mod evidence;
 mod health;
 mod hedging;

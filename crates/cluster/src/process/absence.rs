@@ -60,7 +60,7 @@ pub(super) async fn await_inquiry(shared: &Arc<Shared>) -> Result<bool, Unreacha
             return Ok(state.trust != Trust::Lost);
         }
     }
-    Err(Unreachable("this process keeps being paused".into()))
+    Err(Unreachable::new("this process keeps being paused".into()))
 }
 
 /// What to tell a peer's inquiry, if our store gives `reply`.

@@ -33,7 +33,7 @@ pub(super) async fn add(bucket: &Bucket, pulses: Vec<(String, u64)>) -> Result<(
     let (tag, body) = (found.map(|it| it.tag), envelope::encode(&retired));
     match bucket.swap(RETIRED_PULSES_KEY, tag.as_ref(), body).await {
         Swapped::Saved(_) => Ok(()),
-        _ => Err(Unreachable("the dead pulses could not be recorded".into())),
+        _ => Err(Unreachable::new("the dead pulses could not be recorded".into())),
     }
 }
 

@@ -163,5 +163,5 @@ async fn swap_up_to(shared: &Shared, wanted: RosterVersion) -> Result<(), Unreac
         state.floor = state.floor.max(version);
         return Ok(());
     }
-    Err(Unreachable("the roster's floor could not be raised".into()))
+    Err(Unreachable::new("the roster's floor could not be raised".into()))
 }

@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use freshet_backup::{Archive, Progress, Selection, Transfers};
+use freshet_backup::{Archive, Progress, Rekey, Selection, Transfers};
 use freshet_bucket::{Bucket, CloudStore, FolderStore};
 use freshet_host::Host;
-use freshet_model::Name;
 use freshet_model::request::parse_datetime;
+use freshet_model::{Error, Name};
 use indicatif::HumanBytes;
 
 use crate::{process, units};
@@ -54,6 +54,10 @@ struct Moving {
     /// alone [default: half of the machine's, up to 4GiB].
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     memory: Option<u64>,
+    /// Put what is under the customer-managed key OLD under NEW instead. OLD may be `*` for any, and NEW may be
+    /// `default` for none, which a folder needs. May be repeated.
+    #[arg(long = "rekey", value_name = "OLD=NEW")]
+    rekeys: Vec<Rekey>,
 }
 
 impl Moving {
@@ -105,6 +109,13 @@ pub fn time(text: &str) -> Result<i64, String> {
 /// A time as [`time`] reads it.
 fn time_text(milliseconds: i64) -> impl Display {
     format!("{:.3}", jiff::Timestamp::from_millisecond(milliseconds).unwrap_or_default())
+}
+
+/// The report of a namespace's failure.
+fn explain(error: &Error) -> String {
+    let advice =
+        if let Error::KeyRefused(_) = error { ". To use another, see --rekey" } else { "" };
+    format!("{error}{advice}")
 }
 
 /// Runs `work` under a progress bar.

@@ -10,7 +10,7 @@ use freshet_model::Name;
 use freshet_server::net::{NetworkThreads, Peers};
 use indicatif::HumanBytes;
 
-use super::{Chosen, Moving, open_archive, showing, time, time_text};
+use super::{Chosen, Moving, explain, open_archive, showing, time, time_text};
 
 /// The flags of `freshet restore`.
 #[derive(clap::Args)]
@@ -50,7 +50,7 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
     }
 
     let transport = &Peers::new(archive.host.clone(), NetworkThreads::start(2)?);
-    let restorer = Restorer { archive, bucket, transport, transfers };
+    let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &moving.rekeys };
     let rename = |name: &Name| new_name.as_ref().unwrap_or(name).clone();
     let results = showing("restoring", transfers, restorer.restore(&lines, rename)).await;
     let results = results.with_context(|| format!("cannot restore into {url}"))?;
@@ -61,7 +61,7 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
             (Ok(Restored::NameInUse), _) => {
                 println!("{name}: NOT RESTORED: it exists. Delete it first, or use --as");
             }
-            (Err(error), _) => println!("{name}: NOT RESTORED: {error}"),
+            (Err(error), _) => println!("{name}: NOT RESTORED: {}", explain(error)),
             (Ok(_), Some(older)) => println!("{name}: as of the backup {}", time_text(older)),
             (Ok(_), None) => {}
         }

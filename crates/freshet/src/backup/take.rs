@@ -4,10 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use freshet_backup::{Pruned, Taken};
+use freshet_backup::{Options, Pruned, Taken};
 use indicatif::HumanBytes;
 
-use super::{Chosen, Moving, open_archive, showing, time_text};
+use super::{Chosen, Moving, explain, open_archive, showing, time_text};
 use crate::units;
 
 /// The flags of `freshet backup`.
@@ -31,13 +31,14 @@ pub struct Arguments {
 pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()> {
     let (archive, selection, began) = (open_archive(&to)?, chosen.into(), Instant::now());
     let (source, transfers) = moving.open(&archive.host)?;
-    let taking = freshet_backup::take(&source, &archive, &transfers, &selection, keep);
+    let options = Options { selection, keep, rekeys: moving.rekeys };
+    let taking = freshet_backup::take(&source, &archive, &transfers, &options);
     let taken = showing("backing up", &transfers, taking).await;
     let Taken { catalog, changed, failures, pruned, is_noted } =
         taken.with_context(|| format!("cannot back up {} to {to}", moving.bucket))?;
 
     for (name, error) in &failures {
-        println!("{name}: NOT BACKED UP: {error}");
+        println!("{name}: NOT BACKED UP: {}", explain(error));
     }
     println!(
         "Backup {} holds {} namespaces ({}), of which {changed} changed. Copied {} in {:.1} s.",

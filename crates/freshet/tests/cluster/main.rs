@@ -11,6 +11,7 @@ mod bench;
 mod caches;
 mod collection;
 mod connections;
+mod customer_keys;
 mod dev_command;
 mod doctor;
 mod durability;

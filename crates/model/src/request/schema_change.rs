@@ -33,6 +33,11 @@ impl Operations {
         if self.shards.is_some() && self.shards != schema.shards {
             refuse!("`sharding` is fixed by a namespace's first write, and cannot be changed");
         }
+        if self.encryption.as_ref().is_some_and(|asked| *asked != schema.encryption) {
+            refuse!(
+                "`encryption` is fixed by a namespace's first write: to change it, copy the namespace"
+            );
+        }
         for declaration in self.declarations() {
             self.declare(&mut schema, declaration)?;
         }

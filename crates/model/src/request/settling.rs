@@ -16,7 +16,8 @@ impl Operations {
     /// The schema that a missing namespace starts from.
     pub(super) fn blank_schema(&self) -> Schema {
         let blank = Schema::new(ScalarType::Uint, Vec::new(), Vec::new());
-        Schema { shards: self.shards, unsettled: true, untyped_id: true, ..blank }
+        let encryption = self.encryption.clone().flatten();
+        Schema { shards: self.shards, encryption, unsettled: true, untyped_id: true, ..blank }
     }
 
     /// Adds to an unsettled schema what this write says of the id, the metric and the vectors.

@@ -8,8 +8,9 @@ use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
 use crate::{
-    Affected, ArrayEdit, Attribute, AttributeId, Batch, Document, Error, Id, Metric, Name, Patch,
-    ScalarType, Schema, Selection, Value, Vector, VectorAttribute, Vectors, WriteOutcome, refuse,
+    Affected, ArrayEdit, Attribute, AttributeId, Batch, Document, Encryption, Error, Id, Metric,
+    Name, Patch, ScalarType, Schema, Selection, Value, Vector, VectorAttribute, Vectors,
+    WriteOutcome, refuse,
 };
 
 /// The parts of a write, as the client gave them.
@@ -21,6 +22,8 @@ pub struct Operations {
     pub metric: Option<Metric>,
     /// `sharding.num_shards`
     pub shards: Option<u16>,
+    /// `encryption`
+    pub encryption: Option<Encryption>,
     /// Whether a missing namespace is created (`true`) or an error (`false`). Left out, it is
     /// created by upserts, or by a schema that would otherwise be lost.
     pub create_namespace: Option<bool>,

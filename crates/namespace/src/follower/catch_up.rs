@@ -321,6 +321,7 @@ async fn reload(knowledge: &Knowledge, head: &Head) -> Result<(), Error> {
     let schema = head.contents.as_ref().map(|contents| contents.schema.clone());
     let indexed = async {
         if !replica.is_serving() {
+            context.keys.check_readable(name, &head.encryption()).await?;
             prefetch(context, name, head.segments()).await?;
         }
         State::load_segments(context, name, head, Purpose::Query).await

@@ -24,8 +24,9 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::feed::{Applied, Confirmation};
 use crate::replica::{Committed, Replica};
+use crate::settings::audit_interval;
 use crate::state::schema_backlog_bytes;
-use crate::warming::{audit_interval, load_built};
+use crate::warming::load_built;
 
 /// Entries that wait to be confirmed. Beyond either bound the oldest are left to the bucket.
 const MAX_WAITING_BYTES: u64 = 64 << 20;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_model::{Error, Properties, refuse};
+use freshet_model::{Error, Properties};
 use freshet_storage::features::FORMAT_6;
 use freshet_storage::head::Head;
 use freshet_storage::head::past::Past;
@@ -24,11 +24,7 @@ const MIN_ENTRY_BYTES: u64 = 64 << 10;
 
 /// Refuses a request that needs `what`, while a member may come that would collect what it relies on.
 pub fn check_undo_is_on(context: &Context, what: &str) -> Result<(), Error> {
-    if !context.cluster.view().roster.is_on(FORMAT_6) {
-        let name = FORMAT_6.name;
-        refuse!("{what} needs a feature that is off: run `freshet features --enable {name}`");
-    }
-    Ok(())
+    context.check_format_6_is_on(what)
 }
 
 /// The retention that was set for a namespace with these `properties`, or else for all.

@@ -97,12 +97,12 @@ pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
     Ok(receipts)
 }
 
-/// The head's objects of receipts that are missing or damaged.
+/// The head's objects of receipts that are missing, damaged, or under a revoked key.
 pub(crate) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ReceiptsInfo>, Error> {
     let objects = tenure.head.lock().await.head.receipts.clone();
     let check = async |info: ReceiptsInfo| match read_object(tenure, &info).await {
         Ok(_) => Ok(None),
-        Err(Error::Damaged(_)) => Ok(Some(info)),
+        Err(Error::Damaged(_) | Error::KeyRefused(_)) => Ok(Some(info)),
         Err(error) => Err(error),
     };
     let checked = try_join_all(objects.into_iter().map(check)).await?;

@@ -198,6 +198,7 @@ impl Rounds {
         let next = if last.serial.0 == self.epoch { last.serial.1 + 1 } else { 1 };
         Some(Layout {
             serial: (self.epoch, next.max(uptime_micros)),
+            encryption: self.replica.documents().ok()?.encryption(),
             heat: self.replica.cache().heat_if_in_demand(),
             segments: BTreeMap::from_iter(all.map(placement)).into_values().collect(),
         })

@@ -18,7 +18,7 @@ use std::time::Duration;
 use freshet_bucket::Swapped;
 use freshet_cluster::{FORMAT_6, Incarnation};
 use freshet_host::{Instant, Share, planted};
-use freshet_model::{Error, Name};
+use freshet_model::{Encryption, Error, Name};
 use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::claims::{Claims, LogEnds};
@@ -364,6 +364,19 @@ impl Tenure {
         self.live_keys.note_swap(&saved.head, &head, &self.floor);
         *saved = SavedHead { head, tag };
         Ok(())
+    }
+
+    /// That of the namespace as it is now. It fails once the tenure has ended.
+    pub(crate) fn encryption(&self) -> Result<Encryption, Error> {
+        self.replica.read(|state| state.documents.encryption())
+    }
+
+    /// Fails unless rows can be stored under `encryption`. An indexer of an older build would ignore a key.
+    pub(crate) async fn check_may_encrypt(&self, encryption: &Encryption) -> Result<(), Error> {
+        if encryption.is_some() {
+            self.context.check_format_6_is_on("a customer-managed key")?;
+        }
+        self.context.keys.check_writable(&self.name, encryption).await
     }
 
     /// The last head that this owner is known to have saved.

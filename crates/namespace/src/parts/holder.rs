@@ -21,11 +21,11 @@ use super::work::Site;
 use crate::context::Context;
 use crate::loader::{Loader, segment_ref};
 use crate::replica::bind;
+use crate::settings::audit_interval;
 use crate::spread::layout::{Layout, Placement};
 use crate::spread::messages::{CacheCall, Described, PartCall, PartReply, Report};
 use crate::spread::{Spread, blocks};
 use crate::task::{Found, Task};
-use crate::warming::audit_interval;
 
 /// A layout outlasts a change of owner, unless purges are to be prompter than that.
 const MAX_LAYOUT_AGE: Duration = Duration::from_secs(30);
@@ -64,6 +64,7 @@ pub async fn answer_cache_call(context: &Arc<Context>, body: Bytes) -> Bytes {
 pub(crate) fn adopt(context: &Arc<Context>, name: &Name, layout: Arc<Layout>) -> Report {
     let ((spread, is_new), cache) =
         (context.spreads.get_or_insert(name), context.cache.namespace(name));
+    context.keys.note(name, &layout.encryption);
     let view = context.cluster.view();
     let whereabouts = |it: &Placement| match it.holder {
         Some(_) if view.me.is_none() || ![it.holder, it.next].contains(&view.me) => {
@@ -97,6 +98,18 @@ pub(crate) fn adopt(context: &Arc<Context>, name: &Name, layout: Arc<Layout>) ->
     let cached = segments.iter().map(|(it, _)| (it.id, cache.state_of(it.id)));
     let cached = cached.filter(|(_, state)| *state > State::Cold).collect();
     Report { capacity: context.capacity(), cached }
+}
+
+/// Drops all that this node caches of the namespace, and whatever parts of it it has open.
+pub fn wipe_caches(context: &Context, name: &Name) {
+    if let Some(spread) = context.spreads.get(name) {
+        spread.received.lock().retain(|_| false);
+        spread.sent.lock().retain(|_| false);
+    }
+    let cache = context.cache.namespace(name);
+    cache.forget_whereabouts();
+    cache.set_segments(&[]);
+    cache.purge();
 }
 
 /// Forgets the namespace once no layout has come for a while.

@@ -23,6 +23,9 @@ pub(crate) struct Layout {
     pub heat: Option<f64>,
     /// In the order of their contents' ids.
     pub segments: Vec<Placement>,
+    /// Holders must watch for its revocation too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption: freshet_model::Encryption,
 }
 
 /// One segment's place.

@@ -47,9 +47,10 @@ pub(super) fn tell_holders(
 }
 
 fn describe(Surveyed { owned, residency, .. }: &Surveyed) -> Option<StandbyCopy> {
-    let segments = owned.owner.replica().documents().ok()?.segments();
+    let documents = owned.owner.replica().documents().ok()?;
+    let (segments, encryption) = (documents.segments(), documents.encryption());
     let segments = segments.iter().map(|it| it.info().clone()).collect();
-    Some(StandbyCopy { name: owned.name().clone(), segments, residency: *residency })
+    Some(StandbyCopy { name: owned.name().clone(), segments, residency: *residency, encryption })
 }
 
 async fn send(registry: Arc<Registry>, holder: Incarnation, copies: Vec<StandbyCopy>) {
@@ -66,7 +67,8 @@ async fn send(registry: Arc<Registry>, holder: Incarnation, copies: Vec<StandbyC
 
 /// The holder's part. A replica on this node knows its namespace's segments better than a message does.
 pub(crate) fn keep(registry: &Registry, copies: Vec<StandbyCopy>) {
-    for StandbyCopy { name, segments, residency } in copies {
+    for StandbyCopy { name, segments, residency, encryption } in copies {
+        registry.context.keys.note(&name, &encryption);
         if !registry.holds(&name) && registry.follower(&name).is_none() {
             freshet_namespace::stand_by(&registry.context, &name, &segments, &residency);
         }

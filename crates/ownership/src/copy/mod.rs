@@ -300,7 +300,8 @@ async fn stage(
     let outcome = if staged.is_ok() { "done" } else { "failed" };
     metrics::counter!("freshet_copy_stagings_total", "outcome" => outcome).increment(1);
     snapshot.failures += 1;
-    let may_succeed_later = !matches!(staged, Ok(()) | Err(Error::Damaged(_)));
+    let may_succeed_later =
+        !matches!(staged, Ok(()) | Err(Error::Damaged(_) | Error::KeyRefused(_)));
     if may_succeed_later && snapshot.failures < MAX_FAILURES {
         progress.unstaged = Some(snapshot);
     }

@@ -70,6 +70,7 @@ fn reply_with(failure: Failure) -> Reply {
         Failure::Elsewhere(owner) => Reply::Elsewhere(owner),
         Failure::Error(Error::NotFound(_)) => Reply::NotFound,
         Failure::Error(Error::Damaged(reason)) => Reply::Damaged(reason),
+        Failure::Error(Error::KeyRefused(reason)) => Reply::KeyRefused(reason),
         Failure::Error(error) => Reply::Failed(error.to_string()),
     }
 }
@@ -121,6 +122,7 @@ pub(super) async fn ask_owner(
         (_, Reply::Refused(reason)) => Err(Error::Invalid(reason)),
         (_, Reply::NotFound) => Err(not_found(source)),
         (_, Reply::Damaged(reason)) => Err(Error::Damaged(reason)),
+        (_, Reply::KeyRefused(reason)) => Err(Error::KeyRefused(reason)),
         (_, Reply::Failed(reason)) => Err(unavailable(reason)),
         _ => Err(no_longer_owner()),
     }

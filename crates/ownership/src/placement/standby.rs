@@ -27,6 +27,9 @@ pub(crate) struct StandbyCopy {
     pub segments: Vec<SegmentInfo>,
     /// The copy has the parts that the owner has cached, and ranks by its heat.
     pub residency: Residency,
+    /// Its holder must watch for the key's revocation too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption: freshet_model::Encryption,
 }
 
 /// What an owner last told the holders of one namespace's copies.

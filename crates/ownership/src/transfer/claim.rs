@@ -342,7 +342,9 @@ async fn swap_and_load(
         },
         None => async { State::replay(context, name, head, indexed?, (log, room)).await }.await,
     };
-    match state {
+    match state.map_err(|error| room.key_refusal().unwrap_or(error)) {
+        // It can be deleted, and is opened afresh once the store accepts its key.
+        Err(error @ Error::KeyRefused(_)) => Ok((tag, State::damaged(head, error))),
         // Like a damaged one, it can be deleted, and is tried again ever less often.
         Err(_) if room.has_run_out() => {
             tracing::error!(namespace = %name, "a backlog does not fit this node's memory");

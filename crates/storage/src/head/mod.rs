@@ -22,7 +22,7 @@ use freshet_cluster::{Incarnation, PulseMark};
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
 use freshet_host::planted;
-use freshet_model::{Error, MetadataUpdate, Name, Overview, Properties};
+use freshet_model::{Encryption, Error, MetadataUpdate, Name, Overview, Properties};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
@@ -503,6 +503,11 @@ impl Head {
     /// Makes restore points of what an earlier build has kept for copies.
     pub fn convert_spares(&mut self) {
         spares::convert(&mut self.copies, &mut self.restore_points, self.revision, self.age);
+    }
+
+    /// That of the namespace, if it exists.
+    pub fn encryption(&self) -> Encryption {
+        self.contents.as_ref()?.schema.encryption.clone()
     }
 
     /// Oldest first.

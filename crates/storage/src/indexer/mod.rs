@@ -178,7 +178,8 @@ impl Indexer {
     async fn build_and_store(&self, job: Job, turn: Turn) -> Result<Done, Error> {
         let Job { source, target, output, work, watch_period } = job;
         let Self { host, bucket, .. } = self;
-        let markers = Mutex::new(Vec::new());
+        let (markers, encrypting) =
+            (Mutex::new(Vec::new()), bucket.encrypting(&work.schema.encryption)?);
         let mark = || async {
             let sent = host.now();
             let marker = put_marker(host, bucket, &target, Epoch::of(output)).await?;
@@ -189,7 +190,8 @@ impl Indexer {
             futures::try_join!(self.build(&source, output, work, turn), mark())?;
         let (doubt, segment) = (Doubt::default(), built.as_ref().map(|built| built.info.clone()));
         if let Some(Built { bytes, .. }) = built {
-            let (bucket, key) = (bucket.reporting_to(&doubt), Part::Segment(output).key(&target));
+            let (bucket, key) =
+                (encrypting.reporting_to(&doubt), Part::Segment(output).key(&target));
             let put = async { bucket.put(&key, bytes.into()).await.map_err(unreachable) };
             put_while_watched(host, allowed_until, mark, put).await?;
         }

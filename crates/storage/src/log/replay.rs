@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use freshet_bucket::Bucket;
 use freshet_host::{Host, planted};
-use freshet_model::{Error, Name};
+use freshet_model::{Encryption, Error, Name};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -72,6 +72,8 @@ struct EpochLog {
     is_last: bool,
     claims: Claims,
     old_entries: OldEntries,
+    /// That of the copies that repair its entries.
+    encryption: Encryption,
 }
 
 impl Replay {
@@ -137,6 +139,7 @@ impl Replay {
                 is_last,
                 claims: head.claims.clone(),
                 old_entries: head.old_entries.clone(),
+                encryption: head.encryption(),
             };
             log.read_on(host, bucket, name).await.map(|()| log)
         };
@@ -189,6 +192,10 @@ impl EpochLog {
         }
         let room = self.room.as_deref().filter(|_| self.entries.iter().all(Result::is_ok));
         let Some(room) = room else { return Ok(()) };
+        // Until the head says that the namespace exists, only its first entry names the key.
+        let logged =
+            self.entries.iter().flatten().find_map(|it| it.schema.as_ref()?.encryption.clone());
+        let bucket = &bucket.encrypting(&logged.or(self.encryption.clone()))?;
         let slots = Slots { host, bucket, name, room, lineage: None };
         let lone_entries = stream::iter(std::mem::take(&mut self.lone_entries));
         let repairs = lone_entries.map(|position| slots.repair(position));

@@ -135,7 +135,7 @@ impl Slots<'_> {
     /// Enough of the mirror to hold a seal, and to tell an entry from one.
     async fn peek_mirror(self, position: Position) -> Result<Option<Bytes>, Error> {
         let key = Side::Mirror.key(self.name, position);
-        self.bucket.get_range(&key, 0..SEAL_BYTES + 1).await.map_err(unreachable)
+        peek(self.bucket, &key, SEAL_BYTES + 1).await
     }
 
     /// Goes on from what the `first` key holds and the mirror's `start`.
@@ -281,7 +281,8 @@ pub async fn read_entries(
     let (bucket, room) = (&bucket.replaying(), &Room::default());
     let slots = Slots { host, bucket, name, room, lineage };
     let read = |position| slots.read_committed(position);
-    stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await
+    let entries = stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await;
+    entries.map_err(|error| room.key_refusal().unwrap_or(error))
 }
 
 /// Whether either key of the slot holds anything.
@@ -301,9 +302,8 @@ async fn longest_start(
     position: Position,
 ) -> Result<Option<u64>, Error> {
     let keys = Side::BOTH.map(|side| side.key(name, position));
-    let starts =
-        try_join_all(keys.iter().map(|key| bucket.get_range(key, 0..SEAL_BYTES + 1))).await;
-    Ok(starts.map_err(unreachable)?.iter().flatten().map(|start| start.len() as u64).max())
+    let starts = try_join_all(keys.iter().map(|key| peek(bucket, key, SEAL_BYTES + 1))).await?;
+    Ok(starts.iter().flatten().map(|start| start.len() as u64).max())
 }
 
 /// Puts a seal under each key of `position`. False if anything else got to one of them first.
@@ -318,6 +318,15 @@ pub async fn seal(
     }
     let seal = |side: &Side| create(bucket, side.key(name, position), encode_seal(name, position));
     Ok(!try_join_all(Side::of_slot(is_mirrored).iter().map(seal)).await?.contains(&false))
+}
+
+/// The first `bytes` of what `key` holds. No seal is under a customer's key, so what the store refuses to decrypt is
+/// an entry. Zeros stand for its start.
+async fn peek(bucket: &Bucket, key: &str, bytes: u64) -> Result<Option<Bytes>, Error> {
+    match bucket.get_range(key, 0..bytes).await {
+        Err(error) if error.is_key_refused => Ok(Some(vec![0; bytes as usize].into())),
+        read => read.map_err(unreachable),
+    }
 }
 
 /// Whether `key` came to hold `body`.
@@ -338,7 +347,7 @@ pub(super) async fn read_seals(
 ) -> Result<Reading, Error> {
     let read = |side: Side| async move {
         let key = side.key(name, position);
-        let start = bucket.get_range(&key, 0..SEAL_BYTES).await.map_err(unreachable)?;
+        let start = peek(bucket, &key, SEAL_BYTES).await?;
         let seal = start.map(|bytes| Record::decode_stored(&bytes, name, position));
         seal.transpose().map_err(|_| damaged(&key, "the entry was not read"))
     };

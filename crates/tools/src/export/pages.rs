@@ -49,9 +49,11 @@ pub(super) struct Export {
 
 /// Those that are set, in the form in which the API takes them.
 pub(super) fn settings_of(metadata: &Value) -> Settings {
-    let names = ["read_only", "pinning", "retention_seconds", "sharding"];
+    let names = ["read_only", "pinning", "retention_seconds", "sharding", "encryption"];
     let mut settings = Settings::from_iter(names.map(|name| (name.into(), metadata[name].clone())));
-    settings.retain(|_, value| !matches!(value, Value::Null | Value::Bool(false)));
+    settings.retain(|_, value| {
+        !matches!(value, Value::Null | Value::Bool(false)) && value["mode"] != "default"
+    });
     settings.get_mut("pinning").and_then(|it| it.as_object_mut()?.remove("status"));
     settings
 }

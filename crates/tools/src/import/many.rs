@@ -83,7 +83,8 @@ impl Folder {
         if import.metadata["created_at"] != progress.created_at {
             progress = Progress::default();
         }
-        (import.skip, import.sharding) = (progress.rows, settings.remove("sharding"));
+        let fixed = ["sharding", "encryption"].iter().filter_map(|it| settings.remove_entry(*it));
+        (import.skip, import.fixed) = (progress.rows, fixed.collect());
         if !progress.has_all_rows {
             let records = open_export(&file_of(&self.path, &name))?;
             let rows = Rows {

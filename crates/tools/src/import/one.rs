@@ -56,13 +56,14 @@ pub(super) struct Import<'a> {
     pub metadata: Value,
     /// So many rows are passed over.
     pub skip: u64,
-    pub sharding: Option<Value>,
+    /// See [`Preamble::fixed`].
+    pub fixed: Vec<(String, Value)>,
 }
 
 impl<'a> Import<'a> {
     pub async fn new(remote: &'a Remote, name: &'a Name, options: &'a Options) -> Result<Self> {
         let metadata = remote.metadata(name).await?.unwrap_or_default();
-        Ok(Self { remote, name, options, metadata, skip: 0, sharding: None })
+        Ok(Self { remote, name, options, metadata, skip: 0, fixed: Vec::new() })
     }
 
     /// The attributes that have a type already.
@@ -110,7 +111,7 @@ impl<'a> Import<'a> {
                 let _ = sender.blocking_send(Err(anyhow!("the file is damaged")));
             }
         });
-        let (metric, sharding) = (self.options.metric.clone(), self.sharding.clone());
-        Ok((Preamble { of_file: implied, given, metric, sharding }, batches))
+        let (metric, fixed) = (self.options.metric.clone(), self.fixed.clone());
+        Ok((Preamble { of_file: implied, given, metric, fixed }, batches))
     }
 }

@@ -43,7 +43,8 @@ pub(super) struct Preamble {
     pub of_file: Declarations,
     pub given: Declarations,
     pub metric: Option<String>,
-    pub sharding: Option<Value>,
+    /// The settings that only the first write can give.
+    pub fixed: Vec<(String, Value)>,
 }
 
 impl Preamble {
@@ -63,10 +64,10 @@ impl Preamble {
             }
         }
         let (schema, metric) = (Value::from(schema), json!(self.metric));
-        let sharding =
-            self.sharding.as_ref().map_or(String::new(), |it| format!(r#""sharding":{it},"#));
+        let fixed =
+            String::from_iter(self.fixed.iter().map(|(name, it)| format!(r#""{name}":{it},"#)));
         Ok(format!(
-            r#"{{"create_namespace":true,{sharding}"distance_metric":{metric},"schema":{schema}"#
+            r#"{{"create_namespace":true,{fixed}"distance_metric":{metric},"schema":{schema}"#
         ))
     }
 }

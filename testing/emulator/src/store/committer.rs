@@ -31,6 +31,7 @@ pub(crate) enum Change {
         key: String,
         parts: Vec<Part>,
         condition: Condition,
+        key_name: String,
     },
     Delete(Vec<String>),
 }
@@ -147,10 +148,12 @@ impl Group<'_> {
 
     fn apply(&mut self, change: Change) -> Result<Verdict> {
         match change {
-            Change::Put { key, parts, condition } => match self.refusal(&key, condition)? {
-                Some(refusal) => Ok(refusal),
-                None => self.put(&key, parts),
-            },
+            Change::Put { key, parts, condition, key_name } => {
+                match self.refusal(&key, condition)? {
+                    Some(refusal) => Ok(refusal),
+                    None => self.put(&key, parts, key_name),
+                }
+            }
             Change::Delete(keys) => {
                 keys.iter().try_for_each(|key| self.remove(key))?;
                 Ok(Verdict::Deleted)
@@ -160,8 +163,7 @@ impl Group<'_> {
 
     fn refusal(&self, key: &str, condition: Condition) -> Result<Option<Verdict>> {
         let found = self.records.get(key)?;
-        let current =
-            found.map(|found| postcard::from_bytes::<Record>(found.value())).transpose()?;
+        let current = found.map(|found| Record::decode(found.value())).transpose()?;
         Ok(match (condition, current) {
             (Condition::Absent, Some(_)) => Some(Verdict::PreconditionFailed),
             (Condition::Present | Condition::Matches(_), None) => Some(Verdict::NoSuchKey),
@@ -172,13 +174,14 @@ impl Group<'_> {
         })
     }
 
-    fn put(&mut self, key: &str, mut parts: Vec<Part>) -> Result<Verdict> {
+    fn put(&mut self, key: &str, mut parts: Vec<Part>, key_name: String) -> Result<Verdict> {
         self.remove(key)?;
         let mut record = Record {
             hash: combined_hash(&parts),
             bytes: parts.iter().map(|part| part.bytes).sum(),
             modified_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             extents: Vec::new(),
+            key_name,
         };
         for part in &mut parts {
             if let Some(draft) = &mut part.draft {
@@ -190,14 +193,14 @@ impl Group<'_> {
                 self.bodies.insert(key, part.inline.as_slice())?;
             }
         }
-        self.records.insert(key, postcard::to_stdvec(&record)?.as_slice())?;
+        self.records.insert(key, record.encode()?.as_slice())?;
         self.tally.growth.push((KeyKind::of(key).0, 1, record.bytes as i64));
         Ok(Verdict::Saved { tag: record.tag() })
     }
 
     fn remove(&mut self, key: &str) -> Result<()> {
         if let Some(old) = self.records.remove(key)? {
-            let old: Record = postcard::from_bytes(old.value())?;
+            let old = Record::decode(old.value())?;
             self.bodies.remove(key)?;
             self.tally.growth.push((KeyKind::of(key).0, -1, -(old.bytes as i64)));
             self.tally.freed.extend(old.extents);

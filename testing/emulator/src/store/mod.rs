@@ -40,9 +40,21 @@ pub(crate) struct Record {
     pub modified_ms: u64,
     /// The files that hold the body, in order; none if it is in the database.
     extents: Vec<Extent>,
+    /// The customer's key that it is under, or empty. It is stored as whatever follows the other fields.
+    #[serde(skip)]
+    pub key_name: String,
 }
 
 impl Record {
+    fn encode(&self) -> Result<Vec<u8>> {
+        Ok([&postcard::to_stdvec(self)?, self.key_name.as_bytes()].concat())
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let (record, rest) = postcard::take_from_bytes(bytes)?;
+        Ok(Self { key_name: std::str::from_utf8(rest)?.into(), ..record })
+    }
+
     pub fn tag(&self) -> String {
         tag_of(self.hash)
     }
@@ -91,7 +103,7 @@ impl Store {
         let (mut totals, mut named) = (BTreeMap::<KeyKind, Stored>::new(), HashSet::new());
         for entry in database.begin_read()?.open_table(RECORDS)?.iter()? {
             let (key, record) = entry?;
-            let record: Record = postcard::from_bytes(record.value())?;
+            let record = Record::decode(record.value())?;
             let stored = totals.entry(KeyKind::of(key.value()).0).or_default();
             stored.objects += 1;
             stored.bytes += record.bytes;
@@ -119,7 +131,7 @@ impl Store {
             let transaction = self.database.begin_read()?;
             let records = transaction.open_table(RECORDS)?;
             let Some(found) = records.get(key)? else { return Ok(None) };
-            let record: Record = postcard::from_bytes(found.value())?;
+            let record = Record::decode(found.value())?;
             let range = choose(record.bytes);
             if record.extents.is_empty() {
                 let bodies = transaction.open_table(BODIES)?;
@@ -151,7 +163,7 @@ impl Store {
         for entry in records.range((start, Bound::<&str>::Unbounded))? {
             let (key, record) = entry?;
             let key = key.value();
-            if !key.starts_with(prefix) || !visit(key, postcard::from_bytes(record.value())?) {
+            if !key.starts_with(prefix) || !visit(key, Record::decode(record.value())?) {
                 break;
             }
         }

@@ -7,14 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_backup::{Archive, Catalog, Restored, Restorer, Selection, Transfers};
+use freshet_backup::{Archive, Catalog, Options, Restored, Restorer, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_model::{Error, Name};
 use tokio::time::sleep;
 
 use super::Workload;
 use crate::client::{CALM_PATIENCE, RESEND_LIMIT};
-use crate::reference::{Answer, Contents, Operation, Query, TEMPLATE_STAMP};
+use crate::reference::{Answer, Contents, Operation, Query};
 use crate::world::{Computer, OPERATOR, ms};
 
 const READ: Operation = Operation::Read(Query::All);
@@ -38,17 +38,14 @@ impl Workload {
             };
             let transfers = &Transfers::new(archive.host.clone(), 64 << 20);
             let transport = &*world.transport(OPERATOR);
-            let restorer = Restorer { archive: &archive, bucket: &bucket, transport, transfers };
+            let restorer =
+                Restorer { archive: &archive, bucket: &bucket, transport, transfers, rekeys: &[] };
             let first_later_stamp = client.unique();
             let restored = format!("restored-{first_later_stamp}");
             self.restore(&restorer, (name, *line), &restored).await;
             let (answer, _) = client.insist(0, &restored, &READ).await;
             let Answer::Rows(rows) = &answer else { panic!("`{restored}` came out as {answer:?}") };
-            assert!(
-                rows.iter()
-                    .all(|(_, row)| row.stamp < first_later_stamp || row.stamp == TEMPLATE_STAMP),
-                "{rows:?}"
-            );
+            assert!(rows.iter().all(|(_, row)| row.stamp < first_later_stamp), "{rows:?}");
             let frozen = Contents { rows: rows.iter().copied().collect(), ..Contents::default() };
             self.frozen.lock().push((restored, Arc::new(frozen)));
             client.record_early_sight(&source, began, answer);
@@ -59,10 +56,10 @@ impl Workload {
     /// `None` if it was killed, or could not read every namespace.
     async fn try_backup(&self, bucket: &Bucket, archive: &Archive) -> Option<Catalog> {
         sleep(self.dice().span(ms(3_000))).await;
-        let (transfers, all) =
-            (&Transfers::new(archive.host.clone(), 4 << 20), Selection::default());
+        let transfers = &Transfers::new(archive.host.clone(), 4 << 20);
         let keep = self.dice().chance(0.5).then(|| self.dice().span(ms(10_000)));
-        let taking = freshet_backup::take(bucket, archive, transfers, &all, keep);
+        let options = Options { keep, ..Options::default() };
+        let taking = freshet_backup::take(bucket, archive, transfers, &options);
         let taken = match archive.host.timeout(self.time_until_killed(), taking).await.ok()? {
             Err(Error::Unavailable(_)) => return None,
             taken => taken.expect("a backup fails only while the bucket does"),

@@ -13,7 +13,7 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
-use freshet_model::Error;
+use freshet_model::{Encryption, Error};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::paths::{self, Part, Side};
@@ -230,6 +230,7 @@ impl Collector {
     /// have begun while we were still a member.
     pub(crate) async fn put_watched<T, Put: Future<Output = Result<T, Error>>>(
         &self,
+        encryption: &Encryption,
         put: impl FnOnce(Bucket) -> Put,
     ) -> Result<T, Error> {
         let context = &self.tenure.context;
@@ -246,7 +247,7 @@ impl Collector {
         let shown = context.cluster.last_shown(self.tenure.incarnation);
         let until = shown.map(|shown| last_time_to_put(shown, period)).unwrap_or_default();
         let until = until.max(self.ledger.lock().may_put_until);
-        let put = put(context.bucket.reporting_to(&self.doubt));
+        let put = put(context.bucket.encrypting(encryption)?.reporting_to(&self.doubt));
         // An evicted owner never gets its proof, and the caller may be holding the head's lock.
         let renew = || async {
             tokio::select! {
@@ -255,7 +256,11 @@ impl Collector {
                 until = Box::pin(context.persist(confirm)) => until,
             }
         };
-        put_while_watched(&context.host, until, renew, put).await
+        let stored = put_while_watched(&context.host, until, renew, put).await;
+        if let (Err(Error::KeyRefused(_)), Some(key)) = (&stored, encryption) {
+            context.keys.note_refusal(key);
+        }
+        stored
     }
 
     /// Stores `receipts` in a new object, and gives what a head should say of it.
@@ -266,7 +271,9 @@ impl Collector {
         let output = self.new_output(Part::Receipts);
         let (name, id) = (&self.tenure.name, output.id);
         let put = |bucket: Bucket| async move { put_receipts(&bucket, name, id, receipts).await };
-        Ok((self.put_watched(put).await?, output))
+        // They may hold the ids of rows.
+        let encryption = self.tenure.encryption()?;
+        Ok((self.put_watched(&encryption, put).await?, output))
     }
 
     /// Makes sure that the bucket has our marker. The caller already has a reason for it to stay:

@@ -96,8 +96,14 @@ impl Borrower {
     async fn copy_some(&self, borrowed: Vec<SegmentInfo>) -> Result<(), Error> {
         let Tenure { context, name, .. } = &*self.tenure;
         let copy = |info: SegmentInfo| async move {
-            let (original, output) =
-                copy_segment(&self.tenure, &self.collector, name, &info).await?;
+            let (original, output) = copy_segment(
+                &self.tenure,
+                &self.collector,
+                name,
+                &info,
+                &self.tenure.encryption()?,
+            )
+            .await?;
             let info = SegmentInfo { object: output.id(), lender: None, ..info };
             Ok::<_, Error>((original, (load_built(context, name, info).await?, output)))
         };

@@ -15,7 +15,9 @@ use std::sync::Arc;
 
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
-use freshet_model::{Affected, CopyKind, CopyRequest, Error, Name, Size, WriteOutcome};
+use freshet_model::{
+    Affected, CopyKind, CopyRequest, Encryption, Error, Name, Size, WriteOutcome, refuse,
+};
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
 use freshet_storage::features::FORMAT_6;
@@ -42,6 +44,8 @@ pub(super) const CONCURRENT_COPIES: usize = 32;
 pub struct StagedCopy {
     /// The copy of each segment, by its name in the source.
     segments: BTreeMap<ObjectId, Output>,
+    /// That of those copies.
+    encryption: Encryption,
     /// All that is needed besides them, once a whole snapshot is here.
     rest: Option<Replacement>,
 }
@@ -90,13 +94,23 @@ impl StagedCopy {
         };
         let Description { mut schema, properties, segments, hidden, purge_times, folds, .. } =
             description;
-        let borrows = request.read_only == Some(true) && may_borrow(tenure, &segments).await;
+        let encryption = choose_encryption(tenure, request, &schema.encryption).await?;
+        let keeps_key = encryption == schema.encryption;
+        if !keeps_key {
+            Arc::make_mut(&mut schema).encryption.clone_from(&encryption);
+        }
+        if std::mem::replace(&mut self.encryption, encryption) != self.encryption {
+            self.segments.clear();
+        }
+        let borrows =
+            request.read_only == Some(true) && keeps_key && may_borrow(tenure, &segments).await;
         let foreign = if is_undelete || borrows { &[][..] } else { &segments };
         self.segments.retain(|object, _| foreign.iter().any(|info| info.object == *object));
         // One at a time, since with no indexer they take this node's memory.
         let folds = async {
             let mut done = (Vec::new(), Vec::new());
-            for work in folds {
+            for mut work in folds {
+                work.schema = schema.clone();
                 done.extend([
                     run_job(tenure, collector, source, work, RunOn::AnyOr(fallback)).await?
                 ]);
@@ -162,7 +176,8 @@ impl StagedCopy {
         segments: &[SegmentInfo],
     ) -> Result<(), Error> {
         let lacking = segments.iter().filter(|info| !self.segments.contains_key(&info.object));
-        let copies = lacking.map(|info| copy_segment(tenure, collector, source, info));
+        let copies =
+            lacking.map(|info| copy_segment(tenure, collector, source, info, &self.encryption));
         let mut copies = stream::iter(Vec::from_iter(copies)).buffer_unordered(CONCURRENT_COPIES);
         while let Some((original, output)) = copies.try_next().await? {
             self.segments.insert(original, output);
@@ -172,11 +187,25 @@ impl StagedCopy {
 
     /// Empties a complete copy. Its objects can so be offered to only one head.
     pub(crate) fn take(&mut self) -> Replacement {
-        let Self { segments, rest } = std::mem::take(self);
+        let Self { segments, rest, .. } = std::mem::take(self);
         let mut replacement = rest.expect("only a complete copy is swapped in");
         replacement.outputs.extend(segments.into_values());
         replacement
     }
+}
+
+/// What the request asks for. Failing that, the key of the empty namespace that it fills, or else the source's.
+async fn choose_encryption(
+    tenure: &Tenure,
+    request: &CopyRequest,
+    of_source: &Encryption,
+) -> Result<Encryption, Error> {
+    let own = tenure.encryption()?;
+    let chosen = request.encryption.clone().unwrap_or_else(|| own.clone().or(of_source.clone()));
+    if own.is_some() && chosen != own {
+        refuse!("the destination is under another key: delete it first");
+    }
+    tenure.check_may_encrypt(&chosen).await.map(|()| chosen)
 }
 
 /// A loan ends when its borrower keeps none of the segments. One that keeps any already may be doing so for
@@ -202,6 +231,7 @@ pub(super) async fn copy_segment(
     collector: &Arc<Collector>,
     source: &Name,
     original: &SegmentInfo,
+    encryption: &Encryption,
 ) -> Result<(ObjectId, Output), Error> {
     let output = collector.new_output(Part::Segment);
     let from = &paths::segment(source, original);
@@ -212,7 +242,7 @@ pub(super) async fn copy_segment(
     };
     let attempt = || async {
         collector.ensure_marker().await?;
-        collector.put_watched(copy).await
+        collector.put_watched(encryption, copy).await
     };
     tenure.context.persist(attempt).await?;
     // The store copies damage too, which the source's caches may hide until the original is gone.

@@ -379,7 +379,7 @@ impl Publisher {
             collector.ensure_marker().await?;
             let put =
                 |bucket: Bucket| async move { bucket.put(&key, body).await.map_err(unreachable) };
-            collector.put_watched(put).await?;
+            collector.put_watched(&tenure.encryption()?, put).await?;
             metrics::counter!("freshet_checkpoints_total").increment(1);
             Ok(vec![Product { segment: None, output }])
         };

@@ -157,7 +157,7 @@ async fn append(
         let chunk = host.compute(Lane::Write, move || Chunk::new(&chunk_schema, changes)).await;
         chunk.map_err(|error| damaged(&key, error))
     };
-    let stored = Box::pin(store(&tenure, &collector, position, body));
+    let stored = Box::pin(store(&tenure, &collector, position, (body, &schema.encryption)));
     let ((), chunk) = futures::try_join!(stored, chunk)?;
     Ok(Committed { entry, schema, chunk, written_at })
 }

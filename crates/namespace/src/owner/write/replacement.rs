@@ -57,6 +57,11 @@ impl Replacement {
             }
             return Ok(());
         };
+        if head.encryption().is_some_and(|own| Some(own) != live.snapshot.schema().encryption) {
+            return Err(unavailable(
+                "the destination has meanwhile been created under another key",
+            ));
+        }
         (live.created_at, live.updated_at) = (stamp, stamp);
         // A copy only fills a namespace, so what was chosen for that stays.
         let (pinned_replicas, mut within) = (head.pinned_replicas, head.purging.within);

@@ -13,8 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created, FirstAttempt};
 use freshet_host::{planted, planted_cost};
-use freshet_model::Error;
-use freshet_storage::errors::unavailable;
+use freshet_model::{Encryption, Error};
+use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::paths::Side;
 use freshet_storage::position::Position;
 use futures::future::{select_ok, try_join_all};
@@ -33,21 +33,22 @@ pub(super) async fn store(
     tenure: &Tenure,
     collector: &Collector,
     position: Position,
-    body: Bytes,
+    (body, encryption): (Bytes, &Encryption),
 ) -> Result<(), Error> {
     let marker = tenure.context.persist(|| collector.ensure_marker());
     // Taken now, since our own entry is in whichever store the endpoint leads to.
     let previous = tenure.floor.last_stored();
     let saved = if tenure.fence.is_mirrored() {
         // If we die with only the entry stored, it was never acknowledged, and the census finds it.
-        let puts = Box::pin(put_mirrored(tenure, collector, (previous, position), body));
+        let puts =
+            Box::pin(put_mirrored(tenure, collector, (previous, position), (body, encryption)));
         let ((), is_checked) = futures::try_join!(marker, puts)?;
         Saved::Mirrored { previous, is_checked }
     } else {
         marker.await?;
         let (key, first) = (Side::Primary.key(&tenure.name, position), FirstAttempt::default());
         let put = |bucket| put(&tenure.context, bucket, key, body, &first);
-        Box::pin(collector.put_watched(put)).await?;
+        Box::pin(collector.put_watched(encryption, put)).await?;
         Saved::Change
     };
     // These further fences would hide a fault in the first.
@@ -78,12 +79,12 @@ async fn put_mirrored(
     tenure: &Tenure,
     collector: &Collector,
     (previous, position): (Option<Position>, Position),
-    body: Bytes,
+    (body, encryption): (Bytes, &Encryption),
 ) -> Result<bool, Error> {
     let context @ Context { host, cluster, .. } = &*tenure.context;
     let (began, pause) = (host.now(), cluster.last_pause());
     let attempts = &Side::BOTH.map(|side| (side, FirstAttempt::default()));
-    let puts = collector.put_watched(|bucket| async move {
+    let puts = collector.put_watched(encryption, |bucket| async move {
         let puts = attempts.iter().map(|(side, first)| {
             let key = side.key(&tenure.name, position);
             Box::pin(put(context, bucket.clone(), key, body.clone(), first))
@@ -122,6 +123,7 @@ async fn put(
         match bucket.create_noting(&key, body.clone(), first).await {
             Created::Ours(_) => Ok(()),
             Created::Theirs(_) => Err(unsettled()),
+            Created::Unknown(error) if error.is_key_refused => Err(unreachable(error)),
             Created::Unknown(error) => Err(unavailable(error)),
         }
     };

@@ -107,6 +107,11 @@ impl Writer {
             Some(first) => first.into_batch().await,
             None => bind(&tenure.context, &tenure.name, &request, &bound_to, call.held_bytes).await,
         };
+        if let Ok(Some(bound)) = &bound
+            && bound.batch.schema.encryption.is_some()
+        {
+            Box::pin(tenure.check_may_encrypt(&bound.batch.schema.encryption)).await?;
+        }
         let answer = match bound {
             Ok(Some(bound)) => match self.check_room(&bound.batch, identity) {
                 room @ (Ok(()) | Err(Error::Overloaded { .. })) => {

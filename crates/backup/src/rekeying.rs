@@ -1,0 +1,36 @@
+//! Choosing the customer's key under which a namespace is stored in the archive, or restored.
+//!
+//! That is its own, unless the operator says otherwise. A key serves only one region of one provider, and no folder.
+
+use std::str::FromStr;
+
+use freshet_model::{CustomerKey, Encryption, Error, refuse};
+
+const EVERY_KEY: &str = "*";
+const NO_KEY: &str = "default";
+
+/// `OLD=NEW`: what is under the key `OLD` goes under `NEW`. `OLD` may be `*`, and `NEW` may be `default`.
+#[derive(Clone, Debug)]
+pub struct Rekey {
+    old: String,
+    new: Encryption,
+}
+
+impl FromStr for Rekey {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let Some((old, new)) = text.split_once('=') else { refuse!("expected OLD_KEY=NEW_KEY") };
+        let new = (new != NO_KEY).then(|| CustomerKey::new(new.into(), None)).transpose()?;
+        Ok(Self { old: old.into(), new })
+    }
+}
+
+/// What the first of the `rules` that applies makes of `encryption`. A context stays as it is.
+pub(crate) fn rekey(rules: &[Rekey], encryption: &Encryption) -> Encryption {
+    let key = encryption.as_ref()?;
+    let Some(rule) = rules.iter().find(|rule| [&key.name, EVERY_KEY].contains(&&*rule.old)) else {
+        return encryption.clone();
+    };
+    Some(CustomerKey { name: rule.new.as_ref()?.name.clone(), context: key.context.clone() }.into())
+}

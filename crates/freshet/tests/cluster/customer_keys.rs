@@ -1,0 +1,209 @@
+//! Customer-managed keys, on the emulator's imitation of a key service.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use freshet_emulator::{Faults, Profile};
+use freshet_local::{Client, Latency};
+use serde_json::{Value, json};
+
+use crate::fixture::{Cluster, Folder, gauge, settled, until_true};
+use crate::table::{Table, page_from};
+use crate::tool::tool;
+
+const SEAL_BYTES: u64 = 128;
+
+fn under(key: &str) -> Value {
+    json!({"mode": "customer-managed", "key_name": key})
+}
+
+async fn revoke(cluster: &Cluster, keys: &[&str]) {
+    let all = Profile { latency: Some(Latency::between(2, 10)), ..Profile::default() };
+    let revoked_keys = keys.iter().map(ToString::to_string).collect();
+    cluster.set_faults(&Faults { all, revoked_keys, ..Faults::default() }).await.unwrap();
+}
+
+async fn start(nodes: usize) -> Cluster {
+    let cluster = Cluster::start(nodes, &["--grace", "200ms"]).await;
+    revoke(&cluster, &[]).await;
+    cluster
+}
+
+async fn create(client: &Client, name: &str, key: &str) -> Table {
+    let mut table = Table::new(name, 16);
+    let mut batch = table.batch(0..500, 1);
+    batch["encryption"] = under(key);
+    table.write(client, &batch).await;
+    table.expect(0..500, 1);
+    table
+}
+
+/// Asserts that every object under `prefix` is under `key`, but for those that hold no row, and that some are of each kind.
+async fn assert_under(cluster: &Cluster, prefix: &str, key: &str, kinds: &[&str]) {
+    let keys =
+        cluster.control().get(&format!("/_control/encryption?prefix=freshet/{prefix}")).await;
+    let mut keys: BTreeMap<String, String> =
+        serde_json::from_value(keys.unwrap().ok().unwrap()).unwrap();
+    let sizes = cluster.objects(prefix).await.unwrap();
+    keys.retain(|path, _| sizes.get(path) != Some(&SEAL_BYTES) && !path.contains("/image-"));
+    assert!(keys.values().all(|its| its == key), "{keys:?}");
+    assert!(kinds.iter().all(|kind| keys.keys().any(|path| path.contains(kind))), "{keys:?}");
+}
+
+/// Whether a file under `folder` has `name` in its path.
+fn has_file_of(folder: &Path, name: &str) -> bool {
+    let mut paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    paths.any(|path| {
+        path.is_file() && path.to_string_lossy().contains(name) || has_file_of(&path, name)
+    })
+}
+
+async fn status_of_query(client: &Client, name: &str) -> u16 {
+    settled(async || client.query(name, &page_from(0)).await).await.status
+}
+
+#[tokio::test]
+async fn every_object_with_rows_is_under_the_key_through_indexing_copies_holds_and_backups() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let mut matter = create(&client, "matter", "key-1").await;
+    matter.until_indexed(&client).await;
+    cluster.indexer(0).terminate().await;
+    matter.upsert(&client, 400..600, 2).await;
+    // A successor gives an entry its lost second key again.
+    cluster.node(0).kill().await;
+    for path in cluster.objects("namespaces/matter/log/mirror/").await.unwrap().keys() {
+        cluster.control().send("DELETE", &format!("/_control/objects/{path}"), "").await.unwrap();
+    }
+    cluster.node(0).start().await.unwrap();
+    matter.check(&client).await;
+    let kinds = ["/segments/", "/log/0", "/log/mirror/", "/receipts/"];
+    assert_under(&cluster, "namespaces/matter/", "key-1", &kinds).await;
+
+    let rekeyed = json!({"source_namespace": "matter", "dest_encryption": under("key-2")});
+    let copies = [
+        ("copy", json!({"copy_from_namespace": "matter"}), "key-1"),
+        ("hold", json!({"branch_from_namespace": "matter", "read_only": true}), "key-1"),
+        ("rekeyed", json!({"copy_from_namespace": rekeyed, "read_only": true}), "key-2"),
+        ("plain", json!({"copy_from_namespace": "matter", "encryption": {"mode": "default"}}), ""),
+    ];
+    for (name, body, key) in &copies {
+        let copy = Table { name: name.to_string(), ..matter.clone() };
+        copy.write(&client, body).await;
+        copy.until_indexed(&client).await;
+        assert_under(&cluster, &format!("namespaces/{name}/segments/"), key, &[""]).await;
+        assert_eq!(
+            copy.metadata(&client).await["encryption"]["key_name"].as_str().unwrap_or(""),
+            *key
+        );
+    }
+
+    let folder = Folder::new();
+    let to_folder = format!("backup --to {} matter", folder.0.path().display());
+    tool(&cluster, &to_folder).await.failed("--rekey");
+    assert!(!has_file_of(folder.0.path(), "matter"));
+    tool(&cluster, &format!("{to_folder} --rekey *=default")).await.ok();
+    tool(&cluster, "backup --to s3://freshet/kept --rekey key-2=key-3").await.ok();
+    assert_under(&cluster, "kept/data/matter/", "key-1", &["/entry-", "/segment-"]).await;
+    assert_under(&cluster, "kept/data/rekeyed/", "key-3", &["/segment-"]).await;
+    for (name, flags, key) in
+        [("matter", " --rekey key-1=key-4", "key-4"), ("rekeyed", "", "key-2")]
+    {
+        tool(&cluster, &format!("restore --from s3://freshet/kept {name} --as {key}{flags}"))
+            .await
+            .ok();
+        let mut restored = Table { name: key.into(), ..matter.clone() };
+        if name == "matter" {
+            restored.upsert(&client, [1], 3).await;
+        }
+        restored.check(&client).await;
+        assert_under(&cluster, &format!("namespaces/{key}/"), key, &["/segments/"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_key_gives_its_own_error_empties_every_cache_and_harms_nothing_else() {
+    let cluster = start(2).await;
+    let (client, clients) = (cluster.client(0), cluster.clients());
+    let mut secret = create(&client, "secret", "key-1").await;
+    let mut other = create(&client, "other", "key-2").await;
+    secret.until_indexed(&client).await;
+    let pin = json!({"pinning": {"replicas": 2}}).to_string();
+    let pin = async || client.send("PATCH", "/v1/namespaces/secret/metadata", pin.clone()).await;
+    settled(pin).await.ok().unwrap();
+    let cached =
+        || cluster.nodes().iter().filter(|it| has_file_of(it.directory(), "secret")).count();
+    until_true("both nodes have it on disk", async || cached() == 2).await;
+    cluster.indexer(0).terminate().await;
+    secret.upsert(&client, 0..10, 2).await;
+
+    revoke(&cluster, &["key-1"]).await;
+    until_true("no node has, with no request to prompt it", async || cached() == 0).await;
+    for client in &clients {
+        assert_eq!(status_of_query(client, "secret").await, 424);
+        let mut first_write = secret.batch([1], 1);
+        first_write["encryption"] = under("key-1");
+        let copy = json!({"copy_from_namespace": "secret", "encryption": under("key-2")});
+        for (name, body) in [("secret", secret.batch([1], 3)), ("new", first_write), ("new", copy)]
+        {
+            assert_eq!(
+                settled(async || client.write(name, &body).await).await.status,
+                424,
+                "{body}"
+            );
+        }
+        assert_eq!(status_of_query(client, "new").await, 404);
+        other.upsert(client, [1], 2).await;
+        other.check(client).await;
+        assert_eq!(client.get("/readyz").await.unwrap().status, 200);
+        assert_eq!(gauge(client, "freshet_damaged_namespaces_total").await.unwrap_or(0.0), 0.0);
+    }
+    tool(&cluster, "verify secret")
+        .await
+        .failed("NOT CHECKED: the encryption key has been revoked");
+
+    revoke(&cluster, &[]).await;
+    until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
+    secret.upsert(&client, 5..20, 4).await;
+    secret.check(&client).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_it() {
+    let cluster = start(1).await;
+    let (client, node) = (cluster.client(0), cluster.node(0));
+    let (mut asked, idle) =
+        (create(&client, "asked", "key").await, create(&client, "idle", "key").await);
+    for table in [&asked, &idle] {
+        table.until_indexed(&client).await;
+        let is_cached = async || {
+            table.check(&client).await;
+            has_file_of(node.directory(), &table.name)
+        };
+        until_true("it is on disk", is_cached).await;
+    }
+    cluster.indexer(0).terminate().await;
+    let mut logged = create(&client, "logged", "key").await;
+    node.kill().await;
+    revoke(&cluster, &["key"]).await;
+    cluster.start_all().await.unwrap();
+
+    for table in [&mut asked, &mut logged] {
+        assert_eq!(status_of_query(&client, &table.name).await, 424);
+        table.delete_namespace(&client).await;
+        let purge = format!("/v1/namespaces/{}/purge", table.name);
+        settled(async || client.send("POST", &purge, "").await).await.ok().unwrap();
+    }
+    for table in [&mut asked, &mut logged] {
+        let path = format!("/_control/encryption?prefix=freshet/namespaces/{}/", table.name);
+        let is_erased = async || {
+            let keys = cluster.control().get(&path).await.unwrap().ok().unwrap();
+            keys.as_object().unwrap().values().all(|key| key == "")
+        };
+        until_true("nothing under the key is left", is_erased).await;
+        table.upsert(&client, 0..20, 2).await;
+    }
+    until_true("the disk is wiped", async || !has_file_of(node.directory(), "idle")).await;
+    asked.check(&client).await;
+    logged.check(&client).await;
+}

@@ -1,0 +1,75 @@
+//! Noticing that a [customer's key](freshet_namespace::CustomerKeys) has been revoked, and letting go of all that is under it.
+//!
+//! Each node does so by itself, as an owner, as a follower, and for what it merely has cached. A request then opens the
+//! namespace as it would a damaged one: it gets the key's error, and only a deletion succeeds.
+
+use std::sync::Arc;
+
+use freshet_model::{CustomerKey, Encryption, Error, Name};
+use freshet_namespace::state::{Documents, State};
+use freshet_namespace::{Ending, KEY_CHECK_INTERVAL, Replica, wipe_caches};
+use futures::{StreamExt, stream};
+
+use crate::registry::Registry;
+
+const CONCURRENT_CHECKS: usize = 256;
+
+/// Runs for ever. While no key is in use it does not even wake.
+pub(crate) async fn run(registry: Arc<Registry>) {
+    let context = &registry.context;
+    loop {
+        let (in_use, began) = (context.keys.in_use().await, context.host.now());
+        let check = |(key, names)| check(&registry, key, names);
+        stream::iter(in_use).for_each_concurrent(CONCURRENT_CHECKS, check).await;
+        context.host.sleep_until(began + KEY_CHECK_INTERVAL).await;
+
+        let note = |replica: &Replica| context.keys.note(replica.name(), &key_of(replica));
+        registry.all_serving().iter().for_each(|owned| note(owned.owner.replica()));
+        registry.followed.read().all().for_each(|follower| note(follower.replica()));
+    }
+}
+
+fn key_of(replica: &Replica) -> Encryption {
+    replica.read(|state| state.documents.encryption()).ok()?
+}
+
+async fn check(registry: &Registry, key: Arc<CustomerKey>, names: Vec<Name>) {
+    match registry.context.keys.try_key(&key, false).await {
+        Ok(()) => names.iter().for_each(|name| reopen(registry, name)),
+        Err(Error::KeyRefused(_)) => names.iter().for_each(|name| wipe(registry, name, &key)),
+        // An outage says nothing of the key.
+        Err(_) => {}
+    }
+}
+
+/// Drops all that this node holds of the namespace, unless its name has passed to one under another key.
+fn wipe(registry: &Registry, name: &Name, key: &Arc<CustomerKey>) {
+    let (owned, follower) = (registry.serving(name), registry.follower(name));
+    let is_under_key = |replica: &Replica| key_of(replica).as_ref() == Some(key);
+    let is_another = |replica: &Replica| {
+        replica.read(|it| it.documents.snapshot().is_some()) == Ok(true) && !is_under_key(replica)
+    };
+    if let Some(owned) = owned.as_ref().filter(|it| is_under_key(it.owner.replica())) {
+        tracing::warn!(namespace = %name, "a namespace's encryption key has been revoked");
+        metrics::counter!("freshet_revoked_namespaces_total").increment(1);
+        owned.owner.tenure().end(Ending::Untidy);
+    }
+    if follower.as_ref().is_some_and(|it| !is_another(it.replica())) {
+        registry.followed.write().remove(name);
+    }
+    if !owned.is_some_and(|it| is_another(it.owner.replica()))
+        && !follower.is_some_and(|it| is_another(it.replica()))
+    {
+        wipe_caches(&registry.context, name);
+    }
+}
+
+/// Has the next request open the namespace afresh, if it could not be loaded for want of its key.
+fn reopen(registry: &Registry, name: &Name) {
+    let is_shut = |it: &State| matches!(it.documents, Documents::Damaged(Error::KeyRefused(_)));
+    if let Some(owned) = registry.serving(name)
+        && owned.owner.replica().read(is_shut) == Ok(true)
+    {
+        owned.owner.tenure().end(Ending::Untidy);
+    }
+}
