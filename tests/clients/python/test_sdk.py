@@ -165,14 +165,14 @@ def test_a_legal_hold_is_a_branch_made_read_only(namespace, name):
 
 
 @needs_3
-def test_sharding_is_echoed_and_only_the_default_encryption_is_accepted(name):
+def test_sharding_is_echoed_and_neither_it_nor_encryption_can_be_changed(name):
     client = Turbopuffer(base_url=URLS[0], max_retries=0)
     namespace, same, other = (client.namespace(f"{name}{each}") for each in ["", "-same", "-other"])
     for _ in range(2):
         namespace.write(upsert_rows=[{"id": 1}], sharding={"num_shards": 4}, encryption={"mode": "default"})
     with pytest.raises(turbopuffer.BadRequestError, match="cannot be changed"):
         namespace.write(upsert_rows=[{"id": 2}], sharding={"num_shards": 5})
-    with pytest.raises(turbopuffer.BadRequestError, match="not supported"):
+    with pytest.raises(turbopuffer.BadRequestError, match="fixed by a namespace's first write"):
         namespace.write(upsert_rows=[{"id": 2}], encryption={"mode": "customer-managed", "key_name": "key"})
     same.write(copy_from_namespace=name)
     other.write(copy_from_namespace=name, sharding={"num_shards": 8})

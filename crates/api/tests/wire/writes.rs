@@ -120,10 +120,10 @@ fn a_bad_write_is_refused_with_the_field_named() {
         400 | `source_region` is not supported | {"copy_from_namespace": {"source_namespace": "a", "source_region": "r"}}
         400 | `sharding` is given too | {"branch_from_namespace": "a", "sharding": {"num_shards": 2}}
         400 | only field | {"branch_from_namespace": "a", "copy_from_namespace": "a"}
-        400 | `encryption` other than | {"deletes": [1], "encryption": {"mode": "customer-managed", "key_name": "k"}}
-        400 | `encryption` other than | {"deletes": [1], "encryption": {"mode": "default", "key_name": "k"}}
-        400 | `encryption` other than | {"deletes": [1], "encryption": {"cmek": {"key_name": "k"}}}
-        400 | `encryption` other than | {"copy_from_namespace": {"source_namespace": "a", "dest_encryption": {}}}
+        400 | `encryption` is fixed | {"deletes": [1], "encryption": {"mode": "customer-managed", "key_name": "k"}}
+        400 | `encryption` must be | {"deletes": [1], "encryption": {"mode": "default", "key_name": "k"}}
+        400 | `encryption` is fixed | {"deletes": [1], "encryption": {"cmek": {"key_name": "k"}}}
+        400 | `encryption` must be | {"copy_from_namespace": {"source_namespace": "a", "dest_encryption": {}}}
         400 | from 1 to 256 | {"deletes": [1], "sharding": {"num_shards": 257}}
         400 | from 1 to 256 | {"deletes": [1], "sharding": {"num_shards": 0}}
         400 | cannot be changed | {"deletes": [1], "sharding": {"num_shards": 2}}"#;
