@@ -47,6 +47,8 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Purging](purging.md)
 - [Copying a namespace](copies.md)
 - [Restore points, undo and legal holds](restore-points.md)
+- [Backups](backups.md)
+- [Customer-managed keys](customer-keys.md)
 
 ## Vector search and recall
 

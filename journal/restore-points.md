@@ -68,7 +68,7 @@ The Promela models are unchanged, since no rule of claiming, sealing or followin
 
 ## For backups
 
-A backup needs no new format. An idle namespace's head is its own point: read it, copy what it names, and read it again. For a busy one, record a copy whose generation no head can pass, and renew it.
+[What was built](backups.md) differs from this plan. A backup needs no new format. An idle namespace's head is its own point: read it, copy what it names, and read it again. For a busy one, record a copy whose generation no head can pass, and renew it.
 What to store for each namespace is a `Past`, and segments have ids that outlast copying, which makes a second backup incremental.
 
 ## Stamps in replies are not always in order

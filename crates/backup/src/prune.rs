@@ -95,9 +95,8 @@ pub(crate) async fn prune(
     inventory: Inventory,
     oldest: i64,
 ) -> Result<Pruned, Error> {
-    let times = archive.times().await?;
+    let (times, mut keys) = futures::try_join!(archive.times(), archive.unfinished_catalogs())?;
     let (expired, kept) = times.split_at(times.partition_point(|time| *time < oldest));
-    let mut keys = archive.unfinished_catalogs().await?;
     keys.extend(expired.iter().copied().map(catalog_key));
     delete(archive, lock, keys).await?;
 

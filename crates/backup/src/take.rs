@@ -74,8 +74,10 @@ pub async fn take(
     let work = |lock: Arc<Lock>| async move {
         let is_noted = note_location(source, &archive.bucket.location()).await.is_ok();
         let previous = latest_catalog(archive).await?;
-        let names = list_names(source, selection, &previous).await?;
-        let inventory = archive.inventory(names.iter()).await?;
+        let (names, inventory) = futures::try_join!(
+            list_names(source, selection, &previous),
+            archive.inventory(previous.namespaces.keys())
+        )?;
         let backup =
             Backup { source, archive, transfers, rekeys, inventory: Mutex::new(inventory) };
         let results = passes::run(transfers, &names, |name| backup.back_up(name)).await;

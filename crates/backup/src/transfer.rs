@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshet_bucket::{Bucket, CONCURRENT_LARGE_PUTS, LARGE_PUT_BYTES, Unreachable};
+use freshet_bucket::{Bucket, CONCURRENT_LARGE_PUTS, LARGE_PUT_BYTES, PART_BYTES, Unreachable};
 use freshet_host::{Host, Lane};
 use freshet_model::Error;
 use freshet_storage::errors::{missing, unavailable, unreachable};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Memory is shared out in units of this, and every object takes at least one.
 const UNIT_BYTES: u64 = 1 << 20;
-/// An object is held twice while its parts are joined.
-const MEMORY_PER_BYTE: u64 = 2;
+/// Of one object. At 150 ms a round trip, these carry about 400 MB a second.
+const PARTS_IN_FLIGHT: usize = 32;
 /// Fewer than a bucket's queue lets through, since a PUT that waits there for long fails.
 const MAX_OBJECTS: usize = 512;
 
@@ -60,6 +61,19 @@ fn failure(error: Unreachable) -> Error {
     if error.is_key_refused { unreachable(error) } else { unavailable(error) }
 }
 
+/// Up to so many `bytes` of an object. Each part is let go once it has been appended, so none is held twice for long.
+async fn download(bucket: &Bucket, key: &str, bytes: u64) -> Result<Option<Bytes>, Unreachable> {
+    let read = |start: u64| bucket.get_range(key, start..bytes.min(start + PART_BYTES));
+    let starts = stream::iter((0..bytes).step_by(PART_BYTES as usize));
+    let mut parts = starts.map(read).buffered(PARTS_IN_FLIGHT);
+    let mut body = Vec::with_capacity(bytes as usize);
+    while let Some(part) = parts.try_next().await? {
+        let Some(part) = part else { return Ok(None) };
+        body.extend_from_slice(&part);
+    }
+    Ok(Some(body.into()))
+}
+
 async fn acquire(semaphore: &Arc<Semaphore>, permits: u64) -> OwnedSemaphorePermit {
     semaphore.clone().acquire_many_owned(permits as u32).await.expect("it is never closed")
 }
@@ -81,7 +95,8 @@ impl Transfers {
 
     /// Waits for room to hold so many bytes.
     pub(crate) async fn reserve(&self, bytes: u64) -> impl Sized + use<> {
-        let charged = bytes.saturating_mul(MEMORY_PER_BYTE * self.caution.load(Relaxed));
+        let charged = (bytes + bytes.min(PARTS_IN_FLIGHT as u64 * PART_BYTES))
+            .saturating_mul(self.caution.load(Relaxed));
         acquire(&self.memory, (charged / UNIT_BYTES).clamp(1, self.units)).await
     }
 
@@ -115,7 +130,7 @@ impl Transfers {
         let (check, mut damage) = (Arc::new(check), None);
         // Bytes can be damaged on their way too, so each key gets two tries.
         for key in [keys.clone(), keys].concat() {
-            let body = bucket.get_range(&key, 0..bytes).await.map_err(failure)?;
+            let body = download(&bucket, &key, bytes).await.map_err(failure)?;
             let check = check.clone();
             let checked = move || {
                 let body = body.ok_or_else(|| missing(&key))?;

@@ -50,7 +50,7 @@ struct Moving {
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
-    /// The memory for objects on their way, each of which takes twice its size. A larger one moves
+    /// The memory for objects on their way. One that is larger moves
     /// alone [default: half of the machine's, up to 4GiB].
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     memory: Option<u64>,
