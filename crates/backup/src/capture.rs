@@ -16,10 +16,12 @@ use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 use freshet_storage::errors::{missing, unavailable};
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::head::{Contents, Head, SavedHead};
 use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use freshet_storage::list::list_between;
-use freshet_storage::log::{Record, SEAL_BYTES, ends_too_soon, lost_entry, read_record};
+use freshet_storage::log::{
+    Entry, Record, SEAL_BYTES, ends_too_soon, lost_entry, read_entries, read_record,
+};
 use freshet_storage::paths::{self, Side};
 use freshet_storage::position::{Epoch, Position};
 
@@ -70,11 +72,31 @@ pub(crate) async fn capture(
             }
         }
         log.loss.map_or(Ok(()), Err)?;
-        let contents = head.contents.clone();
+        let contents = match head.contents.clone() {
+            None if head.is_new() => find_creation(host, bucket, name, &log.entries).await?,
+            contents => contents,
+        };
         let image = contents.map(|contents| Image::new(name, &head, contents, &log.entries));
         return Ok(image.map(|image| (head, image)));
     }
     Err(unavailable("the namespace changes faster than it can be read"))
+}
+
+/// The contents with which the `log` creates a new name, if it does. That is acknowledged before the head follows.
+async fn find_creation(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    log: &[(Position, u64)],
+) -> Result<Option<Contents>, Error> {
+    for (position, _) in log {
+        let entry = read_entries(host, bucket, name, vec![*position], None).await?.pop();
+        if let Some(Entry { schema: Some(schema), written_at: created_at, .. }) = entry {
+            let (segments, updated_at) = (Vec::new(), created_at);
+            return Ok(Some(Contents { schema, segments, created_at, updated_at }));
+        }
+    }
+    Ok(None)
 }
 
 /// A head that can be believed. `None` if the name has never been used.
