@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 353: 11 open, 21 partly fixed, 320 fixed, 1 refuted.
+There are 355: 11 open, 21 partly fixed, 322 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -295,6 +295,7 @@ There are 353: 11 open, 21 partly fixed, 320 fixed, 1 refuted.
 | [short_of_memory_sticks](short_of_memory_sticks.md) | fixed | lost service | A node stayed short of memory for minutes after the memory had been freed |
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
+| [slow_deletion_shortens_retention](slow_deletion_shortens_retention.md) | fixed | lost service | A deletion that was slow to be saved shortened the retention |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |

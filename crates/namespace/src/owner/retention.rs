@@ -12,7 +12,7 @@ use freshet_model::{Error, Properties};
 use freshet_storage::features::FORMAT_6;
 use freshet_storage::head::Head;
 use freshet_storage::head::past::Past;
-use freshet_storage::head::restore_points::{RestorePoint, Retained};
+use freshet_storage::head::restore_points::{RestorePoint, Retained, SPANS_PER_RETENTION};
 use freshet_storage::retention::copies::CopyId;
 
 use crate::context::Context;
@@ -108,6 +108,10 @@ pub(crate) fn keep_what_is_wanted(
     let log_bytes = indexed.map(|entry| entry.backlog_bytes.max(MIN_ENTRY_BYTES)).sum();
     let (until_stamp, now) = (new.stamp(), context.host.wall_time());
     let is_by_default = chosen_period(context, &old.properties).is_none();
+    // A follower may show the old state until this swap lands, which can be long after `now`. A deletion's point
+    // never grows, so the time that the deadline allows for growing serves as slack.
+    let has_slack = is_deletion && !is_by_default;
+    let period = period.map(|it| if has_slack { it + it / SPANS_PER_RETENTION } else { it });
     let retain = |period| Retained {
         until_stamp,
         taken_at: now,

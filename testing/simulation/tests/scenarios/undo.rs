@@ -112,6 +112,20 @@ fn a_name_that_is_deleted_a_hundred_times_keeps_every_retained_state_and_no_long
 }
 
 #[test]
+fn a_deleted_state_is_kept_for_its_whole_retention_after_the_deletion_was_saved() {
+    tell(
+        |plan| plan.settings.retention = Some(2 * MINUTE),
+        async |client| {
+            create(client).await;
+            let (stamp, rows) = look(client).await;
+            client.perform(NAME, Operation::Delete).await;
+            sleep(2 * MINUTE).await;
+            assert_eq!(rewind(client, stamp).await, rows);
+        },
+    );
+}
+
+#[test]
 fn stamps_rise_through_a_deletion_and_a_takeover_although_every_clock_goes_back() {
     tell(
         |plan| plan.settings.retention = Some(HOUR),
