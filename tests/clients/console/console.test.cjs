@@ -65,7 +65,7 @@ scenario("nodes, namespaces and latency follow the cluster", async (page) => {
   await page.fill("#filter", "lat");
   await page.locator("#namespaces").getByText("1,234").waitFor();
   const [, ...shown] = await cells(page, "#namespaces");
-  assert.match(shown.join("\n"), /^later,node-\d,–,1,234,[\d.]+ KiB,[^\n]*$/);
+  assert.match(shown.join("\n"), /^later,node-\d,–,–,1,234,[\d.]+ KiB,[^\n]*$/);
 
   const load = setInterval(() => post("leases/query", { top_k: 1 }), 100);
   await page.locator("#queries-now").getByText(/p99 [\d.,]+ ms/).waitFor().finally(() => clearInterval(load));

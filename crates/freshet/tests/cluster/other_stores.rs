@@ -71,13 +71,9 @@ async fn so_does_a_cluster_on_a_store_with_the_habits_of_minio() {
 
 async fn index_a_large_segment(bucket: ExternalBucket) {
     let cluster = Cluster::start_on(Some(bucket.clone()), 1, &[]).await;
-    // All the rows then go into one segment.
-    cluster.indexer(0).terminate().await;
     let (client, mut table) = (cluster.client(0), Table::new("large", 1024));
-    for first in (0..10_000).step_by(2000) {
-        table.upsert(&client, first..first + 2000, 1).await;
-    }
-    cluster.indexer(0).start().await.unwrap();
+    // The rows of one entry go into one segment.
+    table.upsert(&client, 0..10_000, 1).await;
     table.until_indexed(&client).await;
     let segments = store(&bucket).list("namespaces/large/segments/", None, 100).await.unwrap();
     assert!(segments.iter().any(|segment| segment.bytes > 32 << 20), "{segments:?}");
