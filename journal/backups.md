@@ -49,3 +49,7 @@ Two emulators with round trips of 100-200 ms and listings of 1-2 s, on one machi
 | 60,000 small namespaces, the first time | 265 |
 | The same, unchanged | 76 |
 | 3.3 GB in ten namespaces, when each object was read in parts and then joined | 24 |
+| The same, with each part appended as it comes, and with listings side by side | 16.7 |
+| The same ten, unchanged | 10.0 |
+
+Those ten seconds are round trips and listings that wait for each other. So the data moved at about 490 MB/s, or 200 MB/s over the whole command. Appending cut the time in the kernel from 22 s to 4 s. A restore was not timed.
