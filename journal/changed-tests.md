@@ -143,7 +143,7 @@ No fault test's limit was loosened. Several commits widen the simulation's workl
 ## Since `49a829ce`
 
 Someone who wrote none of these changes read every removed or altered line of a test, a fixture or the simulation, marked or not, and compared the lists of tests' names. One name is gone, with the refusal that it asserted.
-The verdicts are by reading. Where a test had become weaker than [two keys](two-keys.md) require, the reviewer restored it in `78e25230`, `94e9e7b4` and `b0b49664`. Those commits add cases and assertions, and nobody else has read them.
+The verdicts are by reading. Where a test had become weaker than [two keys](two-keys.md) require, the reviewer restored it in `78e25230`, `94e9e7b4` and `b0b49664`. Those commits add cases and assertions, and [someone else has since read them](#since-14344032).
 
 The stories of damage were also run once with a retention of 0, in part, and once without `format-6`. Neither setting broke a story that does not need the feature. But seven failed under every setting, through two bugs:
 [verify_excuses_old_head](bugs/verify_excuses_old_head.md) and [quiet_owner_forgives_rollback](bugs/quiet_owner_forgives_rollback.md). The product was fixed, and those tests are unchanged.
@@ -183,3 +183,41 @@ The stories of damage were also run once with a retention of 0, in part, and onc
 | `af2d7d3c`, its second change | A new test allows 64 restore points 12,800 bytes, where it allowed 8,192 | **Looser.** They take about 10,750, so the first limit was not met. `49a829ce` had no such test |
 | `deaf2be7`, `14b51557`, `b635df24` | Arguments and style | As strict |
 | `d39eb2f9` Fuzz the API's operations in eight processes (not marked) | Each takes every eighth operation, with a seed of its own | As strict: every operation has the same cases and checks, and any failure fails the part |
+
+## Since `14344032`
+
+Someone who wrote none of these changes read every marked commit up to `a3a337ba`, and every other that removes or alters a line of a test, a model, a planted bug or the scripts that run them. The verdicts are by reading.
+Five names of Rust tests are gone, in `249637e1` and `9692e4bd`.
+
+### Tests of faults
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `78e25230`, `94e9e7b4`, `b0b49664`, from the last list | Restored cases and assertions | Stricter. Each earlier case keeps its limits, and only new twins wait longer |
+| `c7ebb860` Try first the seed that last caught each planted bug (not marked) | The order of a hunt | As strict: the seed must be in the same range and fail again, or the whole range is searched |
+| `b87f7801` let three stories run without a lease too | There, two limits are 200 ms longer, and an evicted owner may give a 503 for a 429 | As strict under a lease, which is all that CI ran. **Looser** without one: they failed there, and the tests changed, not the product |
+| `81c133bd`, `d9af8d85`, `13f59f68` (not marked) | Every scenario also runs with sponsors, but for `…led_to_a_copy_in_an_outage_stops_no_other` | Stricter than `14344032`. That story is **left out because it can fail,** through [an open bug](bugs/misled_pair_stops_sound_node.md) that has a new expected failure |
+| `6a6329e6`, `81c133bd` (not marked) | Stories of a rollback share a setup, and one reads throughout | Stricter |
+| `2a0dfa12` a follower in doubt gives the stamp that it saw | A reply's stamp may go back if the rows are equal | **Weaker,** after two seeds failed, and the manual changed with it. Rows are judged as before. A doubt of any follower, of any namespace, excuses it |
+| `5e7aa739` let a backup have a write that is not yet shown | The backup's read has no end in the history | **Looser,** rightly, in a new check. Its new assertion bounds only rows' stamps, so a deletion that was sent after the backup would pass |
+| `27a75b68` Drill backups (not marked) | The planted `backup-trusts-its-listing` and `backup-stops-at-a-seal` are gone | **Weaker** than one commit before, though `14344032` had neither. No planted bug shows that the check of backups can fail |
+| `8e792b63` Shorten cold opens (not marked) | The model of mirrors, a fourteenth theme, and a loss beside a seal | Stricter: after one loss no replay may give up. Every seed has a new run |
+| `a3a337ba` spoil a key only in epochs whose slots have two | The fault skips other epochs | As strict about S19, which does not cover those. It draws the same dice |
+| `79d17bd9`, `0fbc8f7b` | One story waits for a creation's floor, and one asks for metadata to get an owner | As strict: the same assertions. The second does not try a purge beside reads that never claim |
+| `d6314afd` resend a write that finds a backlog full | A write of the setup may get one 429 | As strict about the follower's disk. Slightly looser about those writes |
+| `a2b5c673`, `ce26a5b8`, `d66ea84e` | `purged_at` for a 404, and two more fields | As strict |
+| `486b120b`, `0c845e95` (not marked) | A fifth of the seeds spread their namespaces, and there is one more fault run | The same checks, on a wider workload |
+| `e35027bf`, `6697c261`, `95b55f59` (not marked) | An emulator that does not sync, reserved ports, an allocator | As strict. Only benchmarks use the first |
+
+### Other tests
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `e49c4186` Close a held entry by its count of batches (not marked) | 1,000 ms for 900; up to 75 PUTs a second for 60, and 360 for 303; 30,000 MiB rewritten for 25,000 on small indexers, and 24,000 on others | **Looser,** in three tests that `14344032` did not have. The story no longer shows that a budget of 50 is reached |
+| `90bf5885` Test against Azurite last (not marked) | It runs when cores are free | The same assertions and limits, under **easier** conditions |
+| `97d580b6` list once the keys are mended | An expected failure must pass, after the mending | Stricter about the answer, but it no longer shows a listing before the mending, or without `format-6` |
+| `249637e1` drop the rules for napping and delegating | Two tests replace four | They went with their mechanism. **Weaker** in that a search may now wait two looks beside a parked helper |
+| `f502637d`, `0464ff77` | A reply's stages | As strict, but to a millisecond |
+| `332668ba`, `1e6bbde6` (not marked) | Followers come a step sooner | Stricter |
+| `e890d1a8`, `9692e4bd`, `3aa5ae78`, `c9452f5d` (not marked), `042c4952`, `c950dd68` | New yardsticks, sizes, orders and messages | As strict: each keeps its limit, or allows one answer |
+| Several that record counted costs | A wide keyword query allocates 182 kB for 68, and a steady write makes 0.98 GETs for 0.87 | Only the figures changed. Up to `d6314afd`, no other rose by a tenth |

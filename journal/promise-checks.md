@@ -200,6 +200,13 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `424118cf` | undoing | tight --sponsors 3 | 306529 | 40 | 83,468 | 29,876 | 18,564 | 13,763 | 63 | B11, W7, L9, D2 | none |
 | `424118cf` | undoing | tight | 187517 | 39 | 62,650 | 18,906 | 18,249 | 12,715 | 63 | B11, W7, L9, D2 | none |
 | `424118cf` | undoing | default --lease 1s | 548667 | 41 | 80,164 | 25,874 | 20,669 | 12,900 | 63 | B14, D1, D3, D4 | none |
+| `8c58ae58` | undoing | default --sponsors 3 | 463232 | 26 | 51,219 | 22,718 | 7,336 | 7,916 | 64 | D1, D3, D4 | none |
+| `8c58ae58` | undoing | detours --sponsors 3 | 205937 | 26 | 59,731 | 26,440 | 1,373 | 3,014 | 59 | B11, B14, W7, L7, L8, L9, L10, D2 | none |
+| `8c58ae58` | fourth | keys | 528708 | 5 | 0 | 4 | 0 | 0 | 12 | B3, B4, B5, B6, B7, B8, B9, B10, B11, B12, B13, B14, W1, W3, W4, W6, W8, Q1, Q2, Q3, Q4, Q5, Q6, Q7, Q8, Q9, Q10, Q11, Q12, Q13, Q14, N1, N2, N3, N4, N5, N6, N11, F1, L4, L6, L9, L10, L11, D1, D2, D3, D4, T1 | none |
+| `5a98444e` | undoing | tight --sponsors 3 | 365302 | 31 | 44,785 | 20,103 | 11,985 | 9,153 | 63 | B14, W7, L10, D2 | none |
+| `5a98444e` | undoing | tight --sponsors 0 | 212716 | 33 | 45,363 | 17,991 | 6,670 | 7,074 | 61 | B11, W7, L9, L10, L11, D2 | none |
+| `5a98444e` | fourth | tight --lease 1s | 108333 | 31 | 43,289 | 16,431 | 8,735 | 6,614 | 58 | B14, W7, D2 | none |
+| `5a98444e` | undoing | storm --sponsors 3 | 855694 | 49 | 49,866 | 21,808 | 9,531 | 9,411 | 60 | B11, B14, W7, L9, L10, L11, D2 | none |
 
 <!-- end of runs -->
 
@@ -266,6 +273,30 @@ Each feature was turned on under that load, and the largest namespace's owner wa
 
 Followers gave over half of the answers, and recall was at least 0.999. After everything was killed and wiped, every row was there, and `verify` passed. No request was refused, and eleven lost their connections to kills.
 `format-6` was refused beside older members, and an older process exited at its start afterwards. The largest namespace had no mirror before the feature, and had some 16 s after it.
+
+## Reads without a claim, and quicker creations
+
+The seven runs of `8c58ae58` and `5a98444e` broke no promise. They are of optimised builds, with the usual 420 s of faults and the check unchanged, all at once at a load of up to 190. Whoever started them had written none of the product.
+Only `5a98444e` has reads without a claim and creations in three trips. **Neither has customer-managed keys.** `long` and `starved` were not run.
+The check sends nothing for backups, the audit log or `erase`, and its namespaces are not made to spread.
+
+Both builds opened what `2dae3d4`, `e61725e3` and `49a829ce` had stored. Of 126 answers, 36, 41 and none changed, as before.
+The first attempt from `e61725e3` to `5a98444e` proved nothing: the older build, while it was loading, answered a write with a 503 for having been paused. A second attempt, on a quieter machine, passed.
+
+Four clusters were upgraded [as before](#upgrades-to-format-6), beside those runs. Vectors now had 768 dimensions for 256, and an attribute with `regex` was queried. Six more namespaces were used so seldom that they could be released, after 3 s.
+
+| From | To | Answers | Wrong | Refused | Lost to kills | Undeleted |
+|---|---|--:|--:|--:|--:|---|
+| `e61725e3` | `8c58ae58` | 15,111 | 0 | 8 | 8 | **0 of 2** |
+| `49a829ce` | `8c58ae58` | 16,378 | 0 | 50 | 10 | 7 of 7 |
+| `e61725e3` | `5a98444e` | 34,370 | 0 | 51 | 8 | 14 of 14 |
+| `49a829ce` | `5a98444e` | 30,727 | 0 | 5 | 1 | 16 of 16 |
+
+After everything was killed and wiped, every row was there, and `verify` passed. Recall was at least 0.998. Two things were not traced:
+
+- **The first run failed.** Two branches got a 404 from `undelete` about a second after their deletion, 20 and 40 s after `format-6` was turned on. Under its `--purge-within 30s` they had 7.5 s, unless their purge was overdue.
+  That is likely, since they held overwritten rows and the machine was starved, and N17 allows it. But nothing recorded shows it.
+- Earlier upgrades had no refusal. Many of these came beside orderly stops, which L7 excuses only for want of spare capacity. The load was heavier, but no run of an older build under that load shows that this is the reason.
 
 ## What broke since the corrections
 
