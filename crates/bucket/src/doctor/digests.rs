@@ -8,7 +8,7 @@ use futures::FutureExt;
 
 use super::subject::{Finding, Subject, require};
 use crate::bucket::LARGE_PUT_BYTES;
-use crate::{Created, Progress};
+use crate::{Created, Precondition, Progress};
 
 pub(super) async fn check(subject: &Subject) -> Result<(), Finding> {
     let bucket = &subject.bucket;
@@ -26,7 +26,11 @@ pub(super) async fn check(subject: &Subject) -> Result<(), Finding> {
             Created::Unknown(error) => Err(error),
         };
         require(creates(body.clone()).await?, "it refused a write to an absent key")?;
-        let overwrites = creates(vec![2; bytes].into()).await?;
+        let other = Bytes::from(vec![2; bytes]);
+        // A slow `create` may find the key taken, and give up before the store has had to judge it.
+        let insist = || subject.write_once(&key, other.clone(), Precondition::Absent);
+        let overwrites =
+            bytes > LARGE_PUT_BYTES && insist().await.is_ok() || creates(other).await?;
         require(!overwrites, &format!("If-None-Match let {bytes} bytes overwrite an object"))?;
         let found = bucket.get(&key).await?.map(|object| object.body);
         require(found == Some(body), &format!("a write of {bytes} bytes did not read back"))?;
