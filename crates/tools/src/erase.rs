@@ -129,12 +129,17 @@ fn confirm(prefix: &str, names: &[Name]) -> Result<()> {
 
 async fn erase(remote: Remote, name: Name, wait: Duration) -> Result<()> {
     let deleted = remote.change("DELETE", &format!("/v2/namespaces/{name}")).await?;
-    if !is_absence(&deleted) {
+    let was_absent = is_absence(&deleted);
+    if !was_absent {
         accepted(deleted).context("deleting")?;
     }
     let (path, began, mut polls) = (format!("/v1/namespaces/{name}/purge"), Instant::now(), POLLS);
     let mut reply = remote.change("POST", &path).await?;
     loop {
+        if was_absent && is_absence(&reply) {
+            println!("purged {name}, which a restore had left unfinished");
+            return Ok(());
+        }
         let body = accepted(reply).context("purging")?;
         let Purge { is_purging, dates } = serde_json::from_slice(&body).context(NOT_A_NODE)?;
         if let Some(line) = dates.proof(&name) {

@@ -192,6 +192,27 @@ async fn a_command_that_is_killed_loses_nothing_and_is_finished_by_running_it_ag
 }
 
 #[tokio::test]
+async fn erasing_a_prefix_removes_what_a_killed_restore_has_uploaded() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let mut table = Table::new("acme-1", 8);
+    table.upsert(&client, 0..500, 1).await;
+    table.until_indexed(&client).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+
+    let line = format!("restore --from {archive} acme-1 --as acme-2");
+    let has_rows =
+        async || !cluster.objects("namespaces/acme-2/segments/").await.unwrap().is_empty();
+    cluster.set_faults(&Faults::default()).await.unwrap();
+    tokio::select! {
+        ran = tool(&cluster, &line) => drop(ran.ok()),
+        () = until_true("it has uploaded a segment", has_rows) => {}
+    }
+    tool(&cluster, "erase --prefix acme-").await.ok();
+    assert!(!has_rows().await);
+}
+
+#[tokio::test]
 async fn old_backups_and_erased_matters_leave_nothing_behind_but_holds_are_spared() {
     let (cluster, folder) = (start(1).await, Folder::new());
     let (client, archive) = (cluster.client(0), folder.0.path().display());

@@ -148,11 +148,13 @@ async fn has_live_head(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     Ok(head.is_some_and(|it| Head::exists_by_size(it.body.len() as u64)))
 }
 
-/// False for a name that has been claimed, but never was a namespace.
+/// False for a name that has been claimed, but never was a namespace, unless a restore has begun to fill it.
 async fn was_deleted(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     match SavedHead::read(&bucket.replaying(), name).await {
         Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
-        saved => Ok(saved?.is_some_and(|saved| saved.head.is_deleted())),
+        saved => Ok(saved?.is_some_and(|SavedHead { head, .. }| {
+            head.is_deleted() || head.restore_points.all().iter().any(|it| it.reserves.is_some())
+        })),
     }
 }
 
