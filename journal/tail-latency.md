@@ -87,3 +87,18 @@ Sifting and scoring are 22% of the nodes' time, at about 15 ns a line of memory.
 Even with searches for free the nodes would need about 8 cores. Our threads were not compared with Tokio's again.
 
 A run's p99 still depends on its first two seconds, in which followers load and fresh memory is touched. Those had a p99 of up to 32, and the others 5-7.
+
+## With everything else of that time
+`14344032` and `c5b4e9c8` took turns on another machine, whose host was busier. The second also has standby copies, records of requests and spread namespaces. "Waits" is the seconds for which the processors waited for the host's.
+
+| Build | Refused | p50; p99 | Hot p99 | Write p99 | Cores: nodes; indexers | Waits | `matters --scale 0.25`: p50; p99; CPU a query |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 0 | 3.1; 14 | 25 | 262 | 15.6; 1.3 | 98 | 97; missed; 6.1 |
+| | 0 | 2.9; 10 | 15 | 258 | 15.4; 1.2 | 32 | 19; 1,573; 4.6 |
+| | 0 | 3.1; 40 | 73 | 340 | 16.0; 1.4 | 48 | (6.1; 137; 3.7) |
+| After | 6,700 | 10.5; missed | missed | 991 | 20.7; 1.3 | 291 | (2.9; 11; 2.2) |
+| | 0 | 2.6; 7.8 | 9.7 | 260 | 15.6; 0.4 | 31 | (3.0; 9.9; 2.3) |
+| | 25,089 | 5.7; missed | missed | 1,655 | 16.7; 1.1 | 116 | 3.9; 33; 2.9 |
+
+The two runs that refused queries had the longest waits, but **a regression is not ruled out**.
+The runs in brackets had about three times the intended memory. `matters` sizes it by the stored segments, which varied from 2.3 to 8.2 GB, probably with those not yet collected.
