@@ -46,3 +46,13 @@ In the second row the kernel took two fifths of all CPU, in compacting that mach
   Keeping the points would take 3 KB a row, a third more memory for a merge. Coding in the first pass would need the codes and the sieve to be shuffled afterwards.
 - **Analysing text only once.** The fold could merge the owner's indexes, if the log carried them. That would save about 25 µs a row, but add a third of the text's size to both keys of each entry, and change the format.
 - A merge clusters on all cores, but writes its rows, columns and postings on one.
+
+## On a machine of its own
+One run each, on 32 cores with AVX2. The CPU is that of nodes and indexers until all is indexed, without the last merges.
+
+| | Rows a second: acknowledged; indexed | µs a row |
+|---|--:|--:|
+| `e61725e3`, 250,000 rows | 16,700; 14,100 | 454 |
+| `cd71fe79`, 250,000 rows | 27,000; 22,200 | 240 |
+| A million rows | 24,500; 23,300 | 277 |
+| The same with `--backlog-limit 1GiB` | 54,500; 44,700 | 286 |

@@ -18,6 +18,9 @@ three aggregates that did not change became 2.2-3.4 times faster. So only larger
 | Two words in one sentence | 560 | 44 | refused | 571 | best first |
 | Count by path | 363 | 8 | 465 | 12 | runs |
 
+A later run through all three clients refused nothing, but shows how much depends on the operands that are drawn. Ten patterns on a text took 3.2 s as regular expressions, and 9.2 s as fuzzy ones. One took 5 and 12 ms.
+The Python SDK mostly added 1-2 ms, and TypeScript's about 5.
+
 ## An index for patterns
 | Option, on paper | Size, for each byte of text | Why, or why not |
 |---|--:|---|
