@@ -1,6 +1,6 @@
 # Damaged key files, and who else is on loopback
 
-Independent testing found three ways in which access failed open. [docs/access.md](../docs/access.md) has the rules that came of it.
+Independent testing found three ways in which access failed open. [docs/operating/access.md](../docs/operating/access.md) has the rules that came of it.
 
 ## A damaged key file
 

@@ -1,6 +1,6 @@
 # Benchmarks: the main job, in the first two versions
 
-This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/performance.md](../docs/performance.md).
 
 Figures are from real processes with the bucket emulator at 100-200 ms, under open-loop load, with every answer checked. The exceptions
 are marked "search alone" or "simulated"; the trade-offs of codes, clustering and a large tail are of search alone too.
@@ -8,7 +8,7 @@ are marked "search alone" or "simulated"; the trade-offs of codes, clustering an
 Nothing here ran on Amazon S3.
 
 This page is the main job. See also [recall, memory and space](benchmarks-index.md),
-[cold namespaces, failures and scale](benchmarks-scale.md), [LanceDB](benchmarks-lancedb.md) and [capacity](../docs/capacity.md).
+[cold namespaces, failures and scale](benchmarks-scale.md), [LanceDB](benchmarks-lancedb.md) and [capacity](../docs/operating/sizing.md).
 
 Two machines were used, each with 32 hardware threads, which is what "cores" means below. **X** is an Intel Xeon that also had
 six to twelve cores of other work; **E** is an AMD EPYC that ran nothing else, and is slower at this. Figures on X are

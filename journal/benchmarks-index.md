@@ -1,6 +1,6 @@
 # The index: recall, backpressure, memory and space
 
-This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/performance.md](../docs/performance.md).
 
 Real processes, with the bucket at 100-200 ms unless a command says otherwise. No answer was wrong in any run. All ran on 14 to 18 cores shared with other
 work, at a load average of 20 to 100, so latencies are pessimistic.
@@ -122,7 +122,7 @@ a core, the backlog stopped moving for 300 s and the run failed. The suspected c
 That limit now doubles after each timeout; the stall has not been reproduced, with or without the change.
 
 The tail's equality with brute force, and random histories against a plain map, are tests: `cargo test -p freshet-search --test search`.
-[traps.md](../docs/traps.md) names the test for each known trap.
+[traps.md](../testing/traps.md) names the test for each known trap.
 
 ## Backpressure
 
@@ -151,7 +151,7 @@ freshet bench headline --nodes 1 --indexers 1 --namespaces 4 --rows 2200000 --la
     --backlog-limit 32MiB --node-backlog-limit 32MiB --body-memory 32MiB --threads 4 --grace 3000"
 ```
 
-These figures are of the first cache, which has been [replaced](../docs/caches.md). With the present one, `freshet bench beyond-memory --scale 0.5` peaked at
+These figures are of the first cache, which has been [replaced](../docs/operating/caches.md). With the present one, `freshet bench beyond-memory --scale 0.5` peaked at
 1.0-1.3 GiB for a cache of 208-416 MiB, with the allocator's defaults.
 
 One node with 1.1 GB of vectors (1.6 GB of segments) and a 256 MiB memory cache. Its limits add up to 384 MiB: that cache, 64 for

@@ -1,6 +1,6 @@
 # Freshet and LanceDB on the same bucket
 
-This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/performance.md](../docs/performance.md).
 
 ```sh
 cargo build --release

@@ -1,12 +1,12 @@
 # Benchmarks: cold namespaces, failures and scale
 
-This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/performance.md](../docs/performance.md).
 
 Measured on virtual machines (AMD EPYC, 4 GiB a core), with the emulated bucket at 100-200 ms and 95 MiB/s a connection, and every answer
 checked. **No answer was wrong in any run.** Unless it says otherwise, one 8-core machine ran the nodes, indexers, emulator and generator together.
 A figure is one run, on commits between f5fe518 and 40d187e; where there were repeats, all are given. [How to read them](../benchmarks/README.md).
 
-These figures are from before [replicas](../docs/replicas.md). Failover, rolling restarts, a hot namespace and uneven traffic were [measured again](spreading.md#measured) with them.
+These figures are from before [replicas](../docs/operating/replicas.md). Failover, rolling restarts, a hot namespace and uneven traffic were [measured again](spreading.md#measured) with them.
 
 | | Target | Measured | |
 |---|---|---|---|
@@ -73,7 +73,7 @@ Service was full 0.13 s after the bucket's return, and the roster was not writte
 
 ## Skew
 `freshet bench skew` overloads one node of four. Without shedding it refuses 26% of queries for as long as the load lasts. With it, refusals end
-in the first half minute, and p99 is then 3-9 ms. [Followers](../docs/replicas.md) have since replaced that [shedding](shedding.md). With them, 15% are refused in the first
+in the first half minute, and p99 is then 3-9 ms. [Followers](../docs/operating/replicas.md) have since replaced that [shedding](shedding.md). With them, 15% are refused in the first
 half minute and none afterwards, when p99 is 16 ms.
 
 ## Many namespaces

@@ -66,7 +66,7 @@ These are the changes since `2dae3d4`.
 | the first pause of a namespace that is set aside is 45 s | Pauses of 45 and 90 s, for 300 and 600 s | As strict, by reading: the figures are still exact, and follow the fix |
 | hold all connections to a sixth of the memory again | The earlier assertion is back | Stricter, by reading |
 | Say which nodes lack connections for a handover (not marked as a change of a test) | The control in an expected failure is a node of 8 GiB, for one of 4 GiB | As strict about its open bug, by a second reading. The assertion that is expected to fail is the same: 4,096 connections against 12,000. The old control failed once the limit was halved, since 4 GiB then gave 8,192, and a control only shows that the assertion can hold. But it was also the one check that a node of 4 GiB, the least that the guide advises, has enough. That was given up and not fixed, and the bug's file says so. A fix that made 2 GiB enough would cover it again. 6 GiB, the file's threshold, would be a tighter control than 8 |
-| there is one effort, and audits do not raise it | Recall must be 0.99 at every target. The tests of the rule that raised the effort went with it. Two expected failures became one test of pages | Stricter about recall and pages, by reading, and the cluster's tests of recall pass. The vector crate's tests keep their limits but now make the greatest effort, which is the only one that a search can make. Nothing asks any more that the count of audits survives a restart. That count no longer decides any answer, and `docs/api.md` said at `2dae3d4` too that a new owner reports nothing until it has made an audit |
+| there is one effort, and audits do not raise it | Recall must be 0.99 at every target. The tests of the rule that raised the effort went with it. Two expected failures became one test of pages | Stricter about recall and pages, by reading, and the cluster's tests of recall pass. The vector crate's tests keep their limits but now make the greatest effort, which is the only one that a search can make. Nothing asks any more that the count of audits survives a restart. That count no longer decides any answer, and The API reference said at `2dae3d4` too that a new owner reports nothing until it has made an audit |
 | legal indexes have version 4, where they had 3 | One number, and four more texts | As strict about the version, and stricter about the texts, by reading |
 | show pages across a fold with pages of 1,000 rows | The expected failure has 1,000 queries with pages of 1,000, where it had 6,000 with pages of 10 | Needed, by reading: the first form did not show its bug. The assertion is the same, and the passing tests keep their short pages |
 | see a copy's saved head in the bucket, and not by a query | The head is read from the bucket, where a query had to succeed | As strict, by reading: the query showed only the staging, and its success was a bug. The waits and the last 200 are the same, and the rows are now checked too |

@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-[The list of promises](../docs/promises.md) is checked by a program whose author did not write Freshet. It is not part of this repository, and shares no code with it.
+[The list of promises](../testing/promises.md) is checked by a program whose author did not write Freshet. It is not part of this repository, and shares no code with it.
 It starts four nodes, two indexers and the emulator at 100-200 ms as processes on one machine, each node and indexer in a network namespace of its own. Clients record every request
 before they send it, while 36 kinds of fault are dealt: kills, stops, pauses, partitions, lossy links, outages of the bucket, and empty, old or damaged cache disks.
 It then searches the bucket and the cache disks for deleted rows, kills and wipes everything, reads it all back, and runs `freshet verify`. From the record alone it judges 61 promises.
@@ -390,7 +390,7 @@ These differed from the documents in small ways:
 | If a lost roster is replaced by `adopt --force`, and one from before that is then put back under a stopped cluster, `verify` passed it and a node turns ready on it. | Tried once more at `3ac7efde`, with one node. `verify` failed. The two namespaces that were written since the adoption got 503s, and a third was served rightly. Another `adopt --force` brought all three back whole. The guide now warns of it |
 | A key at its `max_namespaces` still leaves an empty head and some tiny objects for each keyed write that is refused to a new name. | Unchanged, since the refusal must [stop the write's late attempts](bugs/late_attempt_without_receipt.md). The page on keys now says so |
 
-Every test that [the list](../docs/promises.md) names exists, and their assertions were read against the promises. Those of T10 and L19 did not check theirs, K7's checks a far larger header, and W9 named the wrong test as expected to fail. The list now says so.
+Every test that [the list](../testing/promises.md) names exists, and their assertions were read against the promises. Those of T10 and L19 did not check theirs, K7's checks a far larger header, and W9 named the wrong test as expected to fail. The list now says so.
 
 ## Checked by hand again
 

@@ -1,6 +1,6 @@
 # One record for each request
 
-A review found that lifting a legal hold and deleting a namespace logged no line at all. Nothing counted by key, and a slow query showed only as "execution". All three need the same facts, so there is one record, and [three readers](../docs/audit.md) of it.
+A review found that lifting a legal hold and deleting a namespace logged no line at all. Nothing counted by key, and a slow query showed only as "execution". All three need the same facts, so there is one record, and [three readers](../docs/operating/audit.md) of it.
 
 ## Who makes it
 

@@ -36,7 +36,7 @@ are the same. The differences that had to be hidden:
 | Azure's copy may empty its target and fill it in later, and the library does not wait for that. A late duplicate could so empty a segment that is in use. | The bytes pass through the node, one part at a time. | The trait's default, which holds 32 whole segments in memory. |
 | The library leaves out of an Azure listing the key that equals the prefix, taking it for a folder. Listing namespaces by the prefix `a` would miss `a`. | That key is read as well. | Listing a shorter prefix, which can scan far more. |
 | Azure's documents warn against a dot at the end of a name. If it is dropped, two namespaces share their objects. | Such keys are refused. | Escaping the dot, which changes the order of listings. |
-| Azure has no call to abort an upload. | Nothing, but [users are told](../docs/stores.md#azure-blob-storage). | One PUT for a whole segment, which is limited to one connection and 5 GB. |
+| Azure has no call to abort an upload. | Nothing, but [users are told](../docs/operating/stores.md#azure-blob-storage). | One PUT for a whole segment, which is limited to one connection and 5 GB. |
 
 Google has no sound stand-in that we could get. `fake-gcs-server`, as PyPI packages it, answers the library's PUT with 400, since it has only the JSON API's
 uploads. So our emulator translates three of Google's headers. That finds mistakes in our own wiring, and nothing else.

@@ -1,4 +1,4 @@
-# Required: the bucket, the image and the Secret with the keys. See docs/operations.md.
+# Required: the bucket, the image and the Secret with the keys. See docs/operating/deploying.md.
 
 # s3://bucket/prefix, or the same with az:// or gs://. One release is one cluster, and needs a prefix of its own.
 bucket: ""

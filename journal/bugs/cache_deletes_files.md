@@ -14,7 +14,7 @@ Every file in `segments` whose name it did not know was taken for a draft, and i
 
 ## Fix
 
-It deletes only `partial-` and a number. It locks `lock` without emptying it, and writes `freshet-probe` and `freshet-usage`. docs/caches.md lists them.
+It deletes only `partial-` and a number. It locks `lock` without emptying it, and writes `freshet-probe` and `freshet-usage`. docs/operating/caches.md lists them.
 
 ## Cost
 

@@ -10,11 +10,11 @@ It does so, and still does.
 
 ## Cause
 
-An operand is a value of its attribute's type, and docs/api.md defines a `datetime` as cut to milliseconds. The two times are therefore equal.
+An operand is a value of its attribute's type, and docs/api/README.md defines a `datetime` as cut to milliseconds. The two times are therefore equal.
 
 ## Fix
 
-None, but docs/api.md now says that this holds in a filter too. Rows written at `.0000` and at `.0007` are stored alike, so no comparison with `.0005` can suit both. Cutting both sides is the one rule
+None, but docs/api/README.md now says that this holds in a filter too. Rows written at `.0000` and at `.0007` are stored alike, so no comparison with `.0005` can suit both. Cutting both sides is the one rule
 under which a row equals the time that it was written with. If the operand were exact, a client that writes `now()` in microseconds would miss its own row under `Eq` and `Gte`, and delete it under `Lt`.
 
 ## Cost

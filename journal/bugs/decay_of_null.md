@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Under `Decay` of a `Sum` of two `Dist`, a row with neither attribute scored 1, though docs/api.md said that a null scores 0 even there. It now scores 0.
+Under `Decay` of a `Sum` of two `Dist`, a row with neither attribute scored 1, though docs/api/README.md said that a null scores 0 even there. It now scores 0.
 
 ## Cause
 

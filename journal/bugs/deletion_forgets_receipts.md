@@ -21,7 +21,7 @@ Such a deletion lists the log, and reads it 16 MiB at a time for its receipts al
 Its two tests were seen to fail without the fix, and to pass with it.
 
 That left the receipts which cannot be had: an entry or an object of receipts is lost or damaged, an entry is too large for the node, or the node has no room for the oldest.
-The deletion now saves a [gap](../../docs/formats.md#receipts) in their place, which expires when they would have. Until then, a change that matches no receipt is told that its outcome is unknown,
+The deletion now saves a [gap](../../docs/internals/formats.md#receipts) in their place, which expires when they would have. Until then, a change that matches no receipt is told that its outcome is unknown,
 unless it has a retry count of 0, or no count at all. If the receipts did not fit the node, a key with no count is refused too. `freshet import` [numbers its resends](import_resend_passes_the_gap.md).
 
 Whatever a gap lets through must first pass [a probe of its connection](../deferrals-and-probes.md), once for each connection. A new load passes it, and a first attempt that its client gave up does not.

@@ -8,7 +8,7 @@
 
 An independent tester of keyword search pinned a namespace of 130,000 `legal` rows, left its owner and the indexer at `ae91e24a`, and upgraded the other node to a build with the next version of that index.
 Of 40 BM25 queries through the upgraded node, 39 were told that the index was being built, though no rebuild had begun and the owner answered them all. An old follower of a new owner did the same.
-That breaks promises S6 and Q19 of [the list](../../docs/promises.md).
+That breaks promises S6 and Q19 of [the list](../../testing/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@
 ## How it showed
 
 An independent tester of the store's faults found it, in 3 of 3 runs, one of them on `ae91e24a`. A namespace was pinned to two replicas, and its owner was paused. The first query through the follower's node took 2.1-2.2 s.
-After one earlier query through that node, it took 0.33 s. That breaks F3 in [the list of promises](../../docs/promises.md).
+After one earlier query through that node, it took 0.33 s. That breaks F3 in [the list of promises](../../testing/promises.md).
 
 ## Cause
 

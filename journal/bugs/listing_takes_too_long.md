@@ -6,7 +6,7 @@
 
 ## How it showed
 
-On real processes at `9fc89dfd`, a listing was held for 20 s while the bucket refused or ignored requests under `heads/`, `floors/` or `names/`. That breaks L6 in [the list of promises](../../docs/promises.md).
+On real processes at `9fc89dfd`, a listing was held for 20 s while the bucket refused or ignored requests under `heads/`, `floors/` or `names/`. That breaks L6 in [the list of promises](../../testing/promises.md).
 
 One namespace was then deleted, and the objects that it left were copied to other names. The emulator took 1-2 s for each page of a listing.
 

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-By comparing the fix of [long_cold_query](long_cold_query.md) with L6 in [the list of promises](../../docs/promises.md), and then in the simulation.
+By comparing the fix of [long_cold_query](long_cold_query.md) with L6 in [the list of promises](../../testing/promises.md), and then in the simulation.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-At `9fc89dfd`, namespaces with random schemas were exported and imported again. A `k3` of 1e-30 came back as 9.999999999999999e-31, which breaks T4 in [the list of promises](../../docs/promises.md).
+At `9fc89dfd`, namespaces with random schemas were exported and imported again. A `k3` of 1e-30 came back as 9.999999999999999e-31, which breaks T4 in [the list of promises](../../testing/promises.md).
 Of 200 random numbers, the same 17 changed by one step as a `k1`, as a constant under `Max`, and as a weight. None changed as an attribute's value, a filter's operand or the origin of a `Dist`.
 
 ## Cause

@@ -7,7 +7,7 @@
 ## How it showed
 
 An independent tester of the cluster's core dropped packets over 1,400 bytes between an owner and every other process for 100 s, at `ae91e24a`, with and without a lease.
-Through the other three nodes, every write of 100 KB and every query with a reply of 5 KB got a 503 for all that time. That breaks promise L12 of [the list](../../docs/promises.md).
+Through the other three nodes, every write of 100 KB and every query with a reply of 5 KB got a 503 for all that time. That breaks promise L12 of [the list](../../testing/promises.md).
 
 ## Cause
 

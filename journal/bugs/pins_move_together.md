@@ -7,7 +7,7 @@
 
 ## How it showed
 
-It was found by reading, and was among the known issues at `2dae3d4`. It breaks promise K8 of [the list](../../docs/promises.md).
+It was found by reading, and was among the known issues at `2dae3d4`. It breaks promise K8 of [the list](../../testing/promises.md).
 In the test a key pins 200 replicas on each of two nodes. One stops, and the other then has all 400.
 
 ## Cause
@@ -27,4 +27,4 @@ That was built, run on real processes, and not kept:
 Any fix at the takeover meets the first of these. If a key has its 256 on each of two nodes and one stops, the other must either keep more than 256 or give up an acknowledged pin.
 Only a limit for the whole cluster avoids that choice. It needs a count for each key in the bucket, and would refuse pins that the documents now allow. It was not built.
 
-The harm is bounded. A node that has too many namespaces open, or is short of memory, [closes pinned ones too](../../docs/replicas.md#pinning).
+The harm is bounded. A node that has too many namespaces open, or is short of memory, [closes pinned ones too](../../docs/operating/replicas.md#pinning).

@@ -19,7 +19,7 @@ Nor does the age of a connection help, since a proxy or a delayed handshake open
 
 The second client has closed its socket, and the first has not. So a node [probes the connection](../deferrals-and-probes.md) of a repeat before it applies that. On real TCP, with the hang-up dropped by a firewall, 0 of 10 deleted rows came back, where all had.
 
-The only complete fix is to refuse what cannot be judged. A node with `--require-idempotency-key` answers 400 to every change without a key, before it reads the body. docs/api.md shows how the Python and TypeScript SDKs send one, and a test runs those lines.
+The only complete fix is to refuse what cannot be judged. A node with `--require-idempotency-key` answers 400 to every change without a key, before it reads the body. docs/api/README.md shows how the Python and TypeScript SDKs send one, and a test runs those lines.
 The parts of the window that are the server's own are closed separately: a [slow body](slow_upload_outlasts_key.md), an unseen hang-up and a frozen router.
 
 ## Cost

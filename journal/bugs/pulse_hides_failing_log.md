@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent tester of the cluster's core sent ten writes of 100 KB a second to four nodes at `ae91e24a`, and gave one process one of these faults for 100 s. It stayed ready each time, which breaks promise L12 of [the list](../../docs/promises.md).
+An independent tester of the cluster's core sent ten writes of 100 KB a second to four nodes at `ae91e24a`, and gave one process one of these faults for 100 s. It stayed ready each time, which breaks promise L12 of [the list](../../testing/promises.md).
 
 | Fault | What writes got |
 |---|---|

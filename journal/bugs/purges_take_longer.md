@@ -7,7 +7,7 @@
 
 ## How it showed
 
-By comparing the documents with their history, for promise D1 of [the list](../../docs/promises.md). The tests then staged each case.
+By comparing the documents with their history, for promise D1 of [the list](../../testing/promises.md). The tests then staged each case.
 
 ## Cause
 

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-By comparing the guarantees with those of `2dae3d4`. [Promise W11](../../docs/promises.md#writes) says that such a write is only delayed, and the guarantees had gained a condition.
+By comparing the guarantees with those of `2dae3d4`. [Promise W11](../../testing/promises.md#writes) says that such a write is only delayed, and the guarantees had gained a condition.
 
 ## Cause
 

@@ -8,7 +8,7 @@
 
 [Each kind of change was sent twice under one key](../first-cases.md#variations), with other changes between. A `PATCH` of `read_only` got a 200, the hold was lifted and the namespace deleted,
 and the resend got "the write may or may not have been applied". Updates of the schema and of pinning did the same. Writes, copies and deletions got their first status.
-[Promise W5](../../docs/promises.md#writes) says that a resend gets the first answer, across the namespace's deletion.
+[Promise W5](../../testing/promises.md#writes) says that a resend gets the first answer, across the namespace's deletion.
 
 The check from outside found the same cause without any resend. An update with no key that raced a deletion got "may or may not" in 22 of 50 tries.
 

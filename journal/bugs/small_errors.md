@@ -25,7 +25,7 @@ Each was a missing check, or a missing sentence.
 | `--log warning` turned all logging off | It is refused |
 | `--max-connections 0` and `--max-open-namespaces 0` served nothing | They are refused |
 | A password in `AWS_ENDPOINT_URL` was logged | Such an endpoint is refused, without being quoted |
-| The last node's requests in hand get a 503 when it stops | They still do, since no node is left to own their namespaces. docs/operations.md says so |
+| The last node's requests in hand get a 503 when it stops | They still do, since no node is left to own their namespaces. docs/operating/deploying.md says so |
 | `--lease 1` meant a millisecond, and `FreshetQueriesSlow` would fire under the new default | Both were mended with the default lease |
 | `doctor` tried no large conditional PUT | It was mended with the bucket's client |
 

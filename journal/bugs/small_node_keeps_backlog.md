@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It is a cost of the fix of [takeover_of_many_backlogs](takeover_of_many_backlogs.md). Before that, such a node passed its memory. It breaks promise L4 of [the list](../../docs/promises.md).
+It is a cost of the fix of [takeover_of_many_backlogs](takeover_of_many_backlogs.md). Before that, such a node passed its memory. It breaks promise L4 of [the list](../../testing/promises.md).
 In the test a node of 200 MiB inherits a backlog of 192 MiB. A node of 4 GiB, with a far lower weight, then joins, and the namespace was still set aside 15 s later.
 
 ## Cause

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-By comparing the README and the guarantees with those of `2dae3d4`, against [the list of promises](../../docs/promises.md).
+By comparing the README and the guarantees with those of `2dae3d4`, against [the list of promises](../../testing/promises.md).
 
 ## Cause
 
@@ -23,4 +23,4 @@ By comparing the README and the guarantees with those of `2dae3d4`, against [the
 None was tried, since each old bug was worse. N10 and D3 cannot hold beside those fixes: only looking finds an object that lands after any delay, and only a second object shows that a head has gone back.
 
 Q22, that what audits learned survives a restart or a new owner, was a fourth: an effort that they had raised was lost. Since [paging](paging.md) was fixed, every search starts with the greatest effort that
-audits could have taught it, so a restart changes no answer. The metadata's `audits` and `measured` do start afresh. `docs/api.md` said at `2dae3d4` too that `measured` is null until the present owner has made an audit.
+audits could have taught it, so a restart changes no answer. The metadata's `audits` and `measured` do start afresh. The API reference said at `2dae3d4` too that `measured` is null until the present owner has made an audit.

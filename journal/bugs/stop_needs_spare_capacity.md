@@ -7,7 +7,7 @@
 
 ## How it showed
 
-The guarantees said "A node that stops in good order fails no request through the others", until `038ee2d1` added "if they have capacity to spare". That is promise L7 of [the list](../../docs/promises.md).
+The guarantees said "A node that stops in good order fails no request through the others", until `038ee2d1` added "if they have capacity to spare". That is promise L7 of [the list](../../testing/promises.md).
 In the test, one of two nodes has no room for more unindexed writes. A write to the other's namespace is accepted, that node stops, and the same write gets a 429. Without the stop it is accepted again.
 
 ## Cause

@@ -7,7 +7,7 @@
 ## How it showed
 
 An independent tester of the operator's tools ran `freshet verify` beside random traffic at `ae91e24a`, with no fault. Of 827 runs, 6 said `DAMAGED` of a log entry with `no schema`, and the next run found the namespace sound.
-It took a copy or a branch into the name, and one write after it, between the tool's read of the head and its listing. That breaks promise T2 of [the list](../../docs/promises.md).
+It took a copy or a branch into the name, and one write after it, between the tool's read of the head and its listing. That breaks promise T2 of [the list](../../testing/promises.md).
 
 ## Cause
 

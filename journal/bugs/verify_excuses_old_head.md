@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Six old stories of damage failed once [undoing](../../docs/undo.md) had been added. Nodes still refused such a head. But the guide's repair moves out what `verify` names as damage, and so did not work.
+Six old stories of damage failed once [undoing](../../docs/api/undo.md) had been added. Nodes still refused such a head. But the guide's repair moves out what `verify` names as damage, and so did not work.
 
 ## Cause
 

@@ -1,4 +1,4 @@
-"""The drill: docs/backups.md is followed word for word, and the first bucket is destroyed on the way."""
+"""The drill: docs/operating/backups.md is followed word for word, and the first bucket is destroyed on the way."""
 
 import re
 import shlex
@@ -40,7 +40,7 @@ def test_the_guide_brings_a_cluster_back_after_its_bucket_is_destroyed(tmp_path,
     names = ["backups", "first_bucket", "first_node", "second_bucket", "second_node"]
     values = {name: reserve_port() for name in names} | {"programs": shlex.quote(str(PROGRAMS))}
     script, checks = SETTING_UP.format(**values), dict(CHECKS)
-    for section in re.split(r"^## ", (ROOT / "docs/backups.md").read_text(), flags=re.M):
+    for section in re.split(r"^## ", (ROOT / "docs/operating/backups.md").read_text(), flags=re.M):
         script += "".join(code for _, tag, code in BLOCK.findall(section) if tag == "sh")
         script += checks.pop(section.partition("\n")[0], "").format(**values)
     assert checks == {}

@@ -28,8 +28,8 @@ PAGES = [
     for page in ([top] if top.suffix == ".md" else top.rglob("*.md"))
     if not any(part.startswith(".") for part in page.relative_to(ROOT).parts)
 ]
-OPERATIONS = ROOT / "docs/operations.md"
-GUIDES = [page for page in sorted(ROOT.glob("docs/*.md")) if page != OPERATIONS]
+OPERATIONS = ROOT / "docs/operating/deploying.md"
+GUIDES = [page for page in sorted(ROOT.glob("docs/**/*.md")) if page != OPERATIONS]
 PROGRAMS = Path(shutil.which("freshet")).parent
 BLOCK = re.compile(r"^(?:<!-- (run|not run) -->\n+)?```(\w*)\n(.*?)^```$", re.M | re.S)
 DEV_URL = re.compile(r"http://(?:127\.0\.0\.1|localhost):808([0-2])")

@@ -53,7 +53,7 @@ struct WriteBody<'a> {
     create_namespace: Option<bool>,
     // These two let a filter that matches too many rows do some of them; no gain was measured. They
     // are off because a caller who ignores `rows_remaining` would take the work for done. Turn one
-    // on in a loop that repeats until no rows remain. They have no journal entry: see docs/api.md.
+    // on in a loop that repeats until no rows remain. They have no journal entry: see docs/api/writing.md.
     delete_by_filter_allow_partial: Option<bool>,
     patch_by_filter_allow_partial: Option<bool>,
     /// The backlog limit always holds.

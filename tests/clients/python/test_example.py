@@ -19,6 +19,6 @@ def test_a_contract_is_found_at_once_through_another_node():
 
 
 def test_the_snippet_in_the_api_reference_runs():
-    reference = (ROOT / "docs" / "api.md").read_text(encoding="utf-8")
+    reference = (ROOT / "docs/api/README.md").read_text(encoding="utf-8")
     snippet = reference.split("```python\n")[1].split("```")[0]
     assert run("-c", snippet.replace("http://127.0.0.1:8080", URLS[0])) == "appeals\n"

@@ -1,4 +1,4 @@
-"""The programs of docs/recipes.md, which assert their own results. tests/docs runs its shell commands."""
+"""The programs of docs/start/recipes.md, which assert their own results. tests/docs runs its shell commands."""
 
 import os
 import re
@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-PAGE = (Path(__file__).parents[3] / "docs/recipes.md").read_text()
+PAGE = (Path(__file__).parents[3] / "docs/start/recipes.md").read_text()
 URL = os.environ["FRESHET_URLS"].split(",")[0]
 MATTER, OTHERS = PAGE.replace("http://127.0.0.1:8080", URL).split("\n## LangChain\n")
 

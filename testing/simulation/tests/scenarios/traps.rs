@@ -1,4 +1,4 @@
-//! Races that are known from other systems, one at a time. See `docs/traps.md`.
+//! Races that are known from other systems, one at a time. See `testing/traps.md`.
 
 use super::*;
 
