@@ -14,6 +14,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [The cases that first showed the bugs, run together](first-cases.md)
 - [Tests that were changed](changed-tests.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
+- [What changed after it](later-changes.md)
 - [What the corrections cost](cost-of-corrections.md)
 
 ## The log, ownership and freshness
@@ -144,6 +145,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 
 ## Measuring
 - [The scorecard, and other figures of builds with a lease](scorecard.md)
+- [Missed targets and unexplained failures](missed-targets.md)
+- [Pricing the reference deployment](reference-deployment.md)
 - [The load generator](load-generator.md)
 - [Measuring recall](measuring-recall.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)

@@ -42,7 +42,7 @@ Then three nodes were all paused, and replaced on the strength of *wrong* eviden
 | Copies of folders in use; `--exclusive-name`; `freshet fence` | running | yes | 0; 0; 0 |
 | Copies of folders in use; `freshet fence` | frozen | yes | 12; 12 |
 
-The last row is the limit that [the guide](../docs/operating/deploying.md#what-recovers-by-itself) states. It also shows that the rig would notice a missing fence.
+The last row is the limit that [the guide](../docs/operating/failures.md#what-recovers-by-itself) states. It also shows that the rig would notice a missing fence.
 
 ### Times
 One run each, until all of ten namespaces took writes again.

@@ -2,12 +2,12 @@
 
 ## The problem
 
-With [sponsors](../docs/operating/deploying.md#sponsors), a node that is lost together with a quorum of them cannot be told from one that is frozen, so nobody may take its namespaces.
+With [sponsors](../docs/operating/failures.md#sponsors), a node that is lost together with a quorum of them cannot be told from one that is frozen, so nobody may take its namespaces.
 The commonest such loss is also the most ordinary: every process is killed, and started again. That recovered by itself before, and must still, even if the disks were wiped.
 
 ## The choice
 
-Each process puts a *place* in the roster, and judges evicted processes by its own place and its own kernel. [The guide](../docs/operating/deploying.md#what-recovers-by-itself) lists what counts.
+Each process puts a *place* in the roster, and judges evicted processes by its own place and its own kernel. [The guide](../docs/operating/failures.md#what-recovers-by-itself) lists what counts.
 The protocol sees only a trait with one question, so the simulation answers it from its own table of machines.
 
 | Question | Chosen | Rejected, and why |

@@ -512,3 +512,92 @@ The fourth version caught all 58 of the doctored records for which run 290898 ha
 That build accepts the batches that now get a 400, so W2 broke, and the model parted from the data: the other ids in that row, but for B7, follow from that. Its author also made the two fixes that the first version led to.
 
 Someone else has since [reviewed it](changed-tests.md), and added one rule: "outcome unknown" for a cell's write breaks W4, unless the attempt was late. That rule changed no verdict in the six records that were judged again.
+
+## Verdicts
+
+Each verdict is that of the latest commit on which the check tried [the promise](../testing/promises.md), with the number of checks that were made. A promise that is not listed has no verdict of its own.
+*Open* names a bug that still breaks the promise, perhaps only in a bucket that fails its guarantees. A verdict covers only the requests and faults of this check, so [a bug that was found in another way](bugs/README.md) can break a promise that held here.
+
+The list was drawn up from the documents at `2dae3d4`, and each of its tables ends with the promises that later documents added.
+Three were reworded along with the product: W13 let a first schema be thrown away, Q16 also covered pages by `offset`, and S12 allowed the floor no time to follow.
+
+| Id | Verdict |
+|---|---|
+| B1 | Held at `98ac9fbb`: 238 |
+| B2 | Held at `98ac9fbb`: 10,750. **Open:** [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [lost_last_entry](bugs/lost_last_entry.md) |
+| B3 | Held at `98ac9fbb`: 273,603 |
+| B4 | Held at `98ac9fbb`: 70,536 |
+| B5 | Held at `98ac9fbb`: 43,145. **Open:** [transport_copies_deletion](bugs/transport_copies_deletion.md), [upload_outlasts_receipts](bugs/upload_outlasts_receipts.md) |
+| B6 | Held at `98ac9fbb`: 43,419. **Open:** [frozen_router](bugs/frozen_router.md), [plain_resend](bugs/plain_resend.md) |
+| B7 | Held at `98ac9fbb`: 40 |
+| B8 | Held at `98ac9fbb`: 424 |
+| B9 | Held at `98ac9fbb`: 10 |
+| B10 | Held at `98ac9fbb`: 34,804. **Open:** [old_roster](bugs/old_roster.md), [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
+| B11 | Held at `98ac9fbb`: 2 |
+| B12 | Held at `98ac9fbb`: 29,010 |
+| B13 | Held at `98ac9fbb`: 394 |
+| B14 | Held at `98ac9fbb`: 551. **Open:** [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
+| W1 | Held at `98ac9fbb`: 234,986 |
+| W2 | Held at `98ac9fbb`: 27,310 |
+| W3 | Held at `98ac9fbb`: 16,509 |
+| W4 | **Open:** [witness_misses_acquittal](bugs/witness_misses_acquittal.md) |
+| W5 | Held at `98ac9fbb`: 497. **Open:** [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
+| W6 | Held at `98ac9fbb`: 365 |
+| W7 | Held at `b2ad7e0c`: 6. |
+| W8 | Held at `98ac9fbb`: 284,880. |
+| W9 | **Open:** [frozen_router](bugs/frozen_router.md) |
+| W11 | **Open:** [repeat_told_unknown](bugs/repeat_told_unknown.md), [second_deletion_told_unknown](bugs/second_deletion_told_unknown.md) |
+| W19 | **Open:** [transport_copies_deletion](bugs/transport_copies_deletion.md) |
+| W24 | **Open:** [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
+| Q1 | Held at `98ac9fbb`: 10,398 |
+| Q2 | Held at `98ac9fbb`: 24,228 |
+| Q3 | Held at `98ac9fbb`: 7,451 |
+| Q4 | Held at `98ac9fbb`: 1,884 |
+| Q5 | Held at `98ac9fbb`: 3,178 |
+| Q6 | Held at `98ac9fbb`: 2,308 |
+| Q7 | Held at `98ac9fbb`: 2,279 |
+| Q8 | Held at `98ac9fbb`: 2,296 |
+| Q9 | Held at `98ac9fbb`: 2,312 |
+| Q10 | Held at `98ac9fbb`: 3,638 |
+| Q11 | Held at `98ac9fbb`: 9,800 |
+| Q12 | Held at `98ac9fbb`: 3,753 |
+| Q13 | Held at `98ac9fbb`: 14 |
+| Q14 | Held at `98ac9fbb`: 673 |
+| N1 | Held at `98ac9fbb`: 882 |
+| N2 | Held at `98ac9fbb`: 29 |
+| N3 | Held at `98ac9fbb`: 112 |
+| N4 | Held at `98ac9fbb`: 196 |
+| N5 | Held at `98ac9fbb`: 56. **Open:** [unlisted_head](bugs/unlisted_head.md) |
+| N6 | Held at `98ac9fbb`: 54 |
+| N10 | **Open:** [small_promises_given_up](bugs/small_promises_given_up.md) |
+| N11 | Held at `98ac9fbb`: 11,697 |
+| F1 | Held at `98ac9fbb`: 27,800 |
+| F3 | **Open** in its former words: [followers_need_the_owner](bugs/followers_need_the_owner.md) |
+| F6 | **Open:** [small_promises_given_up](bugs/small_promises_given_up.md), and in its former words [followers_need_the_owner](bugs/followers_need_the_owner.md) |
+| L1 | Held at `98ac9fbb`: 50 |
+| L2 | Held at `98ac9fbb`: 107,467. |
+| L3 | Held at `98ac9fbb`: 11,326 |
+| L4 | Held at `98ac9fbb`: 673. **Open:** [lost_pulses_stop_the_cluster](bugs/lost_pulses_stop_the_cluster.md) |
+| L5 | Held at `98ac9fbb`: 11. **Open:** [slow_crash_loop_pauses_jobs](bugs/slow_crash_loop_pauses_jobs.md) |
+| L6 | Held at `98ac9fbb`: 8,772. **Open:** [long_queries_are_held](bugs/long_queries_are_held.md) |
+| L7 | Held at `98ac9fbb`: 14,474. **Open:** [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md), [innocent_resend_refused](bugs/innocent_resend_refused.md), and in its former words [stop_needs_spare_capacity](bugs/stop_needs_spare_capacity.md) |
+| L8 | Held at `98ac9fbb`: 17 |
+| L9 | Held at `98ac9fbb`: 8. Broken by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`, and since fixed: [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md) |
+| L10 | Held at `98ac9fbb`: 966 |
+| L11 | Held at `98ac9fbb`: 1. Broken by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`, and since fixed: [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md), [indexer_witness_blocks_failover](bugs/indexer_witness_blocks_failover.md), [cut_link_stops_copies](bugs/cut_link_stops_copies.md), [cut_link_stops_indexing](bugs/cut_link_stops_indexing.md). Later staged faults showed two more, and one is fixed: [refused_witness_evicts_node](bugs/refused_witness_evicts_node.md). **Open:** [survivor_waits_out_back_off](bugs/survivor_waits_out_back_off.md) |
+| L12 | **Broken** by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`. Since fixed: [pulse_hides_failing_log](bugs/pulse_hides_failing_log.md) |
+| L13 | **Open:** [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md) |
+| L14 | **Open:** [missing_head](bugs/missing_head.md), [wrong_head](bugs/wrong_head.md), [older_objects_name_no_owner](bugs/older_objects_name_no_owner.md) |
+| L22 | **Open** for a [query across namespaces](../docs/known-issues.md#failures-and-restarts), which goes to all its owners at once, and for one to a spread namespace, which goes to all its holders |
+| D1 | Held at `98ac9fbb`: 3,030. **Open:** [purges_take_longer](bugs/purges_take_longer.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
+| D2 | Held at `b2ad7e0c`: 2,208 |
+| D3 | Held at `98ac9fbb`: 1,841. **Open:** [small_promises_given_up](bugs/small_promises_given_up.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
+| D4 | Held at `98ac9fbb`: 156 |
+| K8 | **Open:** [pins_move_together](bugs/pins_move_together.md) |
+| S3 | **Open:** [old_roster](bugs/old_roster.md) |
+| S4 | **Open:** [misled_pair_stops_sound_node](bugs/misled_pair_stops_sound_node.md) |
+| S9 | A [deferred change](../docs/api/errors.md#deferred-changes) is refused if its node fails before the fetch, and clocks differ by four minutes |
+| S11 | **Open:** [ruled_out_cannot_be_deleted](bugs/ruled_out_cannot_be_deleted.md), [deletion_misses_foreign_entry](bugs/deletion_misses_foreign_entry.md). Fixed: [foreign_entry_outlives_deletion](bugs/foreign_entry_outlives_deletion.md) |
+| T1 | Held at `98ac9fbb`: 28 |
+| T2 | Held at `98ac9fbb`: 1 |
+| T3 | Fixed: [verify_skips_spares](bugs/verify_skips_spares.md), [verify_passes_lost_floor](bugs/verify_passes_lost_floor.md) |

@@ -24,7 +24,7 @@ from about 12 s on, and they took 0.15-0.2 s. Both were normal within 15 s of th
 | Receipts that list ids are charged to nobody, and one key can shut others out | They were charged, but only once they existed | [Fixed](bugs/receipts_fill_memory.md): they are reserved first. Inherited receipts [no longer take other keys' room](bugs/inherited_receipts_crowd.md) |
 | The blocks of cold queries are charged to nobody | A node of 1 GiB with no cache disk. Up to 48 queries at once for the rows of a namespace of 1.3 GB, and up to 200 regular expressions over one of 0.5 GB | Not reproduced: its peak was 381 MiB, and the queries got 413, 429 or 503. The machine was overloaded, so few scans got far. By reading, a query that has had its turn may go on to pin more than it was charged |
 | A key's limit on pins is overshot | 20 pins at once | Reproduced, and [fixed](bugs/pins_pass_their_limit.md) |
-| A key's limit on namespaces is overshot | 40 first writes at once, with `max_namespaces = 3` | 29 were taken, and in another run 39. The next got a 403. [That is documented](../docs/operating/access.md#limits-for-one-key), and was left: namespaces have different owners, so an exact count would need one more object to agree on |
+| A key's limit on namespaces is overshot | 40 first writes at once, with `max_namespaces = 3` | 29 were taken, and in another run 39. The next got a 403. [That is documented](../docs/operating/tenants.md#limits-for-one-key), and was left: namespaces have different owners, so an exact count would need one more object to agree on |
 | Two deadly jobs each kill an indexer every 20 s | A test of the rule alone, since no deadly job is known | True, and [fixed](bugs/two_deadly_jobs.md) |
 | Unrelated deaths set a sound namespace aside | A long crash loop in the simulation | Reproduced, and [fixed](bugs/crash_loop_sets_aside.md) |
 

@@ -17,7 +17,7 @@ The fixes of [small_promises](small_promises.md) and [two_initials_before_a_word
 A token filter also matches a row that passes the same test with such letters kept apart. That analysis joins only what no other word can change: `U.S.C`, and spaced initials that each have their period, other than a `v`.
 It must read the row, so an index now marks which letters are in doubt in which rows. The second test applies only to a row that has the query's marks. So `V. A.` finds `Roe v. A. Smith`, but not `§ 2(v)(a)`.
 
-Of the 869 phrases, 61 still miss. Each begins or ends inside such a certain name, which [the API](../../docs/api/README.md#the-legal-tokenizer) defines as one word, and `2dae3d4` missed each too.
+Of the 869 phrases, 61 still miss. Each begins or ends inside such a certain name, which [the API](../../docs/api/keywords.md#the-legal-tokenizer) defines as one word, and `2dae3d4` missed each too.
 To match those would make `U. S.` find `15 U. S. C.`, which `U.S.` does not.
 
 ## Cost

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent tester of the operator's tools put back an old head and its floor, wrote on top of them, and followed [the guide](../../docs/operating/deploying.md#repairing-a-namespace) to get those writes back.
+An independent tester of the operator's tools put back an old head and its floor, wrote on top of them, and followed [the guide](../../docs/operating/repair.md#repairing-a-namespace) to get those writes back.
 If an owner had once been killed in that epoch, `verify` went on missing entries in the copy, and the query got a 500. That was so in 5 of 19 random recoveries. No write was lost.
 
 ## Cause

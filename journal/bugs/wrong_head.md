@@ -29,7 +29,7 @@ An owner that finds such an object gives the namespace up, and raises the floor 
 A claim also reads the first slot of the epoch that it begins, beside its swap. An entry or a seal there shows that the epoch has been begun before, and the claim fails in the same way, before any answer.
 `the_first_slot_of_its_own_epoch_shows_a_claim_that_its_head_and_floor_went_back` tests that.
 
-Whatever is written on top of a wrong head stays in the bucket beside the wrong head, and [the guide](../../docs/operating/deploying.md#repairing-a-namespace) says how to get it back. The test in `recovery.rs` refuses listings until such writes are indexed,
+Whatever is written on top of a wrong head stays in the bucket beside the wrong head, and [the guide](../../docs/operating/repair.md#repairing-a-namespace) says how to get it back. The test in `recovery.rs` refuses listings until such writes are indexed,
 and follows the guide to get back both histories, though without adopting or exporting.
 
 **What remains.** Beside its own floor, and with that slot empty, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state and takes writes, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).

@@ -23,9 +23,10 @@ use serde::{Deserialize, Serialize};
 const POSITION: Position = Position { epoch: Epoch(3), slot: Slot(70_000) };
 const ENGLISH: &str = concat!(
     include_str!("../../../docs/guarantees.md"),
-    include_str!("../../../docs/operating/deploying.md"),
+    include_str!("../../../docs/tools.md"),
+    include_str!("../../../docs/internals/segments.md"),
     include_str!("../../../docs/internals/formats.md"),
-    include_str!("../../../docs/api/README.md"),
+    include_str!("../../../docs/api/keywords.md"),
 );
 
 #[derive(Serialize, Deserialize)]

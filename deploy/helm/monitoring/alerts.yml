@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operating/deploying.md says what to do about each.
+# Prometheus alert rules. docs/operating/monitoring.md says what to do about each.
 # Give each cluster one `job` label, with `freshet` in it.
 groups:
   - name: freshet

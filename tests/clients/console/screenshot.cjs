@@ -1,5 +1,7 @@
 // Puts made-up data and a light load on the cluster, and saves a picture of the console.
-// docs/tools.md has the command.
+// After `scripts/test console`, run:
+//   FRESHET_TEST_CHROMIUM=$(which chromium) NODE_PATH=target/tools/browser/node_modules \
+//     tests/clients/run target/release/freshet --latency 100-200 -- node tests/clients/console/screenshot.cjs docs/console.png
 const { setTimeout: sleep } = require("node:timers/promises");
 const { urls, launch, signIn, post } = require("./browser.cjs");
 

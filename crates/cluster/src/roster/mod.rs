@@ -17,7 +17,7 @@ use freshet_format::{Damaged, DecodeError, Feature, Unknown};
 use freshet_host::Host;
 use serde::{Deserialize, Serialize};
 
-/// The formats and messages that came with the corrections of the changelog. A build that has it
+/// Floors, named log entries and the other forms that `2dae3d4` would misread. A build that has it
 /// writes them unconditionally, so it joins only where it is on, and turns it on by itself.
 pub const CORRECTIONS: Feature = Feature {
     name: "corrections-1",

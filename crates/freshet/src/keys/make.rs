@@ -55,7 +55,7 @@ pub struct Arguments {
     // This limit and the two below cap what one tenant can cost; their gain was not measured. They
     // are off because no figure suits every tenant, and a busy node is shared fairly without them.
     // Set them for tenants who are not trusted, or who pay for an allowance. See journal/tenants.md
-    // for the sharing, and docs/operating/access.md for these limits, which have no journal entry of their
+    // for the sharing, and docs/operating/tenants.md for these limits, which have no journal entry of their
     // own.
     #[arg(long, value_name = "N")]
     max_requests_per_second: Option<NonZeroU32>,

@@ -1,4 +1,4 @@
-//! BM25 as `docs/api/README.md` gives it, worked out from every live text for each search.
+//! BM25 as `docs/api/keywords.md` gives it, worked out from every live text for each search.
 
 use anyhow::{Context, Result, ensure};
 

@@ -105,7 +105,7 @@ fn check_that_heads_and_segments_agree(client: &Client, namespaces: &Marks) {
     }
 }
 
-/// The deadline in `docs/guarantees.md`, counted from the deletion or from the end of the last fault.
+/// The deadline in `docs/operating/deleted-data.md`, counted from the deletion or from the end of the last fault.
 pub fn purge_deadline(settings: &Settings) -> Duration {
     let retained = settings.retention.filter(|it| !it.is_zero());
     let retained = retained.map(|it| it + it / 16 + settings.collect_within() / 4);

@@ -1,4 +1,4 @@
-//! Keyword search as `docs/api/README.md` describes it, worked out from the texts for every query.
+//! Keyword search as `docs/api/keywords.md` describes it, worked out from the texts for every query.
 //!
 //! It shares no code with the product. The vocabulary is tiny, so that most queries match several
 //! rows, and its words differ in case and punctuation, so that each setting gives other answers.

@@ -1,7 +1,7 @@
 //! How this process can tell that an evicted one has ended, and is not merely frozen.
 //!
 //! Each process puts its *place* in the roster. Others compare that with their own, and with what
-//! their kernel says. docs/operating/deploying.md lists what each kind of evidence assumes.
+//! their kernel says. docs/operating/failures.md lists what each kind of evidence assumes.
 
 mod folder;
 mod kernel;
