@@ -113,7 +113,7 @@ def test_each_alert_fires_for_its_trouble_and_has_advice():
     run("promtool", "test", "rules", stories)
     for rule in yaml.safe_load(ALERTS.read_text())["groups"][0]["rules"]:
         assert rule["alert"] in stories.read_text()
-        assert rule["alert"] in (ROOT / "docs/operating/deploying.md").read_text()
+        assert rule["alert"] in (ROOT / "docs/operating/monitoring.md").read_text()
 
 
 def test_the_dashboards_queries_are_valid(tmp_path):

@@ -173,7 +173,7 @@ def test_a_lost_reply_costs_nothing_if_nothing_came_between(proxy, name, kind):
 
 
 def documented(language):
-    guide = Path(__file__).parents[3].joinpath("docs/api/README.md").read_text()
+    guide = Path(__file__).parents[3].joinpath("docs/api/errors.md").read_text()
     return re.search(rf"```{language}\n(.*Idempotency-Key.*)\n```", guide)[1]
 
 

@@ -1,4 +1,4 @@
-//! The steps that docs/operating/deploying.md gives for a repair and for a restore, each as it is written there.
+//! The steps that docs/operating/repair.md gives for a repair and for a restore, each as it is written there.
 
 use freshet_local::ExternalBucket;
 use serde_json::json;
@@ -8,7 +8,7 @@ use crate::table::Table;
 use crate::tool::{tool, tool_with_input};
 use crate::verify::{final_status, keys, plant, read, stilled};
 
-const GUIDE: &str = include_str!("../../../../docs/operating/deploying.md");
+const GUIDE: &str = include_str!("../../../../docs/operating/repair.md");
 
 /// Fails if the guide no longer says what the test is about to do.
 #[track_caller]
