@@ -156,7 +156,8 @@ pub struct ClusterArguments {
     /// A folder on the drive that the nodes' disk caches should use [default: beside the bucket].
     #[arg(long, value_name = "DIR", conflicts_with = "urls")]
     pub cache_dir: Option<PathBuf>,
-    /// For the scenarios beyond memory: the memory cache, as a share of the stored segments.
+    /// For the scenarios beyond memory: the memory cache, as a share of the stored segments, or
+    /// for `matters` of the vectors and text.
     #[arg(long, value_name = "SHARE")]
     pub memory_share: Option<f64>,
     /// The same for the disk cache.

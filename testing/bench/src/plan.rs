@@ -4,6 +4,7 @@ use crate::arguments::Arguments;
 use crate::check::ledger::Mix;
 use crate::data::filter::Filters;
 use crate::data::layout;
+use crate::data::text::PASSAGE_BYTES;
 use crate::load::{Popularity, Ranking, Stream, Work};
 
 /// Of the rows written under load, the rest being inserts.
@@ -118,6 +119,13 @@ impl Plan {
             warm_up_seconds: load.warm_up,
             ..plan
         }
+    }
+
+    /// The size of the loaded rows' vectors and text. It is the same however a build stores them.
+    pub fn data_bytes(&self) -> u64 {
+        let text_bytes =
+            if self.has_text { PASSAGE_BYTES.start.midpoint(PASSAGE_BYTES.end) } else { 0 };
+        self.rows * ((self.dimensions * size_of::<f32>()) as u64 + text_bytes)
     }
 
     pub fn sizes(&self) -> Vec<u32> {

@@ -14,7 +14,7 @@ pub const WORDS: usize = 20_000;
 /// A query has this many words, less any that repeat.
 const QUERY_WORDS: Range<usize> = 2..7;
 /// A passage ends with the first word that reaches a length drawn from this range.
-pub(super) const PASSAGE_BYTES: Range<u64> = 500..1_500;
+pub const PASSAGE_BYTES: Range<u64> = 500..1_500;
 const MEAN_SENTENCE_WORDS: u64 = 20;
 /// Each letter appears about as often as it does in English.
 const LETTERS: &[u8] =

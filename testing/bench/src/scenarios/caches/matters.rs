@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use super::MEMORY_SHARE;
 use super::stage::Stage;
-use super::{DISK_SHARE, MEMORY_SHARE};
 use crate::plan::Plan;
 use crate::session::Session;
 
 const NAMESPACES: usize = 16;
 const MEAN_ROWS: u64 = 130_000;
+/// Room for the segments, and for the inputs and outputs of merges at once.
+const DISK_SHARE: f64 = 2.0;
 const MAX_WARMING: Duration = Duration::from_secs(90);
 
 /// `--scale` takes namespaces away, so the others keep their mean size.
@@ -33,6 +35,8 @@ pub async fn play(session: &mut Session) -> Result<()> {
     let sizes =
         Plan { largest: plan.largest.max(plan.rows / plan.namespaces as u64), ..plan }.sizes();
     let mut stage = Stage::load(session, "matters", sizes).await?;
+    // The bucket may also hold segments that have been merged away, and builds differ in theirs.
+    stage.stored_bytes = plan.data_bytes();
     // The nodes divide the memory. Each disk has room for everything, since a node also follows.
     let given = &session.arguments.cluster;
     let memory_share = given.memory_share.unwrap_or(MEMORY_SHARE) / plan.nodes as f64;

@@ -19,7 +19,6 @@ use crate::session::Session;
 
 pub const PLAN: Plan = Plan { rows: 1_000_000, largest: 200_000, ..caches::PLAN };
 
-const TEXT_BYTES: u64 = 1_000;
 /// Room for the segments, and for the inputs and outputs of merges at once.
 const DISK_SHARE: f64 = 2.0;
 const MAX_WARMING: Duration = Duration::from_secs(15);
@@ -40,8 +39,7 @@ pub async fn play(session: &mut Session, parts: &[Part], card: &mut Card) -> Res
     let node = session.cluster()?.node(0);
     let folder = node.directory().parent().context("the cache has no parent folder")?;
     let limits = block_in_place(|| Limits::measure(folder))?;
-    let row_bytes = (session.plan.dimensions * size_of::<f32>()) as u64 + TEXT_BYTES;
-    let data_bytes = session.plan.rows * row_bytes;
+    let data_bytes = session.plan.data_bytes();
     let stage = Stage::load_through_caches(session, data_bytes, MEMORY_SHARE, DISK_SHARE).await?;
     stage.warm(session, "warming", MAX_WARMING).await?;
     let query_rate = half_of_the_limit(session, &stage, limits).await?;
