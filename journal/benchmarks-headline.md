@@ -8,7 +8,7 @@ are marked "search alone" or "simulated"; the trade-offs of codes, clustering an
 Nothing here ran on Amazon S3.
 
 This page is the main job. See also [recall, memory and space](benchmarks-index.md),
-[cold namespaces, failures and scale](benchmarks-scale.md), [LanceDB](benchmarks-lancedb.md) and [capacity](../docs/operating/sizing.md).
+[cold namespaces, failures and scale](benchmarks-scale.md), [LanceDB](benchmarks-lancedb.md) and [capacity](reference-deployment.md).
 
 Two machines were used, each with 32 hardware threads, which is what "cores" means below. **X** is an Intel Xeon that also had
 six to twelve cores of other work; **E** is an AMD EPYC that ran nothing else, and is slower at this. Figures on X are

@@ -237,7 +237,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 
 ## The monthly price
 
-**These are estimates,** from the figures of `51ff9eaa`, for [the reference deployment](../docs/operating/sizing.md) and at its prices: one PUT a second is $13 a month, and one GET a second $1.04.
+**These are estimates,** from the figures of `51ff9eaa`, for [the reference deployment](reference-deployment.md) and at its prices: one PUT a second is $13 a month, and one GET a second $1.04.
 
 | | Default | `--lease 1s` |
 |---|--:|--:|

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-docs/operating/access.md says that deletes still work at that limit. On a real node they got a 403 beside `"upsert_rows": []`, `"patch_rows": []` or `"create_namespace": true`. A client that always sends such a field could never get under its limit again.
+docs/operating/tenants.md says that deletes still work at that limit. On a real node they got a 403 beside `"upsert_rows": []`, `"patch_rows": []` or `"create_namespace": true`. A client that always sends such a field could never get under its limit again.
 
 ## Cause
 

@@ -15,7 +15,7 @@ A restore point's time is in the very swap that deletes, so it counts from when 
 ## Fix
 
 A deletion's point gets a sixteenth of the retention more. The deadline for purging already allows that much, for points that grow. From a retention of 32 minutes on, it covers the two minutes for which an owner tries to settle a swap.
-A delay beyond the sixteenth is a [known limit](../../docs/known-issues.md#failures-and-restarts).
+A delay beyond the sixteenth is a [known limit](../../docs/known-issues.md#undo-backups-and-upgrades).
 
 ## Cost
 
