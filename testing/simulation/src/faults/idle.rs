@@ -1,5 +1,8 @@
 //! Faults at a node that remembers the head of a namespace which it has released.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -17,13 +20,14 @@ impl Strike {
         let dice = &self.world().dice;
         self.await_release().await;
         if dice.chance(0.7) {
-            self.set_weight(0).await;
+            let weight = Arc::default();
+            self.set_weight(&weight, 0).await;
             self.workload.upsert_soon(self.workload.client.any_node(), &self.namespace);
             sleep(STEP_TIME).await;
             if dice.chance(0.5) {
                 self.await_release().await;
             }
-            self.set_weight(1).await;
+            self.set_weight(&weight, 1).await;
         }
         // Later queries meet the first one's opening, or a claim, at every stage.
         let ask = async {
@@ -48,11 +52,14 @@ impl Strike {
             .await;
     }
 
-    async fn set_weight(&self, weight: u32) {
+    /// A paused machine may run two of these in either order, so each sets the `latest` weight.
+    async fn set_weight(&self, latest: &Arc<AtomicU32>, weight: u32) {
+        latest.store(weight, Relaxed);
+        let latest = latest.clone();
         if let Some((computer, cluster)) =
             self.fleet.computer(self.victim).zip(self.fleet.cluster(self.victim))
         {
-            computer.host().detach(async move { cluster.set_weight(weight).await });
+            computer.host().detach(async move { cluster.set_weight(latest.load(Relaxed)).await });
         }
         sleep(STEP_TIME).await;
     }
