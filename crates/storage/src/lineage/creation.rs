@@ -5,7 +5,7 @@
 //! between. So while a head is new, the log decides. The floor says when that is worth asking.
 
 use freshet_bucket::Bucket;
-use freshet_host::planted;
+use freshet_host::{Host, planted};
 use freshet_model::{Error, Name};
 
 use crate::head::Head;
@@ -14,7 +14,7 @@ use crate::log::holds_entry;
 use crate::position::Epoch;
 
 /// Whether the namespace existed when `head` was read, or has come to since.
-pub async fn exists(bucket: &Bucket, name: &Name, head: &Head) -> Result<bool, Error> {
+pub async fn exists(host: &Host, bucket: &Bucket, name: &Name, head: &Head) -> Result<bool, Error> {
     if planted("list-ignores-first-entry") {
         return Ok(head.contents.is_some());
     }
@@ -24,7 +24,7 @@ pub async fn exists(bucket: &Bucket, name: &Name, head: &Head) -> Result<bool, E
     let ends = head.recorded_ends();
     let first_slots = (head.position.epoch.0..=head.epoch.0).map(|epoch| Epoch(epoch).start());
     for slot in first_slots.filter(|slot| !ends.is_end(*slot)) {
-        if holds_entry(bucket, name, slot).await? {
+        if holds_entry(host, bucket, name, slot).await? {
             return Ok(true);
         }
     }

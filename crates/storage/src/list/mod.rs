@@ -91,7 +91,7 @@ async fn find_names(
             let may_suffice = scan.has_ended() || lacking == 0 && !candidates.is_empty();
             let listing =
                 async { if may_suffice { Ok(Vec::new()) } else { scan.next(lacking + 1).await } };
-            let judging = add_existing(bucket, wanted, candidates, &mut names, limit + 1);
+            let judging = add_existing(host, bucket, wanted, candidates, &mut names, limit + 1);
             match host.until(deadline, future::try_join(listing, judging)).await {
                 Ok(round) => (candidates, ()) = round?,
                 Err(_) if names.is_empty() => return Err(too_slow()),
@@ -114,6 +114,7 @@ fn too_slow() -> Error {
 
 /// Adds those of the `candidates` that are `wanted` to `names`, until that has `limit`.
 async fn add_existing(
+    host: &Host,
     bucket: &Bucket,
     wanted: Wanted<'_>,
     candidates: Vec<Candidate>,
@@ -127,7 +128,7 @@ async fn add_existing(
             _ if has_live_key && has_live_head(reads, &name).await? => true,
             (Some(false), _) if wanted.with_deleted && was_deleted(bucket, &name).await? => true,
             (Some(false), Some(false)) if Floor::confirms_deletion(bucket, &name).await? => false,
-            _ => may_exist(bucket, &name).await?,
+            _ => may_exist(host, bucket, &name).await?,
         };
         let is_listed = is_listed && (is_noted || !is_foreign(bucket, &name).await?);
         Ok::<_, Error>(is_listed.then_some(name))
@@ -160,7 +161,7 @@ async fn was_deleted(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
 
 /// A namespace whose head cannot be believed is listed unless its floor says that it was deleted, so
 /// that whoever goes through all gets its error.
-async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+async fn may_exist(host: &Host, bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     let bucket = &bucket.replaying();
     let saved = match read_current_head(bucket, name).await {
         Ok(None) => look_for_head(bucket, name).await,
@@ -177,7 +178,7 @@ async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
         Err(Error::Damaged(_)) => {
             Floor::read(bucket, name).await.map(|it| it.is_none_or(Floor::may_exist))
         }
-        Ok(Some(SavedHead { head, .. })) => creation::exists(bucket, name, &head).await,
+        Ok(Some(SavedHead { head, .. })) => creation::exists(host, bucket, name, &head).await,
         saved => saved.map(|_| false),
     };
     match exists {

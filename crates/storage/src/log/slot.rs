@@ -287,23 +287,33 @@ pub async fn read_entries(
 
 /// Whether either key of the slot holds anything.
 pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    Ok(longest_start(bucket, name, position).await?.is_some())
+    Ok(!start_sizes(bucket, name, position).await?.is_empty())
 }
 
-/// Whether either key of the slot holds something that is too large for a seal.
-pub async fn holds_entry(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    Ok(longest_start(bucket, name, position).await? > Some(SEAL_BYTES))
-}
-
-/// The size of the larger of the slot's two objects, as far as it takes to tell an entry from a seal.
-async fn longest_start(
+/// Whether the slot holds an entry. Sizes decide, unless only one key is too large for a seal, since that may be damage.
+pub async fn holds_entry(
+    host: &Host,
     bucket: &Bucket,
     name: &Name,
     position: Position,
-) -> Result<Option<u64>, Error> {
+) -> Result<bool, Error> {
+    let sizes = start_sizes(bucket, name, position).await?;
+    let large = sizes.into_iter().filter(|bytes| *bytes > SEAL_BYTES).count();
+    if large != 1 {
+        return Ok(large > 0);
+    }
+    let room = &Room::default();
+    match read_record_within(host, bucket, name, position, room).await {
+        Err(Error::Damaged(_)) => Ok(room.key_refusal().is_some()),
+        record => Ok(matches!(record?, Some(Record::Entry(_)))),
+    }
+}
+
+/// The size of each of the slot's objects, as far as it takes to tell an entry from a seal.
+async fn start_sizes(bucket: &Bucket, name: &Name, position: Position) -> Result<Vec<u64>, Error> {
     let keys = Side::BOTH.map(|side| side.key(name, position));
     let starts = try_join_all(keys.iter().map(|key| peek(bucket, key, SEAL_BYTES + 1))).await?;
-    Ok(starts.iter().flatten().map(|start| start.len() as u64).max())
+    Ok(starts.iter().flatten().map(|start| start.len() as u64).collect())
 }
 
 /// Puts a seal under each key of `position`. False if anything else got to one of them first.

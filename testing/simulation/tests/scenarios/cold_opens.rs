@@ -2,6 +2,8 @@
 
 use freshet_simulation::world::Request;
 use freshet_storage::head::HeadSummary;
+use freshet_storage::log::seal;
+use freshet_storage::position::Epoch;
 
 use super::*;
 
@@ -174,5 +176,31 @@ fn a_creation_that_only_the_log_has_is_listed_whichever_one_object_is_lost() {
             succeed(client, other, Operation::Listed).await;
             drop(held);
         });
+    }
+}
+
+#[test]
+fn a_name_that_was_only_claimed_is_not_listed_though_rubbish_replaces_one_of_its_seals() {
+    let slot = "namespaces/tenant/log/0000000001/000000000000";
+    for spoilt in [slot, &world::mirror_of(slot).unwrap()] {
+        tell(
+            |plan| (plan.lease, plan.sponsors) = (ms(0), 3),
+            async |client| {
+                let storage = &client.fleet.world.storage;
+                client.perform(NAME, remove(1)).await;
+                let owner = client.fleet.holders(NAME)[0];
+                client.fleet.kill(owner);
+                // As a successor would, before its head says where the log ended.
+                let other = (owner + 1) % 3;
+                let bucket =
+                    client.fleet.world.bucket(other, &client.fleet.computer(other).unwrap().host());
+                let name = freshet_model::Name::new(NAME).unwrap();
+                assert_eq!(seal(&bucket, &name, Epoch(1).start(), true).await, Ok(true));
+                let seal = storage.read(spoilt).unwrap();
+                storage.spoil(spoilt, Some(300));
+                succeed(client, other, Operation::Listed).await;
+                storage.overwrite_one(spoilt, Some(seal));
+            },
+        );
     }
 }
