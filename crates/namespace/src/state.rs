@@ -3,6 +3,7 @@
 //! Both change together, so a job planned from one agrees with the other.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -255,25 +256,29 @@ impl Live {
         }
     }
 
-    /// `before`, or a new namespace, after more entries.
+    /// `before`, or a new namespace, after more entries, which have those commit `stamps`.
     pub(crate) async fn append(
         context: &Context,
         name: &Name,
         before: Option<Self>,
         schema: Arc<Schema>,
         chunks: Vec<Chunk>,
-        written_at: i64,
+        stamps: RangeInclusive<i64>,
     ) -> Result<Self, Error> {
         if before.is_none() {
             context.keys.note(name, &schema.encryption);
         }
-        let created_at = before.as_ref().map_or(written_at, |live| live.created_at);
+        let created_at = before.as_ref().map_or(*stamps.start(), |live| live.created_at);
         let before = before.map_or_else(|| Snapshot::empty(schema.clone()), |live| live.snapshot);
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let appended = loader.run(Some(Lane::Write), move |reader| {
             before.append(schema.clone(), &chunks, &mut lookups, reader)
         });
-        Ok(Self { snapshot: appended.await?, created_at, updated_at: written_at.max(created_at) })
+        Ok(Self {
+            snapshot: appended.await?,
+            created_at,
+            updated_at: created_at.max(*stamps.end()),
+        })
     }
 }
 
@@ -416,7 +421,7 @@ impl State {
         // A schema only grows, so the last one describes every entry.
         let logged_schema = entries.iter().rev().find_map(|entry| entry.schema.clone());
         let schema = logged_schema.or_else(|| Some(indexed.as_ref()?.snapshot.schema().clone()));
-        let written_at = last.written_at;
+        let stamps = entries[0].written_at..=last.written_at;
         let invalid = |position, error: Damaged| damaged(&Part::Log(position).key(name), error);
         let schema = schema.ok_or_else(|| invalid(last.position, Damaged::new("no schema")))?;
         let costs = Vec::from_iter(tail.iter().map(|entry| entry.chunk_cost(&schema)));
@@ -434,7 +439,7 @@ impl State {
                 }
             });
         let chunks = try_join_all(chunks).await?;
-        let live = Live::append(context, name, indexed, schema, chunks, written_at).await?;
+        let live = Live::append(context, name, indexed, schema, chunks, stamps).await?;
         Ok(Self::under(head, Documents::Live(live), tail))
     }
 

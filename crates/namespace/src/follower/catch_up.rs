@@ -112,7 +112,8 @@ async fn with_entries(
     let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
     let chunks = entries.iter().map(|committed| committed.chunk.clone()).collect();
     let before = documents.existing()?.cloned();
-    let live = Live::append(context, name, before, schema.clone(), chunks, *written_at).await?;
+    let stamps = entries[0].written_at..=*written_at;
+    let live = Live::append(context, name, before, schema.clone(), chunks, stamps).await?;
     Ok(Documents::Live(live))
 }
 
@@ -304,8 +305,8 @@ async fn rebase(
     if let (Documents::Live(live), true) = (documents, tail.len() > entries_before) {
         let (snapshot, base) = (&live.snapshot, rebased.documents.existing()?.cloned());
         let chunks = snapshot.chunks().skip(entries_before).cloned().collect();
-        let schema = snapshot.schema().clone();
-        let appended = Live::append(context, name, base, schema, chunks, live.updated_at).await?;
+        let (schema, stamps) = (snapshot.schema().clone(), live.created_at..=live.updated_at);
+        let appended = Live::append(context, name, base, schema, chunks, stamps).await?;
         rebased.documents = Documents::Live(appended);
         rebased.tail.extend(tail.into_iter().skip(entries_before));
     }

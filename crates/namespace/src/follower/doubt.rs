@@ -49,7 +49,7 @@ pub(super) async fn answer(
     if planted("show-in-doubt") {
         for entry in in_doubt.drain(..).map(|entry| entry.committed.clone()) {
             let (schema, chunks) = (entry.schema, vec![entry.chunk]);
-            live = Some(Live::append(context, name, live, schema, chunks, 0).await?);
+            live = Some(Live::append(context, name, live, schema, chunks, 0..=0).await?);
         }
     }
     let doubts: Option<Vec<Doubt>> = in_doubt.iter().map(|entry| entry.doubt.clone()).collect();
@@ -102,7 +102,7 @@ async fn states_from(
         let (before, schema) = (states.last().cloned(), committed.schema.clone());
         let chunks = vec![committed.chunk.clone()];
         states.push(
-            Live::append(replica.context(), replica.name(), before, schema, chunks, 0).await?,
+            Live::append(replica.context(), replica.name(), before, schema, chunks, 0..=0).await?,
         );
     }
     Ok(states)

@@ -15,7 +15,7 @@
 
 use freshet_host::planted;
 use freshet_model::Error;
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::head::{Contents, Head, SavedHead};
 use tokio::sync::MutexGuard;
 
 use crate::owner::collect::{Collector, Output};
@@ -63,7 +63,8 @@ pub(crate) async fn record_creation(
         && let Documents::Live(live) = tenure.replica.documents()?
     {
         let mut head = tenure.revise(&saved);
-        head.replace_contents(Some(live.contents()));
+        // Nothing is indexed yet, so the log can still give every state since the first.
+        head.replace_contents(Some(Contents { updated_at: live.created_at, ..live.contents() }));
         change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await?;
     }
     Ok(())

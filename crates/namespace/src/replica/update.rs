@@ -64,7 +64,8 @@ impl Update {
         match (self, before) {
             (Self::Append(Committed { schema, chunk, written_at, .. }), _) => {
                 let (before, chunks) = (before.existing()?.cloned(), vec![chunk.clone()]);
-                let live = Live::append(context, name, before, schema.clone(), chunks, *written_at);
+                let stamps = *written_at..=*written_at;
+                let live = Live::append(context, name, before, schema.clone(), chunks, stamps);
                 Ok(Documents::Live(live.await?))
             }
             (Self::Publish(steps), Documents::Live(live)) => {

@@ -415,3 +415,27 @@ fn a_deleted_namespace_that_keeps_no_past_is_purged_before_it_is_said_to_be_gone
         });
     }
 }
+
+#[test]
+fn the_first_states_are_kept_though_their_owner_dies_before_the_head_says_that_they_exist() {
+    tell(
+        |plan| (plan.lease, plan.sponsors, plan.settings.retention) = (ms(0), 3, Some(HOUR)),
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let held = Vec::from_iter(fleet.addresses().map(|it| world.hold_creations(it)));
+            client.perform(NAME, upsert(client, 0..3, 0)).await;
+            let (owner, created_at) =
+                (fleet.holders(NAME)[0], metadata(client).await["created_at"].clone());
+            let (stamp, rows) = look(client).await;
+            // Its entry is stored, and waits for the head.
+            client.try_once(owner, NAME, upsert(client, 3..5, 0), ms(1_000)).await;
+            fleet.kill(owner);
+            client.try_once((owner + 1) % 3, NAME, READ, ms(3_000)).await;
+            drop(held);
+            fleet.replace_all().await;
+            assert_ne!(client.perform(NAME, READ).await, rows);
+            assert_eq!(metadata(client).await["created_at"], created_at);
+            assert_eq!(rewind(client, stamp).await, rows);
+        },
+    );
+}
