@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_host::{Backoff, Host, Instant, planted_cost};
+use freshet_host::{Backoff, Host, Instant};
 use metrics::counter;
 use parking_lot::Mutex;
 
@@ -167,9 +167,6 @@ impl DiskTier {
         max_waiting: usize,
     ) -> Option<Vec<Option<Accepted>>> {
         let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
-        if planted_cost("read-disk-twice") {
-            let _ = disk.read_in_place(&reads[..1]);
-        }
         let others = self.waiting.fetch_add(1, Ordering::Relaxed);
         let found = if others < max_waiting { disk.read_in_place(reads) } else { None };
         self.waiting.fetch_sub(1, Ordering::Relaxed);

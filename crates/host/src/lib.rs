@@ -24,7 +24,6 @@ use futures::future::{BoxFuture, RemoteHandle};
 pub use backoff::Backoff;
 pub use instant::Instant;
 pub use machine::{Lane, Machine};
-pub use planting::{planted, planted_cost};
 pub use share::{Account, Share, Stop};
 
 /// A running task. Dropping it cancels the task; awaiting it gives the task's output.

@@ -1,8 +1,7 @@
-//! Switch points for the bugs that the simulation plants, to show that it would notice them.
+//! Switches for the bugs that tests plant, to show that they would notice them.
 //!
-//! `planted("name")` is the constant `false` unless the feature `planted-bugs` is on, so the wrong
-//! branch is compiled out. Only the simulation turns the feature on, and the `freshet` program
-//! refuses to compile with it. `testing/simulation/planted.toml` lists the bugs.
+//! Nothing in the product asks for one. `scripts/plant-bugs` applies `testing/planted.patch` to a copy of the code, and builds
+//! that with the feature `planted-bugs`, with which the `freshet` program refuses to compile.
 
 use std::cell::Cell;
 

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use freshet_governor::Stage;
-use freshet_host::{Account, Instant, planted};
+use freshet_host::{Account, Instant};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Error, QueryOutcome};
 use freshet_search::Purpose;
@@ -103,9 +103,6 @@ async fn prove(
     is_current: impl Future<Output = bool>,
 ) -> Result<(), Error> {
     let require = |holds: bool| holds.then_some(()).ok_or_else(no_longer_owner);
-    if planted("trust-remembered-head") {
-        return Ok(());
-    }
     let Context { bucket, cluster, .. } = context;
     let me = cluster.view().me.ok_or_else(no_longer_owner)?;
     let ticket = call.ticket.unwrap_or_else(|| cluster.draw_ticket());

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use freshet_format::Damaged;
-use freshet_host::planted;
 use freshet_model::Schema;
 use serde::{Deserialize, Serialize};
 
@@ -88,13 +87,10 @@ impl Delta {
         let mut segments = Vec::with_capacity(self.segments.len());
         for entry in self.segments {
             segments.push(match entry {
-                Entry::Kept(place, mut rows) => {
+                Entry::Kept(place, rows) => {
                     let kept = base.and_then(|base| base.live_segments().get(place));
                     let mut live = kept.ok_or_else(lacking)?.clone();
                     ensure(rows.iter().all(|row| *row < live.segment.rows()), "no such row")?;
-                    if planted("holder-keeps-old-hidden-rows") {
-                        rows.clear();
-                    }
                     rows.into_iter().for_each(|row| live.hidden.flip(row));
                     live
                 }

@@ -12,7 +12,6 @@
 use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, Reader};
-use freshet_host::planted;
 use freshet_model::{Answer, Field, Output, Projection, Query, Ranking, Row, Schema, Score};
 
 use crate::{Chunk, IdLookups, Search, Snapshot};
@@ -58,10 +57,7 @@ impl Widened {
         // Any row that comes or goes changes how rare a word is, and so every score.
         let scores = projection.computed.iter().filter_map(|(_, it)| it.score());
         let has_keywords = scores.flat_map(Score::leaves).any(|it| matches!(it, Score::Bm25(_)));
-        let mut is_scored = has_keywords || matches!(ranking.ungrouped(), Ranking::Score(_));
-        if planted("score-beside-doubt") {
-            is_scored = false;
-        }
+        let is_scored = has_keywords || matches!(ranking.ungrouped(), Ranking::Score(_));
         if is_scored {
             return None;
         }

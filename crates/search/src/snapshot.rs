@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use crate::filter::SegmentFilter;
 use freshet_format::{ObjectId, ReadError, Reader};
-use freshet_host::planted;
 use freshet_model::{Field, Id, Schema, Size, Vector, VectorId};
 
 use crate::corpus::Corpus;
@@ -205,7 +204,6 @@ impl Snapshot {
         let changed = sorted_keys(changed.map(|(id, _)| id));
         let newer = self.0.segments[inputs.end..].iter().map(|live| &live.segment);
         let newer = newer.filter(|segment| !known.contains(&segment.info().object));
-        let newer = newer.filter(|it| !planted("merge-ignores-rowless-segments") || it.rows() > 0);
         let each = newer.flat_map(|it| Lookup::under(it)).chain([Lookup::Listed(&changed)]);
         let wanted = (0..outputs.len()).flat_map(|output| each.clone().map(move |it| (output, it)));
         lookups.run(&mut outputs, wanted, reader)?;

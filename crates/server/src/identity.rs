@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use freshet_host::{Host, Lane, planted};
+use freshet_host::{Host, Lane};
 use freshet_namespace::{Identity, KeyOrigin};
 use freshet_storage::receipts::RequestHash;
 use http::{HeaderMap, HeaderName};
@@ -53,11 +53,7 @@ pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
 
 /// Whether this is the first attempt of a call that has no key.
 pub(crate) fn is_first_without_key(headers: &HeaderMap) -> bool {
-    let mut is_first = retry_count(headers) == Some(0);
-    if planted("defer-a-resend") {
-        is_first = true;
-    }
-    is_first && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
+    retry_count(headers) == Some(0) && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
 }
 
 /// Whether the client would fetch the answer to a [deferred](crate::deferral) change, and never

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 
 use super::evidence::Missing;
 use crate::roster::Change;
@@ -51,9 +51,6 @@ impl Fencing {
 
     /// A peer says that `node` was evicted. We never say yes for it again.
     pub(crate) fn disown(&mut self, node: Incarnation) {
-        if planted("sponsor-forgets-its-word") {
-            return;
-        }
         self.disowned.insert(node);
     }
 
@@ -81,9 +78,6 @@ impl Fencing {
     ) -> Option<Vec<Incarnation>> {
         let record = roster.sponsorship(node)?;
         let left = Vec::from_iter(self.left(record));
-        if planted("fence-one-too-few") && left.len() == record.quorum {
-            return None;
-        }
         (left.len() >= record.quorum).then_some(left)
     }
 

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 
 const READS_PER_LEASE: u32 = 5;
 const MAX_PERIOD: Duration = Duration::from_secs(1);
@@ -156,9 +156,6 @@ impl Lease {
     /// Whether a read that was `sent` then proves anything for the time `asked`. It must be strictly
     /// before the lease's end, so that under lease 0 a clock that stands still proves nothing.
     pub(super) fn covers(&self, sent: Instant, asked: Instant) -> bool {
-        if planted("proof-at-expiry") && asked == sent + self.trusted {
-            return true;
-        }
         asked < sent + self.trusted
     }
 

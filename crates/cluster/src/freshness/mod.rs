@@ -28,7 +28,7 @@ mod tests;
 use std::time::Duration;
 
 use freshet_format::Unknown;
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 
 use self::choice::{QUORUM, Wishes};
 use self::fencing::Fencing;
@@ -162,9 +162,6 @@ impl Freshness {
     /// This process did not run for `stall`.
     pub(crate) fn on_stall(&mut self, stall: Duration, now: Instant) {
         self.lease.on_stall(stall, now);
-        if planted("stall-extends-lease") {
-            self.shown = self.shown.map(|sent| sent + stall);
-        }
     }
 
     pub(crate) fn on_pause(&mut self, ended: Instant) {
@@ -177,11 +174,8 @@ impl Freshness {
     }
 
     /// Takes in how a call ended, and says whether that covers more tickets.
-    pub(crate) fn on_reply(&mut self, mut call: SponsorCall, is_yes: bool, now: Instant) -> bool {
+    pub(crate) fn on_reply(&mut self, call: SponsorCall, is_yes: bool, now: Instant) -> bool {
         let passed = self.tally.passed();
-        if planted("join-roll-call-under-way") {
-            call.ticket = self.roll_calls.last_drawn();
-        }
         if is_yes && self.me == Some(call.node) && self.is_fit(now) {
             self.tally.on_yes(call.sponsor, call.ticket);
         }
@@ -231,15 +225,7 @@ impl Freshness {
     /// Whether `me` was in the latest roster less than one lease before `asked`, or later.
     pub(crate) fn is_listed(&self, me: Incarnation, asked: Instant) -> bool {
         let covers = |sent: Option<Instant>| sent.is_some_and(|it| self.lease.covers(it, asked));
-        let mut is_cleared = covers(self.cleared);
-        // It would hide a fault in the proof.
-        if planted("lease-from-reply")
-            || planted("stall-extends-lease")
-            || planted("proof-at-expiry")
-        {
-            is_cleared = true;
-        }
-        self.me == Some(me) && is_cleared && covers(self.shown)
+        self.me == Some(me) && covers(self.cleared) && covers(self.shown)
     }
 
     /// When the latest read was sent that showed `me`.
@@ -249,9 +235,6 @@ impl Freshness {
 
     /// Our answer to a roll call by `node`. We need not know that we are its sponsor.
     pub(crate) fn says_yes(&self, view: &View, node: Incarnation, now: Instant) -> bool {
-        if planted("sponsor-always-says-yes") {
-            return true;
-        }
         self.is_fit(now) && !self.fencing.knows_of_eviction(view, node)
     }
 
@@ -288,9 +271,6 @@ impl Freshness {
 
     fn is_fit(&self, now: Instant) -> bool {
         let is_recent = |sent| sent >= self.woke && now - sent < MAX_ROSTER_AGE;
-        if planted("yes-after-ending") {
-            return self.shown.is_some_and(is_recent);
-        }
         !self.has_ended && self.shown.is_some_and(is_recent)
     }
 }

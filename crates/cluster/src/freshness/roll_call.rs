@@ -63,10 +63,6 @@ impl RollCalls {
         self.drawn
     }
 
-    pub(super) fn last_drawn(&self) -> u64 {
-        self.drawn
-    }
-
     pub(super) fn on_wait(&mut self, ticket: u64, now: Instant) {
         (self.awaited, self.wanted_at) = (self.awaited.max(ticket), now);
     }

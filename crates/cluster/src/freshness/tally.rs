@@ -5,8 +5,6 @@
 //! sponsor or a lower quorum counts only once a roster shows it, and the roster's floor has reached that
 //! version: an older roster that was put back would let a successor overlook it.
 
-use freshet_host::planted;
-
 use crate::{Incarnation, Roster, RosterVersion, Sponsorship};
 
 /// For one incarnation.
@@ -37,12 +35,6 @@ impl Tally {
     /// Call it before `record` is sent anywhere.
     pub(super) fn on_proposal(&mut self, record: &Sponsorship) {
         self.has_proposed = true;
-        if planted("count-new-sponsor-at-once") {
-            return self.count(record);
-        }
-        if planted("count-dropped-sponsor") {
-            return;
-        }
         self.narrow_to(record);
     }
 
@@ -86,10 +78,7 @@ impl Tally {
     }
 
     fn recount(&mut self) {
-        let mut quorum = self.quorum();
-        if planted("one-yes-is-a-quorum") {
-            quorum = 1;
-        }
+        let quorum = self.quorum();
         let tickets = self.counted.iter().map(|(_, ticket)| *ticket);
         let has_quorum = |least: &u64| tickets.clone().filter(|it| it >= least).count() >= quorum;
         self.passed = tickets.clone().filter(has_quorum).fold(self.passed, u64::max);

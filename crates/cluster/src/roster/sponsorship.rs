@@ -6,8 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use freshet_host::planted;
-
 use crate::{FORMAT_5, Incarnation, Member, Roster, Sponsorship};
 
 /// How many nodes one process answers for. Otherwise all would choose the only process of a new zone.
@@ -69,9 +67,6 @@ impl Roster {
     /// Drops the records of fenced nodes, and the former members that no record names any more.
     pub fn forget_fenced(&mut self) {
         let mut records = std::mem::take(&mut self.sponsorships);
-        if planted("strike-evicted-sponsor") {
-            records.iter_mut().for_each(|it| it.sponsors.retain(|it| self.member(*it).is_some()));
-        }
         records.retain(|it| self.member(it.node).is_some() || it.sponsors.len() >= it.quorum);
         self.sponsorships = records;
         let mut former = std::mem::take(&mut self.former_members);

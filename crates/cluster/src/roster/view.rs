@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::Name;
 
 use crate::roster::Change;
@@ -23,7 +23,7 @@ pub struct View {
     pub roster: Roster,
     /// Our incarnation, if this very roster shows it.
     pub me: Option<Incarnation>,
-    /// Our latest incarnation, even if it has been evicted. Only a planted bug claims under it.
+    /// Our latest incarnation, even if it has been evicted.
     pub latest_me: Option<Incarnation>,
     /// Oldest first, ending with this roster's. Only the first can have run out when the view was
     /// made: it stands for all before it, so memory is bounded by the changes in one quarantine.
@@ -60,9 +60,6 @@ pub enum Standing {
 
 /// Covers a clock 10% slow on the old owner and one 10% fast on its successor: 1.1 / 0.9 < 1.25.
 fn quarantine(roster: &Roster) -> Duration {
-    if planted("no-clock-margin") {
-        return roster.lease;
-    }
     roster.lease.saturating_add(roster.lease / 4)
 }
 
@@ -125,10 +122,7 @@ impl View {
         if self.member(incarnation).is_some() {
             return Standing::Member;
         }
-        let mut saw_it_go = self.sightings.iter().find(|seen| seen.departed.contains(&incarnation));
-        if planted("forget-earlier-eviction") {
-            saw_it_go = saw_it_go.filter(|seen| seen.version == self.roster.version);
-        }
+        let saw_it_go = self.sightings.iter().find(|seen| seen.departed.contains(&incarnation));
         // Otherwise it was already gone from the first roster that was new enough to show it.
         let shown = saw_it_go
             .or_else(|| self.sightings.iter().find(|seen| seen.version >= incarnation.admitted));

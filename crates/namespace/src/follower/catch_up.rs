@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Backoff, Lane, planted};
+use freshet_host::{Backoff, Lane};
 use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Purpose, Segment};
 use freshet_storage::errors::{damaged, unavailable};
@@ -128,10 +128,7 @@ async fn fetch_entries(
     let first = from.end.max(end.epoch.start());
     // After a handover the new owner says where the old log ended, all of which was applied.
     let handed_over_at = knowledge.handover_between(from.end, end);
-    let mut rest_of_epoch = slots(from.end, handed_over_at.unwrap_or(from.end));
-    if planted("cross-handover-from-anywhere") {
-        rest_of_epoch = slots(from.end, from.end);
-    }
+    let rest_of_epoch = slots(from.end, handed_over_at.unwrap_or(from.end));
     let slots = rest_of_epoch.chain(slots(first, end));
     if slots.size_hint().0 > MAX_ENTRIES_AT_ONCE {
         return Err(unavailable("the follower is far behind"));
@@ -144,11 +141,7 @@ async fn fetch_entries(
         Vec::from_iter(slots.clone().filter_map(|it| waiting.borrow().get(&it).cloned()));
     // After a takeover, nobody has said which of the earlier owner's fed entries count. Any number
     // may have come after its seal, or never have landed. So the bucket has to show them.
-    let mut unvouched_end = if handed_over_at.is_some() { from.end } else { first };
-    if planted("feed-across-epochs") {
-        entries = waiting.borrow().range(from.end..end).map(|it| it.1.clone()).collect();
-        unvouched_end = from.end;
-    }
+    let unvouched_end = if handed_over_at.is_some() { from.end } else { first };
     let is_fed =
         |slot: &Position| entries.binary_search_by_key(slot, |it| it.entry.position).is_ok();
     let lacking = slots.filter(|slot| !is_fed(slot)).collect();
@@ -193,19 +186,13 @@ async fn read_sealed_epochs(
     }
     // A slow claimant can put a seal into a slot whose entry was collected. A head that still needs
     // our first slot *after* we have read the seals shows that none of them is of that kind.
-    if !planted("seal-without-head") {
-        let head = knowledge.read_head().await?;
-        if head.generation != from.generation || head.position > from.end {
-            return Err(unavailable("the head has moved on"));
-        }
-        let found = Vec::from_iter(log.entries.iter().map(|entry| entry.position));
-        let mut agrees = head.recorded_ends().agree_with(from.end, &found, end);
-        if planted("follower-trusts-one-seal") {
-            agrees = true;
-        }
-        if !agrees {
-            return Err(unavailable("an epoch has ended elsewhere than it seemed to"));
-        }
+    let head = knowledge.read_head().await?;
+    if head.generation != from.generation || head.position > from.end {
+        return Err(unavailable("the head has moved on"));
+    }
+    let found = Vec::from_iter(log.entries.iter().map(|entry| entry.position));
+    if !head.recorded_ends().agree_with(from.end, &found, end) {
+        return Err(unavailable("an epoch has ended elsewhere than it seemed to"));
     }
     metrics::counter!("freshet_follower_epochs_crossed_total").increment(1);
     Ok(log.entries)

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use freshet_host::{Instant, Lane, planted};
+use freshet_host::{Instant, Lane};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, QueryOutcome, Row};
 use freshet_search::{Doubt, Widened};
@@ -40,18 +40,9 @@ pub(super) async fn answer(
     let look = |state: &State| (state.documents.clone(), state.end);
     // The state may have moved on since the probe began, but only by what is confirmed.
     let (documents, end) = probe.read(replica, deadline, look).await?;
-    let mut in_doubt =
+    let in_doubt =
         Vec::from_iter(probe.in_doubt.iter().filter(|entry| entry.committed.entry.position >= end));
-    if planted("ignore-in-doubt") {
-        in_doubt.clear();
-    }
-    let mut live = documents.existing()?.cloned();
-    if planted("show-in-doubt") {
-        for entry in in_doubt.drain(..).map(|entry| entry.committed.clone()) {
-            let (schema, chunks) = (entry.schema, vec![entry.chunk]);
-            live = Some(Live::append(context, name, live, schema, chunks, 0..=0).await?);
-        }
-    }
+    let live = documents.existing()?.cloned();
     let doubts: Option<Vec<Doubt>> = in_doubt.iter().map(|entry| entry.doubt.clone()).collect();
     let doubts = doubts.ok_or_else(|| refusal("schema"))?;
     let live = live.ok_or_else(|| freshet_storage::errors::not_found(name))?;

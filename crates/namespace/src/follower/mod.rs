@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 use freshet_governor::Stage;
-use freshet_host::{Account, Instant, Task, planted};
+use freshet_host::{Account, Instant, Task};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Error, QueryOutcome};
 use freshet_storage::errors::unavailable;
@@ -183,10 +183,7 @@ impl Follower {
     /// and has applied its log up to `end`.
     pub async fn state_for_handover(&self, head: &Head, end: Position) -> Result<State, Error> {
         let replica = self.replica();
-        let mut last = Applied { generation: head.generation, end };
-        if planted("promote-before-catching-up") {
-            last = replica.read(Applied::of)?;
-        }
+        let last = Applied { generation: head.generation, end };
         self.knowledge.hear_applied(last);
         let has_caught_up = |_: &()| replica.read(Applied::of).is_ok_and(|ours| ours >= last);
         let _ = replica.watch().wait_for(has_caught_up).await;
@@ -333,9 +330,6 @@ impl Freshness for CatchUp<'_> {
         assert!(std::ptr::eq(replica, &**self.follower.replica()), "the answer was for this one");
         let Applied { generation, end } = self.applied;
         let look_if_caught_up = |state: &State| {
-            if planted("confirm-position-only") {
-                return (state.end >= end).then(|| look(state));
-            }
             (state.generation == generation && state.end >= end).then(|| look(state))
         };
         let (host, mut updates) = (&replica.context().host, replica.watch());

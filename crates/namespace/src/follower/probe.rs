@@ -21,7 +21,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Lane, Task, planted};
+use freshet_host::{Lane, Task};
 use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
@@ -140,7 +140,7 @@ impl Prober {
         let look = self.lookahead.look(&self.knowledge, known.end, expected);
         let ((mut log, head, stored_end), filled) =
             futures::try_join!(self.read(known.end, expected), look)?;
-        check_head(&head, from, log.end)?;
+        check_head(&head, from)?;
         // Its seals were lost, or came after we looked.
         let next_epoch = head.recorded_ends().is_end(log.end).then(|| log.end.epoch.next().start());
         self.check_end(&mut log, filled.max(next_epoch).max(Some(stored_end))).await?;
@@ -166,10 +166,7 @@ impl Prober {
         expected: usize,
     ) -> Result<(Onward<Peeked>, Arc<Head>, Position), Error> {
         let context = self.knowledge.replica.context();
-        let (host, mut limit) = (&context.host, context.cluster.trusted_grace() / 2);
-        if planted("probe-no-grace") {
-            limit = Duration::MAX;
-        }
+        let (host, limit) = (&context.host, context.cluster.trusted_grace() / 2);
         let log = self.knowledge.peek(from, expected, 0);
         let began = host.now();
         let (log, head) = futures::try_join!(log, self.read_head())?;
@@ -197,11 +194,6 @@ impl Prober {
         log: &mut Onward<Peeked>,
         filled: Option<Position>,
     ) -> Result<(), Error> {
-        // An entry that was collected during a slow probe looks lost, and so does a seal that is taken
-        // for the end. So this would hide those bugs.
-        if planted("probe-no-grace") || planted("seal-is-the-end") {
-            return Ok(());
-        }
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
         let filled = filled.max(log.take_evidence(&context.host, name).await?);
         if Some(log.end) < filled {
@@ -223,10 +215,6 @@ impl Prober {
         known: &Stretch,
         log: &Onward<Peeked>,
     ) -> Result<(), Error> {
-        // This also refuses most seals in collected slots, and so would hide the second bug.
-        if planted("follower-trusts-one-seal") || planted("probe-head-against-last-slot") {
-            return Ok(());
-        }
         let found = known.entries.iter().map(|entry| entry.position);
         let found = Vec::from_iter(found.chain(log.entries.iter().map(|entry| entry.position)));
         if head.recorded_ends().agree_with(known.from.end, &found, log.end) {
@@ -295,23 +283,10 @@ impl Prober {
     }
 }
 
-/// Fails unless `head` shows that the log after `from`, which was read up to `end`, is all that we lack.
-fn check_head(head: &Head, mut from: Applied, end: Position) -> Result<(), Error> {
-    if planted("probe-no-head") {
-        return Ok(());
-    }
-    if planted("probe-no-generation") {
-        from.generation = head.generation;
-    }
-    if planted("probe-head-against-last-slot") {
-        from.end = end;
-    }
+/// Fails unless `head` shows that the log after `from` is all that we lack.
+fn check_head(head: &Head, from: Applied) -> Result<(), Error> {
     if head.generation != from.generation || head.position > from.end {
         return Err(unavailable("the head has moved on"));
-    }
-    // The floor follows the owner's hearing of its swap, so waiting for it would hide that bug.
-    if planted("answer-while-replacing") {
-        return Ok(());
     }
     if head.ahead_of_floor == Some(Aspect::Contents) {
         return Err(unavailable("the floor has yet to reach the head"));
@@ -382,9 +357,7 @@ mod tests {
         let head = Head { position: Epoch(1).start().advance(2), ..Head::unwritten() };
         let from =
             |slot| Applied { generation: head.generation, end: Epoch(1).start().advance(slot) };
-        for end in [head.position, Epoch(2).start()] {
-            assert!(check_head(&head, from(1), end).is_err());
-            assert!(check_head(&head, from(2), end).is_ok());
-        }
+        assert!(check_head(&head, from(1)).is_err());
+        assert!(check_head(&head, from(2)).is_ok());
     }
 }

@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_cluster::{FORMAT_5, Incarnation};
-use freshet_host::{Host, Instant, Task, planted};
+use freshet_host::{Host, Instant, Task};
 use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
@@ -65,19 +65,11 @@ impl Questions {
 
     /// An owner's answer to a question that is sent after the call.
     pub async fn ask(&self) -> Result<Applied, Error> {
-        if let Some(joint) = self.joint() {
-            if let Some(answer) = joint.ask(self.knowledge.replica.name()).await? {
-                self.alone.note_answer();
-                return Ok(self.knowledge.hear_answer(joint.owner, answer));
-            }
-            if planted("left-out-is-unchanged") {
-                return self.knowledge.replica.read(Applied::of);
-            }
-        }
-        if planted("earlier-confirmation")
-            && let Some(earlier) = self.alone.under_way()
+        if let Some(joint) = self.joint()
+            && let Some(answer) = joint.ask(self.knowledge.replica.name()).await?
         {
-            return earlier.await;
+            self.alone.note_answer();
+            return Ok(self.knowledge.hear_answer(joint.owner, answer));
         }
         self.alone.join().await
     }
@@ -126,11 +118,6 @@ impl Joint {
     async fn ask(&self, name: &Name) -> Result<Option<Confirmation>, Error> {
         let find =
             |answers: Answers| answers[answers.binary_search_by(|it| it.0.cmp(name)).ok()?].1;
-        if planted("earlier-confirmation")
-            && let Some(earlier) = self.rounds.under_way()
-        {
-            return earlier.await.map(find);
-        }
         let add = |names: &mut Vec<Name>| {
             if let Err(place) = names.binary_search(name) {
                 names.insert(place, name.clone());

@@ -30,7 +30,6 @@ pub(super) struct Rounds<T, B = ()> {
 
 struct Progress<T, B> {
     next: Option<(Sender<T>, Outcome<T>, B)>,
-    under_way: Option<Outcome<T>>,
     unanswered_since: Option<Instant>,
     last_answered: Instant,
 }
@@ -61,8 +60,8 @@ pub(super) struct Pace {
 
 impl<T: Clone, B: Default> Rounds<T, B> {
     pub fn new(host: Host) -> Arc<Self> {
-        let (next, under_way, unanswered_since, last_answered) = Default::default();
-        let progress = Mutex::new(Progress { next, under_way, unanswered_since, last_answered });
+        let (next, unanswered_since, last_answered) = Default::default();
+        let progress = Mutex::new(Progress { next, unanswered_since, last_answered });
         Arc::new(Self { host, progress, is_wanted: Notify::new() })
     }
 
@@ -81,11 +80,6 @@ impl<T: Clone, B: Default> Rounds<T, B> {
         });
         add(batch);
         outcome.clone()
-    }
-
-    /// The round that began last, unless one has finished since. Only a planted bug joins it.
-    pub fn under_way(&self) -> Option<Outcome<T>> {
-        self.progress.lock().under_way.clone()
     }
 
     /// Since when rounds have gone unanswered, for a query that `arrived` then. The time that earlier
@@ -158,8 +152,7 @@ impl<T: Clone, B: Default> Rounds<T, B> {
     /// Closes the next round. Only then may its work start.
     fn begin(&self) -> (Sender<T>, B) {
         let mut progress = self.progress.lock();
-        let (sender, outcome, batch) = progress.next.take().expect("a query has joined");
-        progress.under_way = Some(outcome);
+        let (sender, _, batch) = progress.next.take().expect("a query has joined");
         progress.unanswered_since.get_or_insert(self.host.now());
         (sender, batch)
     }
@@ -167,7 +160,6 @@ impl<T: Clone, B: Default> Rounds<T, B> {
     /// True if the round has succeeded.
     fn finish(&self, sender: Sender<T>, result: Result<T, Error>) -> bool {
         let has_succeeded = result.is_ok();
-        self.progress.lock().under_way = None;
         if has_succeeded {
             self.note_answer();
         }

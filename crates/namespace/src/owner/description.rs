@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_format::ObjectId;
-use freshet_host::planted;
 use freshet_model::{Error, Properties, Schema, Size};
 use freshet_search::{Checkpoint, SegmentInfo};
 use freshet_storage::head::claims::Claims;
@@ -46,10 +45,7 @@ impl Description {
             purge_times.iter_mut().for_each(|(_, due)| *due = AT_ONCE);
         }
         let schema = snapshot.schema().clone();
-        let mut keep_tombstones = snapshot.segments().any(|(_, hidden)| hidden > 0);
-        if planted("copy-drops-tombstones") {
-            keep_tombstones = false;
-        }
+        let keep_tombstones = snapshot.segments().any(|(_, hidden)| hidden > 0);
         Ok(Self {
             size: snapshot.size(),
             segments: snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),

@@ -13,7 +13,6 @@
 //! If the generation rises, the owner is [silent](crate::owner::tenure) from the swap until the update.
 //! If the head is saved and the replica cannot follow, the two would disagree, so the tenure ends.
 
-use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::head::{Contents, Head, SavedHead};
 use tokio::sync::MutexGuard;
@@ -75,19 +74,12 @@ pub(crate) async fn change_head(
     tenure: &Tenure,
     collector: &Collector,
     saved: &mut SavedHead,
-    HeadChange { mut head, mut outputs, update }: HeadChange,
+    HeadChange { mut head, outputs, update }: HeadChange,
 ) -> Result<(), Error> {
     keep_what_is_wanted(tenure, &saved.head, &mut head)?;
-    let keeps_too_late = match update {
-        Update::Replace(_) => planted("copy-cleans-unknown-swap"),
-        Update::Append(_) | Update::Publish(_) => planted("clean-up-unknown-swap"),
-    };
-    if !keeps_too_late {
-        outputs.drain(..).for_each(Output::keep);
-    }
+    outputs.into_iter().for_each(Output::keep);
     let old = saved.head.clone();
     tenure.swap_head(saved, head).await?;
-    outputs.into_iter().for_each(Output::keep); // Empty, unless one of those bugs is planted.
 
     // Commits may have gone on during the swap. From here they wait, but queries do not.
     let applied = tenure.replica.apply(update, Some(&saved.head)).await;

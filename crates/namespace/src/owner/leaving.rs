@@ -5,7 +5,7 @@
 //! handover it answers through the swap, as far as its [fence](super::fence) allows, and stops before
 //! anybody is told. Stopping is final, since a swap whose outcome is unknown may land at any later time.
 
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::position::Position;
@@ -54,9 +54,6 @@ impl<'a> Leaving<'a> {
     /// the tenure.
     pub async fn release(&mut self) -> Result<(), Error> {
         let head = self.released_head();
-        if planted("release-serves-through-swap") {
-            return self.tenure.swap_head(&mut self.saved, head).await;
-        }
         if !self.tenure.replica.stop() {
             return Err(no_longer_owner());
         }
@@ -74,9 +71,7 @@ impl<'a> Leaving<'a> {
         fence.begin_overlap(successor, ask);
         // A swap that fails has ended the tenure, and so has stopped the replica too.
         self.tenure.swap_head(&mut self.saved, head).await?;
-        if !planted("accept-before-stop") {
-            replica.stop();
-        }
+        replica.stop();
         Ok(self.saved.clone())
     }
 }

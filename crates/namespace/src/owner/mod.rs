@@ -15,7 +15,6 @@ pub(crate) mod index;
 pub(crate) mod leaving;
 mod live_keys;
 pub(crate) mod part;
-pub(crate) mod planted;
 pub(crate) mod purge;
 mod query;
 pub(crate) mod renewals;
@@ -29,7 +28,7 @@ use std::sync::Arc;
 
 use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, Metadata, MetadataUpdate, Pinning, PinningStatus, PurgeChange, PurgeStatus,
@@ -152,9 +151,7 @@ impl Owner {
     pub async fn confirm(&self, deadline: Instant) -> Result<Confirmation, Failure> {
         let tenure = &self.tenure;
         let applied = tenure.look(deadline, Applied::of).await?;
-        if !planted("confirm-unproved") {
-            tenure.before_reply(Aspect::Contents, deadline).await?;
-        }
+        tenure.before_reply(Aspect::Contents, deadline).await?;
         Ok(Confirmation { applied, handed_over_at: tenure.feed.handed_over_at })
     }
 
@@ -407,13 +404,9 @@ impl Owner {
         let mut saved = self.tenure.head.lock().await;
         let has_unrecorded_entries = saved.head.old_entries.is_empty()
             && self.tenure.old_entries().is_some_and(|it| !it.is_empty());
-        let mut has_unrecorded_ends = saved.head.has_unrecorded_ends();
-        if planted("serve-before-recording") {
-            has_unrecorded_ends = false;
-        }
         if (saved.head.failed_opens.is_worth_clearing()
             || has_unrecorded_entries
-            || has_unrecorded_ends)
+            || saved.head.has_unrecorded_ends())
             && self.replica.documents()?.existing().is_ok()
         {
             let head = self.tenure.revise(&saved);

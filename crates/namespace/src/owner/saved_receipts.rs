@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_format::ObjectId;
 use freshet_governor::Pool;
-use freshet_host::{Lane, Share, planted};
+use freshet_host::{Lane, Share};
 use freshet_model::Error;
 use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::receipts::{Receipt, read_receipts};
@@ -48,9 +48,6 @@ pub(crate) async fn load_receipts(
     let mut lists = lists?;
     lists.push(tenure.replica.read(|state| state.tail_receipts().cloned().collect())?);
     drop(saved);
-    if planted("successor-forgets-resends") {
-        lists.iter_mut().for_each(|list| list.retain(|receipt| !receipt.is_numbered()));
-    }
     if lists.iter().all(Vec::is_empty) {
         return Ok(table);
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use freshet_bucket::Swapped;
 use freshet_cluster::{FORMAT_6, Incarnation};
-use freshet_host::{Instant, Share, planted};
+use freshet_host::{Instant, Share};
 use freshet_model::{Encryption, Error, Name};
 use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::errors::{unavailable, unreachable};
@@ -210,9 +210,6 @@ impl Tenure {
 
     /// Fails while the owner must be silent. Call it *before* reading the state for a reply.
     pub(crate) fn check_not_silent(&self) -> Result<(), Error> {
-        if planted("answer-while-replacing") {
-            return self.replica.read(|_| ());
-        }
         let sent = self.sent_generation.load(Ordering::SeqCst);
         let applied = self.replica.read(|state| state.generation.0)?;
         if applied < sent {
@@ -387,9 +384,6 @@ impl Tenure {
     /// When to look next whether a retention is over, as a time of day. A sweep takes a reminder that is further
     /// ahead than any purge for a clock's mistake, so a long retention is waited out in steps.
     pub(crate) fn next_expiry(&self, head: &Head) -> Option<i64> {
-        if planted("retention-never-ends") {
-            return None;
-        }
         let now = self.context.host.wall_time();
         let latest = now.saturating_add(wait_ms(self.context.settings.purge_within).max(1_000));
         head.restore_points.next_expiry(now).map(|expiry| expiry.min(latest))
@@ -399,8 +393,7 @@ impl Tenure {
     pub(crate) fn purge_due(&self, head: &Head) -> Result<Option<i64>, Error> {
         let (ceiling, now) = (self.context.settings.purge_within, self.context.host.wall_time());
         let for_rows = self.replica.read(|state| state.purge_due(&head.purging, ceiling, now))?;
-        let for_points = self.next_expiry(head).filter(|_| !planted("release-forgets-retention"));
-        Ok(for_rows.into_iter().chain(for_points).min())
+        Ok(for_rows.into_iter().chain(self.next_expiry(head)).min())
     }
 
     /// How the tenure would end if the namespace were released now. The caller holds the head's lock.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Rpc, Wire};
-use freshet_host::{Account, Lane, Share, planted};
+use freshet_host::{Account, Lane, Share};
 use freshet_model::{Error, Query};
 use freshet_search::Snapshot;
 use futures::future::{Either, select};
@@ -58,10 +58,7 @@ impl Delegation {
     ) -> Outcome {
         let here = |reason: &'static str| {
             metrics::counter!("freshet_spread_fallbacks_total", "holder" => reason).increment(1);
-            let mut part = part.clone();
-            if planted("lost-part-left-out") {
-                part = Snapshot::empty(part.schema().clone());
-            }
+            let part = part.clone();
             Box::pin(
                 async move { site.perform(part, &Mutex::default(), queries.to_vec(), task).await },
             )

@@ -15,7 +15,6 @@
 //! While the receipts have a [gap](Receipt::gap), any resend may be that of a forgotten attempt, and so
 //! is ambiguous too. A first attempt is applied, since a deleted namespace must be loaded again.
 
-use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
@@ -107,7 +106,7 @@ fn judge_count(
     let mut earlier = None;
     let mut otherwise = Verdict::Apply;
     for (count, effect) in answered {
-        if count > retry_count && !planted("apply-overtaken-attempt") {
+        if count > retry_count {
             metrics::counter!("freshet_overtaken_attempts_total").increment(1);
             return Err(Error::Overtaken);
         }
@@ -118,9 +117,6 @@ fn judge_count(
         if count == retry_count && may_be_copied {
             otherwise = Verdict::MayBeLate;
         }
-    }
-    if planted("apply-ambiguous-resend") {
-        return Ok(Verdict::Apply);
     }
     Ok(earlier.map_or(otherwise, Verdict::Ambiguous))
 }
@@ -154,7 +150,7 @@ pub(crate) fn issue(
     is_change: bool,
     now: Age,
 ) -> Option<Receipt> {
-    if !is_change && (!identity.may_be_resend() || planted("refusal-leaves-no-receipt")) {
+    if !is_change && !identity.may_be_resend() {
         return None;
     }
     let answer = match answer {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_governor::{Stage, UNCHARGED_REQUEST_BYTES, within};
-use freshet_host::{Account, Instant, Lane, planted_cost};
+use freshet_host::{Account, Instant, Lane};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
 use freshet_search::{Search, Snapshot, check_text_is_indexed};
@@ -75,9 +75,6 @@ impl Replica {
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
         let searched = &snapshot;
         let search = |mut loader: Loader<'a>, index: usize, query: Query| async move {
-            if planted_cost("search-twice") {
-                let _ = Search::new(searched.clone(), query.clone()).run(&loader.reader());
-            }
             let (answer, served) =
                 self.search(freshness, deadline, &mut loader, searched, query).await?;
             if let Some(served) = served {

@@ -19,7 +19,6 @@ mod source;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::planted;
 use freshet_model::{Affected, CopyKind, CopyRequest, Error, Properties, WriteOutcome};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
@@ -183,10 +182,7 @@ impl<'a> Attempt<'a> {
     async fn choose_snapshot(&self, progress: &Progress) -> Result<Option<HeldSnapshot>, Error> {
         let signature = self.signature();
         let is_alike = progress.has_snapshot() && progress.taken_for.as_ref() == Some(&signature);
-        let mut is_resend = is_alike && signature.1.is_some();
-        if planted("copy-joins-any-snapshot") && signature.1.is_none() {
-            is_resend = progress.has_snapshot();
-        }
+        let is_resend = is_alike && signature.1.is_some();
         let failures = progress.unstaged.as_ref().map_or(0, |snapshot| snapshot.failures);
         if is_resend && failures < FAILURES_BEFORE_NEW_SNAPSHOT {
             return Ok(None);
@@ -224,12 +220,7 @@ impl<'a> Attempt<'a> {
     }
 
     async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {
-        let allowed = |state: &State| {
-            if planted("copy-no-recheck") {
-                return state.properties.check_writable();
-            }
-            self.check_destination(&state.documents, &state.properties)
-        };
+        let allowed = |state: &State| self.check_destination(&state.documents, &state.properties);
         self.take_loan(&mut turn).await?;
         let (owner, call) = (&self.owned.owner, self.renewed_call());
         let result = owner.finish_copy(&call, self.identity, allowed, &mut turn.staged).await;

@@ -19,7 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing};
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{
@@ -240,10 +240,7 @@ impl Registry {
             };
             let opened = opening.result.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
             // An opening that we merely joined may have read the head before we arrived.
-            let mut is_ours = is_new || waits > 0;
-            if planted("joined-not-found") {
-                is_ours = true;
-            }
+            let is_ours = is_new || waits > 0;
             match opened {
                 Err(Failure::Error(Error::NotFound(_))) if intent.may_create().await => {
                     intent.creation = Creation::Always;
@@ -423,9 +420,6 @@ impl Registry {
 
     /// If `owner` cannot be fenced, a follower stands in for it, and answers what probes allow.
     async fn fence(&self, name: &Name, owner: Incarnation, purpose: Purpose) -> Result<(), Error> {
-        if planted("claim-without-fence") {
-            return Ok(());
-        }
         let context = &self.context;
         let fenced = Box::pin(context.cluster.fence(owner)).await;
         // With a lease, a follower's probes would trust our clock, which the query's router may not.
@@ -450,9 +444,6 @@ impl Registry {
         let found = read_current_head(&context.bucket, name)
             .await
             .inspect_err(|error| report_damage(name, error))?;
-        if planted("adopt-without-quarantine") {
-            return Ok(found);
-        }
         if self.prepared.is_shown_by(name, found.as_ref()) {
             context.host.sleep(context.cluster.view().quarantine()).await;
         }

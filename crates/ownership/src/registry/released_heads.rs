@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::Name;
 use freshet_namespace::Context;
 use freshet_storage::head::Head;
@@ -53,12 +53,8 @@ impl ReleasedHeads {
 
     /// Keeps the last head of a tenure, if a query would need nothing else of an owner.
     pub fn note(&self, name: &Name, head: &Head) {
-        let mut is_closed = head.is_closed();
-        if planted("remember-open-log") {
-            is_closed = head.owner.is_none();
-        }
         let was_served = head.contents.is_some() && head.unloaded.is_none();
-        if is_closed && was_served && head.pinned_replicas == 0 {
+        if head.is_closed() && was_served && head.pinned_replicas == 0 {
             let head = Bytes::copy_from_slice(&head.encode());
             self.table.lock().insert(name, head, None, self.limit_bytes);
         }

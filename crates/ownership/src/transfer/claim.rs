@@ -20,7 +20,7 @@ use std::time::Duration;
 use freshet_bucket::{Swapped, Tag};
 use freshet_cluster::{FORMAT_6, Incarnation, Standing, View};
 use freshet_governor::Load;
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Context, Failure, FirstFloor, Owner, Replica, no_longer_owner};
@@ -77,10 +77,7 @@ impl Facts {
         is_unwanted: bool,
         now: Instant,
     ) -> Self {
-        let mut me = view.me;
-        if planted("claim-while-evicted") {
-            me = view.latest_me;
-        }
+        let me = view.me;
         Self {
             now,
             me,
@@ -101,10 +98,8 @@ pub(crate) fn decide(
         // The last owner stopped before it released the namespace.
         None => now,
         Some((_, Standing::Evicted { quarantine_ends })) => quarantine_ends,
-        Some(_) if is_ours && planted("reclaim-no-quarantine") => now,
         // An opening of ours failed, and we no longer know whose quarantine it was sitting out.
         Some(_) if is_ours => now + quarantine,
-        Some((_, Standing::Unseen)) if planted("old-roster") => now,
         // An owner that is too new for our roster to show may well be serving.
         Some((owner, Standing::Member | Standing::Unseen)) => {
             return Decision::Redirect(Some(owner));
@@ -136,7 +131,7 @@ pub(crate) async fn take(
     replica: Replica,
     held: Option<State>,
     found: Option<SavedHead>,
-    Claim { me, mut quarantine_ends }: Claim,
+    Claim { me, quarantine_ends }: Claim,
     purpose: Purpose,
     preview: oneshot::Sender<Replica>,
 ) -> Result<Owner, Error> {
@@ -162,8 +157,6 @@ pub(crate) async fn take(
             // A node that was frozen, and has not heard of its eviction, must not apply the writes that
             // it held. Had it been frozen after this proof, nobody could have written without a claim.
             let proof = context.cluster.prove(me, context.host.now() + PROOF_LIMIT);
-            // It would hide a claim that rests on an old roster.
-            let proof = async { if planted("old-roster") { Ok(()) } else { proof.await } };
             let found = (&found, expected);
             let mut load =
                 pin!(Some(swap_and_load(context, name, found, (&head, held), purpose, preview)));
@@ -185,13 +178,6 @@ pub(crate) async fn take(
     }
     let (tag, state) = loaded?;
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
-    if planted("early-release") {
-        crate::transfer::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends)
-            .await?;
-    }
-    if planted("no-quarantine") {
-        quarantine_ends = context.host.now();
-    }
     if context.host.now() < quarantine_ends {
         context.host.sleep_until(quarantine_ends).await;
     }
@@ -199,9 +185,7 @@ pub(crate) async fn take(
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
     let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, floor, None);
     drop(memory);
-    if !planted("takeover-skips-creation") {
-        owner.finish_creation().await.map_err(|_| no_longer_owner())?;
-    }
+    owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     owner.record_opening().await.map_err(|_| no_longer_owner())?;
     Ok(owner)
 }

@@ -1,6 +1,5 @@
 //! The swaps of a head that take a namespace, or give it up.
 
 pub(crate) mod claim;
-pub(crate) mod planted;
 pub(crate) mod prepared;
 pub(crate) mod release;

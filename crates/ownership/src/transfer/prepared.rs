@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_bucket::Tag;
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
@@ -118,10 +118,7 @@ impl<T> Prepared<T> {
     pub fn take_confirmed(&self, name: &Name, found: Option<&SavedHead>) -> Option<(T, SavedHead)> {
         let mut all = self.waiting.lock();
         let waiting = all.get(name)?;
-        let mut awaited = found.filter(|saved| is_same(&waiting.head, &saved.head));
-        if planted("adopt-by-revision") {
-            awaited = found.filter(|saved| saved.head.revision == waiting.head.revision);
-        }
+        let awaited = found.filter(|saved| is_same(&waiting.head, &saved.head));
         let tag = awaited.map(|saved| &saved.tag).or(waiting.tag.as_ref())?.clone();
         let Waiting { replica, head, .. } = all.remove(name)?;
         Some((replica, SavedHead { head, tag }))

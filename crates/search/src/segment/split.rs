@@ -11,7 +11,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_host::planted;
 use freshet_model::{Attribute, AttributeId, Field, Schema};
 use freshet_vector::{WeightedPoint, divide};
 
@@ -305,9 +304,6 @@ impl Split {
         let mut shares = Vec::from_iter((0..count).map(|_| Vec::new()));
         for (piece, region) in pieces.into_iter().zip(divide(&items, &capacities, seed)) {
             shares[region].push(piece);
-        }
-        if planted("split-loses-a-piece") {
-            shares[count - 1].pop();
         }
         let mut numbers = 0..;
         shares.retain(|pieces| numbers.next() == Some(0) || !pieces.is_empty());

@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_governor::{Refusal, Tenant, supervise_steps, with_crew};
-use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
+use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
 use freshet_model::Error;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -332,8 +332,7 @@ impl FairLane {
 impl Machine for Admission {
     fn compute(&self, lane: Lane, work: Work) {
         let query = Account::current();
-        let is_long = query.as_ref().is_some_and(|query| query.is_long)
-            || planted_cost("search-on-another-thread");
+        let is_long = query.as_ref().is_some_and(|query| query.is_long);
         let fair = match lane {
             Lane::Background => return self.machine.compute(lane, work),
             Lane::Brief if !is_long => &self.brief,

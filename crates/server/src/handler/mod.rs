@@ -13,7 +13,7 @@ use std::time::Duration;
 use freshet_api as api;
 use freshet_cluster::{Cluster, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
-use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
+use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
 use freshet_model::{CopyKind, CopyRequest, Error, Name, PurgeChange};
@@ -237,7 +237,6 @@ impl Owner {
         } else {
             self.namespaces.query(call, query).await?
         };
-        let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
         let (now, lists_ids) = (self.host.now(), work.request.lists_ids);
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =

@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Role, Standing, View, Way};
-use freshet_host::{Instant, Machine, planted};
+use freshet_host::{Instant, Machine};
 use freshet_model::Name;
 use futures::FutureExt;
 use futures::future::{Either, select};
@@ -104,11 +104,7 @@ impl Router {
         let reply = loop {
             // Before the check, so that a change never goes out under an incarnation newer than it.
             let view = cluster.view();
-            let mut is_change = request.operation.changes_state();
-            if planted("route-after-pause") {
-                is_change = false;
-            }
-            if is_change
+            if request.operation.changes_state()
                 && let Err(error) = cluster.last_pause().check_change_held_since(progress.connected)
             {
                 return progress.give_up(error.to_string());
@@ -350,11 +346,7 @@ impl Router {
             }
         };
         // Judging took time, in which this process may have been paused.
-        let mut is_change = request.operation.changes_state();
-        if planted("route-after-pause") {
-            is_change = false;
-        }
-        if is_change
+        if request.operation.changes_state()
             && let Err(error) =
                 self.owner.cluster.last_pause().check_change_held_since(progress.connected)
         {
@@ -413,14 +405,10 @@ impl Router {
         };
         let overrun = if request.operation.searches() { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
-        let mut is_local = view.me == Some(target.node);
-        if planted("claim-while-evicted") && view.me.is_none() {
-            is_local = true;
-        }
+        let is_local = view.me == Some(target.node);
         let cluster = &self.owner.cluster;
         let way = (!is_local).then(|| cluster.way_to(target.node));
-        let held_since = if planted("route-after-pause") { now } else { progress.connected };
-        let change_held_since = request.operation.changes_state().then_some(held_since);
+        let change_held_since = request.operation.changes_state().then_some(progress.connected);
         let mut sending = pin!(match way {
             None => Either::Left(self.owner.attempt(request, attempt, progress.received).boxed()),
             Some(way) => Either::Right(relay::send(

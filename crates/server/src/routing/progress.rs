@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
-use freshet_host::{Backoff, Instant, planted};
+use freshet_host::{Backoff, Instant};
 use freshet_model::Error;
 use parking_lot::Mutex;
 
@@ -109,9 +109,6 @@ impl Progress {
     ) -> Next {
         self.start_afresh_if_cut_short(now);
         let reason = match outcome {
-            Outcome::Replied(reply) if planted("refusal-after-doubt") && reply.status != 200 => {
-                return Next::Reply(reply);
-            }
             // A 4xx promises that nothing was applied, which is no longer known.
             Outcome::Replied(reply) if self.unsettled && reply.status != 200 && !reply.is_final => {
                 return Next::Reply(self.give_up("the write was refused when resent".into()));
@@ -130,13 +127,7 @@ impl Progress {
             Outcome::NotAReplica => "the node does not have the namespace".into(),
             Outcome::Unsettled(reason) => {
                 self.unsettled = self.changes_state;
-                if planted("forget-doubt") && self.has_key {
-                    self.unsettled = false;
-                }
-                let mut may_resend = self.has_key || !self.changes_state;
-                if planted("resend-without-key") {
-                    may_resend = true;
-                }
+                let may_resend = self.has_key || !self.changes_state;
                 if !may_resend {
                     return Next::Reply(self.give_up(reason));
                 }

@@ -1,7 +1,6 @@
 //! Carries one attempt at a request to another node, and says what a failure means for the request.
 
-use freshet_cluster::{Ack, Cluster, Way};
-use freshet_host::{planted, planted_cost};
+use freshet_cluster::{Cluster, Way};
 use freshet_model::Error;
 
 use crate::arriving::refusal_for;
@@ -13,9 +12,6 @@ pub(crate) async fn send(
     mut attempt: Attempt,
     way: Way,
 ) -> Outcome {
-    if planted_cost("greet-before-forwarding") {
-        let _ = Box::pin(cluster.ask::<Ack, _>(way.to, Message::Probe)).await;
-    }
     let has_lease = |node| {
         let lease = cluster.view().member(node).and_then(|member| member.lease);
         lease.is_some_and(|lease| !lease.is_zero())
@@ -34,12 +30,8 @@ pub(crate) async fn send(
     if let Some(no_room) = error.no_room().filter(|_| !may_be_applied) {
         return Error::from(refusal_for(no_room)).into();
     }
-    let mut may_have_run = error.may_have_run();
-    if planted("silent-relay-did-nothing") && way.via.is_some() {
-        may_have_run = false;
-    }
     // Clients are not told the transport's reasons, which name addresses inside the cluster.
-    match may_have_run {
+    match error.may_have_run() {
         true => Outcome::Unsettled("the owner did not reply".into()),
         false => Outcome::Unavailable("the owner cannot be reached".into()),
     }

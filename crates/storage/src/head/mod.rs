@@ -21,7 +21,6 @@ use freshet_bucket::{Bucket, Tag};
 use freshet_cluster::{Incarnation, PulseMark};
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
-use freshet_host::planted;
 use freshet_model::{Encryption, Error, MetadataUpdate, Name, Overview, Properties};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
@@ -368,10 +367,7 @@ impl Head {
             self.log_ends.note(end);
             self.record_ends_before(self.epoch.next());
         }
-        let mut is_indexed = self.position == end;
-        if planted("release-skips-inherited-log") && end == self.epoch.start() {
-            is_indexed = true;
-        }
+        let is_indexed = self.position == end;
         let position = if is_indexed { self.epoch.next().start() } else { self.position };
         Self { owner: None, position, ..self }
     }
@@ -536,9 +532,7 @@ impl Head {
         // An owner publishes only what was made for its own epoch.
         let orphaned = |id| match Epoch::of(id).cmp(&self.epoch) {
             Ordering::Less => true,
-            Ordering::Equal if planted("collect-work-in-progress") => true,
             Ordering::Equal => self.owner.is_none(),
-            Ordering::Greater if planted("collect-successors-segments") => true,
             Ordering::Greater => false,
         };
         match part {

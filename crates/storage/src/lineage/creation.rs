@@ -5,7 +5,7 @@
 //! between. So while a head is new, the log decides. The floor says when that is worth asking.
 
 use freshet_bucket::Bucket;
-use freshet_host::{Host, planted};
+use freshet_host::Host;
 use freshet_model::{Error, Name};
 
 use crate::head::Head;
@@ -15,9 +15,6 @@ use crate::position::Epoch;
 
 /// Whether the namespace existed when `head` was read, or has come to since.
 pub async fn exists(host: &Host, bucket: &Bucket, name: &Name, head: &Head) -> Result<bool, Error> {
-    if planted("list-ignores-first-entry") {
-        return Ok(head.contents.is_some());
-    }
     if !head.is_new() || !head.has_open_log() {
         return Ok(head.contents.is_some());
     }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_host::{Host, Lane, planted};
+use freshet_host::{Host, Lane};
 use freshet_model::{Error, Name};
 use futures::TryFutureExt;
 use futures::future::{Either, ok, try_join_all};
@@ -133,7 +133,7 @@ pub async fn peek_onward(
     };
     let peek = |position| async move {
         let [first, mirror] = Side::BOTH.map(|side| peek_key(position, side));
-        if lookahead == 0 && !planted("probe-ignores-mirror") {
+        if lookahead == 0 {
             return either(futures::join!(first, mirror));
         }
         match first.await {
@@ -185,7 +185,6 @@ async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
                     log.entries.push(entry);
                     log.end = slot.next();
                 }
-                Found::Seal if planted("seal-is-the-end") && until.is_none() => return Ok(log),
                 Found::Seal => log.end = slot.epoch.next().start(),
                 // The next round starts here, and shows what lies beyond.
                 Found::Nothing if slot >= window_end && slot != next_epoch => break,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
-use freshet_host::{Host, planted};
+use freshet_host::Host;
 use freshet_model::{Encryption, Error, Name};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -123,7 +123,7 @@ impl Replay {
         let ends = &head.recorded_ends();
         let read = |next: Position| async move {
             let (entries, is_last) = (Vec::new(), next.epoch.next() == head.epoch);
-            let recorded_end = ends.of(next.epoch).filter(|_| !planted("ignore-recorded-end"));
+            let recorded_end = ends.of(next.epoch);
             let (least, stored) = (recorded_end.unwrap_or(next), head.stored_end());
             let applied = if stored.epoch == next.epoch { stored.max(least) } else { least };
             let mut log = EpochLog {
@@ -165,9 +165,6 @@ impl EpochLog {
         bucket: &Bucket,
         name: &Name,
     ) -> Result<Vec<Logged>, Error> {
-        if planted("no-seal") {
-            return Ok(self.entries);
-        }
         // The old owner stops appending when it meets its backlog limit or learns of its eviction.
         while !self.sealed {
             // A seal says that every slot before it was filled, so none of those may rest on one key.
@@ -176,9 +173,6 @@ impl EpochLog {
                 || self.recorded_end == Some(self.next);
             if !self.sealed {
                 self.read_on(host, bucket, name).await?;
-                if planted("seal-tried-once") {
-                    break;
-                }
             }
         }
         Box::pin(self.repair(host, bucket, name)).await?;
@@ -187,9 +181,6 @@ impl EpochLog {
 
     /// Gives each entry its second key, unless the log cannot be served anyway.
     async fn repair(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
-        if planted("no-repair") {
-            return Ok(());
-        }
         let room = self.room.as_deref().filter(|_| self.entries.iter().all(Result::is_ok));
         let Some(room) = room else { return Ok(()) };
         // Until the head says that the namespace exists, only its first entry names the key.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use freshet_bucket::{Bucket, Created, Object};
 use freshet_format::envelope;
 use freshet_governor::StepCost;
-use freshet_host::{Host, Lane, planted};
+use freshet_host::{Host, Lane};
 use freshet_model::{Error, Name};
 use futures::future::{Either, select, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -202,12 +202,7 @@ impl Slots<'_> {
         let gone = || unavailable("a log entry has changed since it was read");
         let (other, body) = first.or(mirror).ok_or_else(gone)?;
         metrics::counter!("freshet_log_repairs_total").increment(1);
-        let mut is_copied =
-            create(self.bucket, other.key(self.name, position), body.clone()).await?;
-        if planted("no-spare") {
-            is_copied = true;
-        }
-        if !is_copied {
+        if !create(self.bucket, other.key(self.name, position), body.clone()).await? {
             create(self.bucket, Side::Spare.key(self.name, position), body).await?;
         }
         Ok(())
@@ -321,11 +316,8 @@ pub async fn seal(
     bucket: &Bucket,
     name: &Name,
     position: Position,
-    mut is_mirrored: bool,
+    is_mirrored: bool,
 ) -> Result<bool, Error> {
-    if planted("seal-one-key") {
-        is_mirrored = false;
-    }
     let seal = |side: &Side| create(bucket, side.key(name, position), encode_seal(name, position));
     Ok(!try_join_all(Side::of_slot(is_mirrored).iter().map(seal)).await?.contains(&false))
 }

@@ -11,7 +11,6 @@ mod stored;
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
-use freshet_host::planted;
 use freshet_model::{Error, Name};
 use serde::{Deserialize, Serialize};
 
@@ -43,10 +42,7 @@ pub async fn put_receipts(
     receipts: Vec<Receipt>,
 ) -> Result<ReceiptsInfo, Error> {
     let issued = receipts.iter().map(|receipt| receipt.issued);
-    let mut last_issued = issued.clone().max().unwrap_or_default();
-    if planted("receipts-expire-by-oldest") {
-        last_issued = issued.min().unwrap_or_default();
-    }
+    let last_issued = issued.clone().max().unwrap_or_default();
     let holds_no_ids = !receipts.iter().any(Receipt::may_hold_ids);
     let body = envelope::encode(&ReceiptFile { receipts, object: Some(id) });
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::{Encryption, Error};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, ReceiptsInfo};
@@ -94,7 +94,6 @@ impl Garbage {
 
     fn keys(self, Tenure { name, epoch, .. }: &Tenure) -> Vec<String> {
         match self {
-            Self::Part(part) if planted("leak-mirrors") => vec![part.key(name)],
             // Only a successor gives a slot a spare key, and then collects that itself.
             Self::Part(Part::Log(slot)) if slot.epoch == *epoch => {
                 Side::BOTH.map(|side| side.key(name, slot)).into()
@@ -313,9 +312,6 @@ impl Collector {
         let released = BTreeSet::from_iter(old.restore_points.parts_of_ended(&new.restore_points));
         parts.extend(released);
         parts.retain(|part| !new.needs(*part));
-        if planted("leak-merged-segments") {
-            parts.retain(|part| !matches!(part, Part::Segment(_)));
-        }
         self.discard(context.host.now() + context.settings.grace, parts);
         let markers = std::mem::take(&mut self.ledger.lock().offered_markers);
         let markers = markers.into_iter().map(Garbage::Marker);
@@ -342,10 +338,6 @@ impl Collector {
     /// Deletes the marker, once a reminder has taken its place if rows wait to be purged.
     async fn remove_marker(&self, marker: ObjectId, purge_due: Option<i64>) -> Result<(), Error> {
         let Tenure { context, name, epoch, .. } = &*self.tenure;
-        let mut purge_due = purge_due;
-        if planted("release-forgets-purge") {
-            purge_due = None;
-        }
         if let Some(due) = purge_due {
             put_reminder(&context.host, &context.bucket, name, *epoch, due).await?;
         }

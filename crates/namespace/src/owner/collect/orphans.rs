@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_bucket::{Listed, parse_upload_note};
-use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Head, SavedHead};
@@ -44,8 +43,6 @@ impl Collector {
             Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
         };
         let orphans = listed.iter().filter_map(|Listed { key, bytes }| match orphan(key)? {
-            part if planted("collect-seals") => Some(part),
-            Part::Segment(_) if planted("leak-merged-segments") => None,
             Part::Log(_) if *bytes == SEAL_BYTES => None,
             part => Some(part),
         });
@@ -58,7 +55,7 @@ impl Collector {
             self.check_seals().await?;
             self.check_uncommitted(&beyond_seals, &saved.head, &tail).await?;
         }
-        let is_seal = |it: &&Listed| it.bytes == SEAL_BYTES && !planted("collect-seals");
+        let is_seal = |it: &&Listed| it.bytes == SEAL_BYTES;
         let place = |it: &Listed| Side::parse(name, &it.key);
         let sealed = listed.iter().filter(is_seal).filter_map(place);
         let sealed = &BTreeSet::from_iter(sealed.map(|(_, slot)| Part::Log(slot))) & &orphans;
@@ -158,10 +155,7 @@ impl Collector {
     fn is_orphan(&self, head: &Head, tail: &BTreeSet<Position>, part: Part) -> bool {
         head.is_done_with(part)
             || match part {
-                _ if head.restore_points.keeps(part) => planted("sweep-ignores-restore-points"),
-                Part::Log(position) if planted("collect-inherited-tail") => {
-                    position.epoch < self.tenure.epoch
-                }
+                _ if head.restore_points.keeps(part) => false,
                 // Earlier epochs are sealed, so what we did not replay lies beyond a seal.
                 Part::Log(position) => {
                     let was_replayed = tail.contains(&position);

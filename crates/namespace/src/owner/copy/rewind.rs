@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use freshet_host::planted;
 use freshet_model::{Error, Name, Size};
 use freshet_search::Checkpoint;
 use freshet_storage::head::claims::Claims;
@@ -63,7 +62,7 @@ impl Rewind {
         let (mut tail, mut schema) = (VecDeque::new(), past.contents.schema.clone());
         let mut first_write = None;
         while let Some((entry, stamp, new_schema)) = entries.try_next().await? {
-            if stamp > *as_of || planted("as-of-stops-short") && stamp == *as_of {
+            if stamp > *as_of {
                 break;
             }
             first_write.get_or_insert(stamp);

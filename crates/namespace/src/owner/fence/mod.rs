@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, NoProof, RosterVersion, Ticket};
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Aspect, Head};
@@ -103,9 +103,6 @@ impl Fence {
         let context = self.context();
         // An older head could otherwise be put back unnoticed, after a client has seen the newer.
         self.floor.await_aspect(aspect, deadline).await?;
-        if planted("no-proof") {
-            return Ok(());
-        }
         context.cluster.redeem(ticket, self.incarnation, deadline).await.map_err(unavailable)?;
         if self.head_check.is_due(context) {
             Box::pin(self.check_head(deadline)).await?;
@@ -123,10 +120,6 @@ impl Fence {
     /// Shows that any successor will find what was `saved`, and that its loss would be repaired or noticed.
     pub async fn before_acknowledging(&self, saved: Saved) -> Result<(), Error> {
         match saved {
-            // A node's roster stays old only while it cannot read it, and a proof would then hide the bug.
-            Saved::Change | Saved::Mirrored { .. } if planted("old-roster") => {
-                self.confirm_saved(Needed::Everything).await
-            }
             Saved::Change => {
                 futures::try_join!(self.prove_unreplaced(), self.confirm_saved(Needed::Everything))
                     .map(drop)

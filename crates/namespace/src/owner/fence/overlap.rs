@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Ticket};
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use futures::future::BoxFuture;
 
 use crate::context::Context;
@@ -39,19 +39,10 @@ impl Overlap {
             return true;
         }
         if cluster.has_sponsors() {
-            if planted("overlap-without-successors-word") {
-                return true;
-            }
             return host.timeout(WORD_LIMIT, (self.ask)()).await.unwrap_or(false);
         }
-        let mut is_successor_shown = cluster.view().member(self.successor).is_some();
-        if planted("overlap-without-successors-proof") {
-            is_successor_shown = true;
-        }
-        let mut is_in_time = host.now() < self.began + cluster.trusted_lease();
-        if planted("overlap-without-deadline") {
-            is_in_time = true;
-        }
+        let is_successor_shown = cluster.view().member(self.successor).is_some();
+        let is_in_time = host.now() < self.began + cluster.trusted_lease();
         is_successor_shown && is_in_time
     }
 }

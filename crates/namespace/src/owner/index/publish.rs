@@ -10,7 +10,6 @@
 use std::ops::Range;
 
 use freshet_format::ObjectId;
-use freshet_host::planted;
 use freshet_model::Error;
 use freshet_search::SegmentInfo;
 use freshet_storage::head::checkpoint::CheckpointInfo;
@@ -85,12 +84,7 @@ impl Publication {
     fn plan(mut head: Head, state: &State, finished: Vec<Finished>, now: i64) -> Self {
         let mut segments = head.segments().to_vec();
         let (mut steps, mut folded_entries, mut outputs) = (Vec::new(), 0, Vec::new());
-        for Finished { mut replaces, products, receipts } in finished {
-            if planted("publish-overtaken-fold")
-                && let Replaces::Entries { first, .. } = &mut replaces
-            {
-                *first = state.position_after(folded_entries);
-            }
+        for Finished { replaces, products, receipts } in finished {
             let mut built = Vec::from_iter(products.iter().filter_map(|it| it.segment.clone()));
             let infos = built.iter().map(|segment| segment.info().clone());
             match replaces {
@@ -99,9 +93,7 @@ impl Publication {
                 {
                     folded_entries += count;
                     segments.extend(infos);
-                    if !planted("publish-without-receipts") {
-                        head.receipts.extend(receipts.as_ref().map(|(info, _)| *info));
-                    }
+                    head.receipts.extend(receipts.as_ref().map(|(info, _)| *info));
                     steps.push(Step::Fold(count, built.pop()));
                 }
                 Replaces::Entries { .. } => continue,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
-use freshet_host::{Backoff, Instant, planted};
+use freshet_host::{Backoff, Instant};
 use freshet_storage::age::AgeClock;
 use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::position::{Epoch, Position};
@@ -331,10 +331,7 @@ impl Schedule {
             });
             let end = start + taken.count();
             // The segments of folds still in work are older too, and not among the shapes.
-            let mut follows_fold = earlier_folds > 0;
-            if planted("fold-drops-tombstones") {
-                follows_fold = false;
-            }
+            let follows_fold = earlier_folds > 0;
             let keep_tombstones = policy::needs_tombstones(shapes) || follows_fold;
             plan.jobs.push(NewJob::Fold { entries: start..end, keep_tombstones });
             start = end;
@@ -361,10 +358,7 @@ impl Schedule {
                 continue;
             }
             merges += 1;
-            let mut keep_tombstones = policy::needs_tombstones(&shapes[..run.start]);
-            if planted("merge-drops-tombstones") {
-                keep_tombstones = false;
-            }
+            let keep_tombstones = policy::needs_tombstones(&shapes[..run.start]);
             plan.jobs.push(NewJob::Merge { run, keep_tombstones });
         }
     }

@@ -13,7 +13,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_host::{Lane, Task, planted};
+use freshet_host::{Lane, Task};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
 use freshet_storage::errors::damaged;
@@ -29,7 +29,6 @@ use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::fence::{PROOF_LIMIT, Saved};
 use crate::owner::head_change::{HeadChange, change_head, record_creation};
-use crate::owner::planted::acknowledge_unordered;
 use crate::owner::tenure::Tenure;
 use crate::replica::{Committed, Update};
 use crate::state::{Documents, TailEntry};
@@ -53,15 +52,11 @@ impl Commit {
         tenure: &Arc<Tenure>,
         collector: &Arc<Collector>,
         draft: Option<Draft>,
-        mut replies: Replies,
+        replies: Replies,
         unsettled: OwnedRwLockReadGuard<()>,
     ) -> Self {
         let append = draft.map(|draft| {
-            let position = draft.position;
             let append = tenure.share().scope(append(tenure.clone(), collector.clone(), draft));
-            if planted("ack-out-of-order") {
-                return acknowledge_unordered(tenure, position, append, &mut replies);
-            }
             tenure.context.host.spawn(append)
         });
         Self { append, replies, _unsettled: unsettled }
@@ -113,9 +108,6 @@ fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
     let host = tenure.context.host.clone();
     let deadline = host.now() + PROOF_LIMIT;
     host.detach(async move {
-        if planted("skipped-write-unproved") {
-            return replies.into_iter().for_each(|(reply, result)| _ = reply.send(result));
-        }
         let proof = tenure.fence.before_acknowledging(Saved::Earlier { deadline }).await;
         for (reply, result) in replies {
             let _ = reply.send(proof.clone().and(result));
@@ -173,10 +165,7 @@ async fn apply<'a>(
     }
     let mut saved = tenure.head.lock().await;
     // The floor of a new name sends the list call to the log.
-    let mut is_listed = saved.head.is_new() && tenure.floor.saved().is_some_and(|it| it.is_new);
-    if planted("recreation-ahead-of-head") {
-        is_listed = true;
-    }
+    let is_listed = saved.head.is_new() && tenure.floor.saved().is_some_and(|it| it.is_new);
     if is_listed {
         return tenure.replica.apply(Update::Append(committed), None).await.map(|_| Some(saved));
     }

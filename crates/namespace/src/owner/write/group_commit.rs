@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_governor::{Pool, Reservation, Tenant};
-use freshet_host::{Instant, Share, planted};
+use freshet_host::{Instant, Share};
 use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::age::Age;
 use freshet_storage::errors::unavailable;
@@ -107,12 +107,6 @@ pub(super) async fn run(
         for (submission, mut reply) in std::iter::from_fn(|| queue.pop()).take(MAX_WAITING_BATCHES)
         {
             if reply.is_closed() {
-                continue;
-            }
-            if planted("repeat-before-commit")
-                && let Ok(Verdict::Repeat(answer)) = turn.judge(submission.identity).await
-            {
-                let _ = reply.send(answer);
                 continue;
             }
             match submission.share.scope(turn.sequence(&submission, &mut reply)).await {
@@ -242,17 +236,10 @@ impl GroupCommit {
     pub fn check_presence(&self, presence: Option<Presence>) -> Result<(), Error> {
         let Tenure { context, clock, epoch, .. } = &*self.tenure;
         let Some(presence) = presence else { return Ok(()) };
-        if planted("apply-abandoned-attempt") {
-            return Ok(());
-        }
         let answered = match presence.fingerprint {
             Some(fingerprint) => {
                 // Earlier owners' notes are not handed on. The age's clock starts with our tenure.
-                let mut by_earlier_owner =
-                    (*epoch > Epoch(1)).then(|| clock.time_of(Age::default()));
-                if planted("successor-probes-nothing") {
-                    by_earlier_owner = None;
-                }
+                let by_earlier_owner = (*epoch > Epoch(1)).then(|| clock.time_of(Age::default()));
                 context.recent_changes.last_answered(fingerprint).max(by_earlier_owner)
             }
             None => self.sequencer.receipts.end_of_gap().map(|it| clock.time_of(it)),
@@ -312,9 +299,7 @@ impl GroupCommit {
     ) -> Result<Prepared, Error> {
         let (Self { tenure, sequencer, .. }, Write { request, bound_to, .. }) = (self, write);
         // Only a holder of our lock changes this, so it still stands when the batch gets its place.
-        if !planted("write-while-read-only") {
-            tenure.replica.read(|state| state.properties.check_writable())??;
-        }
+        tenure.replica.read(|state| state.properties.check_writable())??;
         let bound_again;
         let batch = if sequencer.has_schema(bound_to.as_ref()) {
             Some(write.batch.clone())
@@ -355,9 +340,7 @@ impl GroupCommit {
         self.check_presence(submission.presence)?;
         let (tenure, context) = (&self.tenure, &self.tenure.context);
         let confirm = || {
-            if !planted("sequence-after-pause") {
-                context.cluster.last_pause().check_change_held_since(submission.arrived)?;
-            }
+            context.cluster.last_pause().check_change_held_since(submission.arrived)?;
             let is_awaited = !reply.is_closed() && submission.ticket.take();
             is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))
         };

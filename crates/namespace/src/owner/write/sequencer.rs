@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use freshet_host::{Instant, planted};
+use freshet_host::Instant;
 use freshet_model::{Changes, Error, Schema};
 use freshet_search::Snapshot;
 use freshet_storage::age::Age;
@@ -231,9 +231,6 @@ impl Sequencer {
     /// Gives the next change its commit stamp: the time of day, but later than every earlier stamp.
     pub fn stamp(&mut self, wall_time: i64) -> i64 {
         self.updated_at = wall_time.max(self.updated_at.saturating_add(1));
-        if planted("stamps-follow-the-clock") {
-            self.updated_at = wall_time;
-        }
         self.updated_at
     }
 
@@ -254,10 +251,7 @@ impl Sequencer {
 
 impl Draft {
     pub fn into_entry(self) -> Entry {
-        let Self { position, committed, schema, mut schema_changed, writes, receipts, .. } = self;
-        if planted("schema-change-unlogged") && writes.is_empty() {
-            schema_changed = false;
-        }
+        let Self { position, committed, schema, schema_changed, writes, receipts, .. } = self;
         let mut changes = Changes::default();
         for (id, document) in writes.iter() {
             match document {

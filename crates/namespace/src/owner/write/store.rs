@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created, FirstAttempt};
-use freshet_host::{planted, planted_cost};
 use freshet_model::{Encryption, Error};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::paths::Side;
 use freshet_storage::position::Position;
-use futures::future::{select_ok, try_join_all};
+use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::failure::unsettled;
@@ -51,20 +50,7 @@ pub(super) async fn store(
         Box::pin(collector.put_watched(encryption, put)).await?;
         Saved::Change
     };
-    // These further fences would hide a fault in the first.
-    if planted("no-seal")
-        || planted("collect-seals")
-        || planted("seal-tried-once")
-        || planted("seal-one-key")
-        || planted("ack-out-of-order")
-        || planted("overlap-without-successors-proof")
-    {
-        return Ok(());
-    }
     tenure.floor.note_stored(position).await;
-    if planted("no-proof-after-puts") {
-        return Ok(());
-    }
     if let Saved::Change = saved {
         tenure.floor.note_log_end(position.next());
     }
@@ -89,9 +75,6 @@ async fn put_mirrored(
             let key = side.key(&tenure.name, position);
             Box::pin(put(context, bucket.clone(), key, body.clone(), first))
         });
-        if planted("ack-on-either-key") {
-            return select_ok(puts).await.map(drop);
-        }
         try_join_all(puts).await.map(drop)
     });
     if !cluster.has_sponsors() {
@@ -116,9 +99,6 @@ async fn put(
     body: Bytes,
     first: &FirstAttempt,
 ) -> Result<(), Error> {
-    if planted_cost("one-more-get") {
-        let _ = bucket.get(&key).await;
-    }
     let create = || async {
         match bucket.create_noting(&key, body.clone(), first).await {
             Created::Ours(_) => Ok(()),

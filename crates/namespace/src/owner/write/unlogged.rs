@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_format::ObjectId;
-use freshet_host::planted;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Deletion;
@@ -191,9 +190,6 @@ impl Writer {
             (Err(error), _) | (_, Err(error)) => Err(error),
         };
         drop(paused);
-        if planted("delete-unproved") && !identity.may_be_resend() {
-            return Ok(answer?);
-        }
         self.answer_unchanged(call, identity, answer).await
     }
 
@@ -273,9 +269,6 @@ async fn swap(
             issued.append(&mut replacement.unloaded_receipts);
             // Receipts outlive the documents, or a late duplicate would create the namespace again.
             receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
-            if planted("delete-drops-tail-receipts") {
-                receipts.clear();
-            }
             if is_deletion && tenure.replica.documents()?.existing().is_err() {
                 // This is the repair, so whatever does not fit the earlier claims may go too.
                 head.claims.forget_earlier();
@@ -300,9 +293,7 @@ async fn swap(
                 PurgeChange::Within(time) => head.purging.within = time,
                 PurgeChange::Now => {
                     head.purging.request = Some(PurgeRequest::Index(paused.end));
-                    if !planted("history-outlasts-purge") {
-                        head = head.without_history();
-                    }
+                    head = head.without_history();
                 }
             }
             (Update::Publish(Vec::new()), Vec::new())
@@ -313,9 +304,6 @@ async fn swap(
         _ => None,
     };
     receipts.extend(issued.clone());
-    if planted("metadata-leaves-no-receipt") && replacement.is_none() {
-        receipts.clear();
-    }
     // If we die with only the receipts stored, the census finds them.
     let stored =
         OptionFuture::from((!receipts.is_empty()).then(|| collector.store_receipts(receipts)));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_governor::Pool;
-use freshet_host::{Elapsed, Instant, Share, planted};
+use freshet_host::{Elapsed, Instant, Share};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, WriteOutcome};
 use freshet_search::Snapshot;
@@ -131,9 +131,6 @@ impl Writer {
         };
         // This reply is drawn from the state, like a query's.
         may_reply?;
-        if planted("absent-write-unproved") && !identity.may_be_resend() {
-            return Ok(answer?);
-        }
         Box::pin(self.answer_unchanged(call, identity, answer)).await
     }
 

@@ -35,7 +35,6 @@ mod writer;
 use std::sync::Arc;
 
 use freshet_format::{BlockRef, BlockWriter, Damaged, ObjectId, ReadError, Reader, RowTable};
-use freshet_host::planted;
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Document, Schema};
 
@@ -125,9 +124,6 @@ impl Texts {
 
     pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<&StoredText> {
         let place = self.indexes.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
-        if planted("text-index-of-old-setting") {
-            return Some(&self.indexes[place].1);
-        }
         Some(&self.indexes[place].1)
             .filter(|index| index.version_of(analysis) == Some(Version::Current))
     }

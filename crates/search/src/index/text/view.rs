@@ -2,7 +2,6 @@
 
 use freshet_format::{Damaged, ReadError, Round};
 use freshet_governor::{Scratch, hold};
-use freshet_host::planted;
 use freshet_model::Bm25;
 
 use super::cursor::Cursor;
@@ -67,9 +66,6 @@ impl<'a> TextView<'a> {
 
     /// All that scoring `query` takes, when these rows are `hidden`.
     pub fn terms(self, query: &Bm25, hidden: &Hidden) -> Result<Terms, ReadError> {
-        if planted("scores-count-hidden-rows") && hidden.count() > 0 {
-            return self.terms(query, &Hidden::default());
-        }
         let (lengths, all, remembered) = match self {
             Self::Memory(TailText { index, .. }) => (Ok(index.lengths.clone()), index.totals, None),
             Self::Stored(index, blocks) => {

@@ -1,7 +1,6 @@
 //! One log entry's vectors, coded so that a scan can skip most of them. Rows keep their order.
 
 use freshet_format::Damaged;
-use freshet_host::planted;
 use freshet_model::{Document, Schema, Vector, VectorAttribute, VectorId};
 use freshet_vector::TailVectors;
 use smallvec::SmallVec;
@@ -22,9 +21,6 @@ impl TailVectorIndexes {
                 attribute.presence.map(|_| Vector(vec![0.0; attribute.dimensions as usize].into()));
             let vectors =
                 documents.iter().filter_map(|it| it.vectors.get(id).or(zeros.as_ref()).cloned());
-            if planted("second-vector-misplaced") && id != VectorId::FIRST {
-                return TailVectors::new(attribute, vectors.rev().collect()).map(Some);
-            }
             TailVectors::new(attribute, vectors.collect()).map(Some)
         };
         VectorId::all().zip(&schema.vectors).map(index).collect::<Result<_, _>>().map(Self)

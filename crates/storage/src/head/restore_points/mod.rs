@@ -15,7 +15,6 @@ mod tests;
 
 use std::time::Duration;
 
-use freshet_host::planted;
 use serde::{Deserialize, Serialize};
 
 pub use self::point::{RestorePoint, Retained, SPANS_PER_RETENTION};
@@ -99,9 +98,7 @@ impl RestorePoints {
         match smallest {
             Some((first, second, joined)) if is_crowded || joined.log_bytes <= FULL_LOG_BYTES => {
                 let log = self.0[second].past.log.clone();
-                if !planted("point-grows-without-its-log") {
-                    self.0[first].past.log.extend(log.iter());
-                }
+                self.0[first].past.log.extend(log.iter());
                 (self.0[first].retained, self.0[second].retained) = (Some(joined), None);
             }
             _ if is_crowded => {
