@@ -137,6 +137,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 
 ## Testing
 - [The simulation](simulation.md)
+- [Where planted bugs live](planted-bugs.md)
 - [Model checking](model-checking.md)
 - [Black-box fault runs](fault-runs.md)
 - [Checking the promises from outside](promise-checks.md)
