@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_purged` and `nor_do_they_keep_its_rows_among_the_destinations_objects` in `testing/simulation/tests/scenarios/copy_sources.rs`
+- **Test:** `copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_purged` and `abandoned_copies_keep_no_deleted_sources_rows_among_the_destinations_objects` in `testing/simulation/tests/scenarios/copy_sources.rs`
 
 ## How it showed
 

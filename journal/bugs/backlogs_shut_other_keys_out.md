@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `nor_does_one_that_overfills_the_pool_of_backlogs` in `crates/governor/src/tests.rs`
+- **Test:** `a_key_that_overfills_the_pool_of_backlogs_shuts_no_modest_key_out` in `crates/governor/src/tests.rs`
 
 ## How it showed
 

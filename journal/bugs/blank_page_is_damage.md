@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_have_typed_one`, `nor_does_a_blank_page_without_a_type`, `an_empty_reply_counts_only_if_the_store_confirms_it`, `blank_pages_in_place_of_a_log_are_not_damage` and `no_forged_reply_settles_any_request` in `crates/freshet/tests/cluster/gateway.rs`
+- **Test:** `a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_have_typed_one`, `a_blank_page_without_a_type_does_not_pass_for_a_damaged_object`, `an_empty_reply_counts_only_if_the_store_confirms_it`, `blank_pages_in_place_of_a_log_are_not_damage` and `no_forged_reply_settles_any_request` in `crates/freshet/tests/cluster/gateway.rs`
 
 ## How it showed
 

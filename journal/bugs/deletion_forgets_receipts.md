@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `but_it_is_dropped_if_its_client_has_closed_the_connection`; `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `so_they_are_if_the_node_has_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a late first attempt at that write creates it again if a proxy has kept its connection open. So does a resend with a key and no count, if the bucket lost the receipt. Nothing tells either from the first write of the new load. `nor_does_a_first_attempt_that_arrives_after_the_deletion` and `nor_one_whose_own_entry_was_lost` are expected to fail.
+- **Test:** `a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up`; `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
+- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a late first attempt at that write creates it again if a proxy has kept its connection open. So does a resend with a key and no count, if the bucket lost the receipt. Nothing tells either from the first write of the new load. `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted` and `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace` are expected to fail.
 
 ## How it showed
 
@@ -35,7 +35,7 @@ An earlier build keeps a gap but does not heed it, so the fix holds once the upg
 
 ## What failed
 
-Refusing a key with no count after every gap was built, and mended `nor_one_whose_own_entry_was_lost`. But it failed three tests of [the repair by deletion](lost_receipts.md), whose new load
+Refusing a key with no count after every gap was built, and mended `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`. But it failed three tests of [the repair by deletion](lost_receipts.md), whose new load
 sends just that. A node receives the same from both, and the record that could tell them apart is what the bucket lost. So that refusal was kept only where the bucket is sound.
 
 A late first attempt on an open connection could only be stopped by refusing, for five minutes, either the deletion or every write of an SDK. The first is the repair, and the second is the load that follows it.

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `so_it_does_if_the_deletion_does_not_meet_that_entry` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
-- **Left:** If another cluster's entry lands in a deleted namespace's log, and the node that deleted it has since stopped in good order, the head is taken for a copy's. Requests to that name then get a 500 until the guide's manual repair, and nothing is lost. `so_it_does_if_that_entry_lands_after_the_node_has_stopped` is expected to fail.
+- **Test:** `deleting_repairs_another_clusters_entry_without_meeting_it` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Left:** If another cluster's entry lands in a deleted namespace's log, and the node that deleted it has since stopped in good order, the head is taken for a copy's. Requests to that name then get a 500 until the guide's manual repair, and nothing is lost. `deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped` is expected to fail.
 
 ## How it showed
 

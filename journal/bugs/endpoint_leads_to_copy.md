@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives`, `a_cluster_that_comes_back_on_its_own_store_goes_on`, `so_does_a_node_whose_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `nor_is_one_on_a_copy_that_is_exactly_current` and `nor_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, a copy that was made during the pause passes too, unless a peer that it knew before the pause is still on the original, was not absent too, and answers. `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well. With sponsors, the pulse is read [beside an entry's PUTs](../two-keys.md), so a switch to any copy between their arrivals gets that one entry acknowledged there: `nor_on_one_that_its_puts_reach_after_the_read_of_the_pulse_has_overtaken_them`.
+- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives`, `a_cluster_that_comes_back_on_its_own_store_goes_on`, `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`
+- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `no_write_is_acknowledged_on_a_copy_that_is_exactly_current` and `a_follower_answers_nothing_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, a copy that was made during the pause passes too, unless a peer that it knew before the pause is still on the original, was not absent too, and answers. `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well. With sponsors, the pulse is read [beside an entry's PUTs](../two-keys.md), so a switch to any copy between their arrivals gets that one entry acknowledged there: `no_write_is_acknowledged_on_a_copy_that_its_puts_reach_after_the_read_of_the_pulse`.
 
 ## How it showed
 
@@ -68,7 +68,7 @@ Someone else ran it with [two damages at once, and with followers](../first-case
 Someone else staged [a copy that is made while the node is paused](sleeper_loses_its_pulse.md#attempts-to-break-it). It has that node's latest pulse however old it is, and the node acknowledged a write there, even with its peer alive on the original. It now asks its peers, and the test of that was seen to lose a write without it.
 
 That does not help if the peers have died, as in `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept`. Had the peer died just as the copy was made, the original would hold the same bytes as the copy, and the peer would be as silent.
-The node must then go on, as `so_does_a_node_whose_peers_have_all_died_or_fallen_silent` requires. So no rule passes both tests. The same goes for peers that have restarted or rejoined since the copy was made, which answer no call to their old incarnations.
+The node must then go on, as `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` requires. So no rule passes both tests. The same goes for peers that have restarted or rejoined since the copy was made, which answer no call to their old incarnations.
 A first draft took the word of any member, and failed `a_node_that_started_on_a_copy_while_the_original_was_silent_never_reaches_it`. So peers that joined during the pause do not count either.
 By reading, a node also goes on if none of the three members that it picks can tell though others could, and it may [answer a query from the copy](stale_query_during_inquiry.md) in some cases while the inquiry lasts.
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them` and `nor_if_they_are_evicted_and_return_while_a_resend_is_running` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Test:** `an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them` and `resends_kill_no_third_node_if_witnesses_are_evicted_and_return_while_one_is_running` in `testing/simulation/tests/scenarios/deadly_requests.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `so_is_the_file_of_an_export_that_never_reached_a_node` in `crates/freshet/tests/cluster/import_refusals.rs`
+- **Test:** `the_file_of_an_export_that_never_reached_a_node_is_refused` in `crates/freshet/tests/cluster/import_refusals.rs`
 
 ## How it showed
 

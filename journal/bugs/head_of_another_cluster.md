@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `the_head_of_a_namespace_of_the_same_name_in_another_cluster_is_damage` in `testing/simulation/tests/scenarios/damage/heads.rs`, with `a_later_head_from_a_restored_copy_is_damage` and `so_is_one_that_has_been_claimed_very_often_there`; `an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage`, `nor_is_such_an_entry_folded_while_its_owner_lives` and `another_clusters_seal_in_place_of_the_last_entry_is_damage` in `testing/simulation/tests/scenarios/damage/log.rs`
+- **Test:** `the_head_of_a_namespace_of_the_same_name_in_another_cluster_is_damage` in `testing/simulation/tests/scenarios/damage/heads.rs`, with `a_later_head_from_a_restored_copy_is_damage` and `a_head_that_was_claimed_very_often_in_a_restored_copy_is_damage`; `an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage`, `another_clusters_entry_is_not_folded_while_the_owner_lives` and `another_clusters_seal_in_place_of_the_last_entry_is_damage` in `testing/simulation/tests/scenarios/damage/log.rs`
 
 ## How it showed
 

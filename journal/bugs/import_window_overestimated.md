@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `so_it_resends_those_that_a_link_was_too_narrow_for` in `crates/freshet/tests/cluster/slow_link.rs`
+- **Test:** `an_import_resends_the_batches_that_a_link_was_too_narrow_for` in `crates/freshet/tests/cluster/slow_link.rs`
 
 ## How it showed
 

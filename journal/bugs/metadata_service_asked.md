@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `nor_is_it_asked_when_another_source_is_only_half_given` in `crates/bucket/tests/bucket/credentials.rs`
+- **Test:** `the_metadata_service_is_not_asked_when_another_source_is_only_half_given` in `crates/bucket/tests/bucket/credentials.rs`
 
 ## How it showed
 

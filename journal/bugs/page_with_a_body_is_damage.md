@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `nor_are_they_in_place_of_a_head` in `crates/freshet/tests/cluster/gateway.rs`
+- **Test:** `pages_with_a_body_in_place_of_a_head_are_not_damage` in `crates/freshet/tests/cluster/gateway.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_deletion_that_its_owner_has_shown_to_a_query_is_not_undone_by_an_older_head`, `nor_is_a_deletion_that_was_shown_from_the_head_alone`, `a_deletion_is_shown_in_no_way_ahead_of_the_floor`, `nor_is_the_arrival_of_a_copy`, `nor_is_a_change_of_settings` and `a_follower_shows_no_deletion_ahead_of_the_floor` in `testing/simulation/tests/scenarios/damage/shown.rs`
+- **Test:** `a_deletion_that_its_owner_has_shown_to_a_query_is_not_undone_by_an_older_head`, `a_deletion_that_was_shown_from_the_head_alone_is_not_undone_by_an_older_head`, `a_deletion_is_shown_in_no_way_ahead_of_the_floor`, `the_arrival_of_a_copy_is_shown_in_no_way_ahead_of_the_floor`, `a_change_of_settings_is_shown_in_no_way_ahead_of_the_floor` and `a_follower_shows_no_deletion_ahead_of_the_floor` in `testing/simulation/tests/scenarios/damage/shown.rs`
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** broken promise
 - **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_end_of_an_entry_shows_its_own_claim_and_no_other` in `crates/storage/src/log/entry.rs`; `a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node` in `testing/simulation/tests/scenarios/damage/deleting.rs`
-- **Left:** If an earlier owner's last entry is indexed but not yet collected, is too large for the present owner's memory, and is also another cluster's or damaged at its end, deleted rows stay in the bucket past their deadline. They leave once a larger node owns the namespace, or it has been claimed 32 more times. `so_it_does_an_entry_that_is_both_damaged_and_too_large` is expected to fail.
+- **Left:** If an earlier owner's last entry is indexed but not yet collected, is too large for the present owner's memory, and is also another cluster's or damaged at its end, deleted rows stay in the bucket past their deadline. They leave once a larger node owns the namespace, or it has been claimed 32 more times. `a_deletion_collects_an_entry_that_is_both_damaged_and_too_large` is expected to fail.
 
 ## How it showed
 

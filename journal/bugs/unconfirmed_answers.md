@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_change_that_finds_itself_made_is_not_acknowledged_ahead_of_the_floor`, `nor_is_the_resend_of_a_copy`, `the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged`, `a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back`, `nor_does_it_acknowledge_the_resend_of_such_a_change`, `a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unreachable` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
+- **Test:** `a_change_that_finds_itself_made_is_not_acknowledged_ahead_of_the_floor`, `the_resend_of_a_copy_is_not_acknowledged_ahead_of_the_floor`, `the_floor_mentions_an_inherited_entry_before_its_resend_is_acknowledged`, `a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back`, `a_deposed_owner_acknowledges_no_resend_although_its_head_is_put_back`, `a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unreachable` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `so_does_a_cluster_on_a_store_with_the_habits_of_minio` in `crates/freshet/tests/cluster/other_stores.rs`
+- **Test:** `a_store_with_the_habits_of_minio_saves_a_segment_in_parts_and_reads_it_back` in `crates/freshet/tests/cluster/other_stores.rs`
 
 ## How it showed
 

@@ -136,7 +136,7 @@ fn a_key_that_overfills_the_pool_of_receipts_shuts_no_modest_key_out() {
 }
 
 #[test]
-fn nor_does_one_that_overfills_the_pool_of_backlogs() {
+fn a_key_that_overfills_the_pool_of_backlogs_shuts_no_modest_key_out() {
     let governor = Governor::new(0, 256 * MIB);
     let greedy = governor.reserve(Pool::Backlogs, Tenant(1));
     greedy.force(400 * MIB);

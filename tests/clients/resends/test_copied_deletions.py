@@ -86,16 +86,16 @@ def test_a_deletion_whose_reply_is_lost_spares_the_next_namespace_of_that_name(n
     assert survives_a_lost_reply(delete_with_aiohttp, name)
 
 
-def test_so_does_one_by_an_old_sdk(name):
+def test_an_old_sdks_deletion_whose_reply_is_lost_spares_the_next_namespace(name):
     assert survives_a_lost_reply(partial(delete_with_aiohttp, **AS_AN_OLD_SDK), name)
 
 
-def test_so_does_one_through_the_optional_urllib3_transport(name):
+def test_a_deletion_through_urllib3_spares_the_next_namespace(name):
     assert survives_a_lost_reply(delete_with_urllib3, name)
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug transport_copies_deletion")
-def test_so_does_one_through_that_transport_by_an_old_sdk(name):
+def test_an_old_sdks_deletion_through_urllib3_spares_the_next_namespace(name):
     if not survives_a_lost_reply(partial(delete_with_urllib3, **AS_AN_OLD_SDK), name):
         raise KnownBug
 
@@ -144,7 +144,7 @@ def test_without_keys_a_name_can_be_used_and_deleted_twice(name):
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug second_deletion_told_unknown")
-def test_so_it_can_by_an_old_sdk(name):
+def test_an_old_sdk_can_use_and_delete_a_name_twice(name):
     write_with_python(URL, name)
     delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
     write_with_python(URL, name)

@@ -104,6 +104,6 @@ def test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply(
 
 
 @pytest.mark.parametrize("put", PUTS, ids=["small", "large"])
-def test_so_they_can_under_a_rate_limit(sdk: Sdk, name: str, rate_limited: str, put: Body) -> None:
+def test_rows_can_be_put_and_deleted_in_turn_under_a_rate_limit(sdk: Sdk, name: str, rate_limited: str, put: Body) -> None:
     sdk(rate_limited, name, [put, REMOVE, put, None, put, None, put, REMOVE])
     assert ids(rate_limited, name) == [2]

@@ -111,7 +111,7 @@ fn the_metadata_service_is_not_asked_when_that_is_forbidden() {
 }
 
 #[test]
-fn nor_is_it_asked_when_another_source_is_only_half_given() {
+fn the_metadata_service_is_not_asked_when_another_source_is_only_half_given() {
     for half in [
         ("AWS_CONTAINER_CREDENTIALS_FULL_URI", NOWHERE),
         ("AWS_WEB_IDENTITY_TOKEN_FILE", "/no/such/file"),

@@ -191,7 +191,7 @@ async fn a_blank_page_passes_for_a_damaged_object_only_where_a_restore_could_hav
 }
 
 #[tokio::test]
-async fn nor_does_a_blank_page_without_a_type() {
+async fn a_blank_page_without_a_type_does_not_pass_for_a_damaged_object() {
     let server = Server::start().await;
     let (proxy, bucket) = behind_proxy(&server).await;
     proxy.forge("", EMPTY_FILE);
@@ -243,7 +243,7 @@ async fn pages_with_a_body_in_place_of_a_log_are_not_damage() {
 }
 
 #[tokio::test]
-async fn nor_are_they_in_place_of_a_head() {
+async fn pages_with_a_body_in_place_of_a_head_are_not_damage() {
     answer_with_pages("GET /freshet/live/heads/orders").await;
 }
 

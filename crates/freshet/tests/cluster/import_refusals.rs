@@ -221,7 +221,7 @@ async fn an_export_fails_if_an_attribute_gets_a_new_type_and_its_file_is_then_re
 }
 
 #[tokio::test]
-async fn so_is_the_file_of_an_export_that_never_reached_a_node() {
+async fn the_file_of_an_export_that_never_reached_a_node_is_refused() {
     let cluster = Cluster::start(1, &[]).await;
     let ran = tool(&cluster, "export leases --url http://127.0.0.1:9").await.failed("cannot reach");
     tool_with_input(&cluster, "import copy -", &ran.stdout).await.failed("export failed");

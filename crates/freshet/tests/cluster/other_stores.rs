@@ -62,7 +62,7 @@ async fn a_cluster_on_seaweedfs_saves_a_segment_in_parts_and_reads_it_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn so_does_a_cluster_on_a_store_with_the_habits_of_minio() {
+async fn a_store_with_the_habits_of_minio_saves_a_segment_in_parts_and_reads_it_back() {
     let server = Server::start().await;
     let quirks = vec![Quirk::ShortNames, Quirk::ClosesToRefuse];
     server.set_faults(Faults { quirks, ..Faults::default() });

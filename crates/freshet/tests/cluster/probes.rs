@@ -102,6 +102,6 @@ async fn a_repeat_with_no_header_is_applied_only_if_its_client_is_there() {
 }
 
 #[tokio::test]
-async fn so_it_is_under_tls() {
+async fn under_tls_a_repeat_with_no_header_is_applied_only_if_its_client_is_there() {
     only_a_live_clients_repeat_is_applied(true).await;
 }

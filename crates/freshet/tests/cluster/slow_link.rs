@@ -80,6 +80,6 @@ async fn an_import_sends_one_batch_at_a_time_over_a_slow_link() {
 }
 
 #[tokio::test]
-async fn so_it_resends_those_that_a_link_was_too_narrow_for() {
+async fn an_import_resends_the_batches_that_a_link_was_too_narrow_for() {
     import_through(Held { refused: 1..3, ..Held::default() }).await;
 }

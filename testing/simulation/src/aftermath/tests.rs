@@ -62,7 +62,7 @@ fn a_copy_that_stays_or_whose_own_deadline_has_passed_is_not() {
 }
 
 #[test]
-fn nor_is_a_copy_with_the_version_that_a_patch_overwrote() {
+fn a_copy_with_the_version_that_a_patch_overwrote_is_not_excused() {
     let reason = judge_spare_copy(true, ms(5_000), ms(12_000)).unwrap_err();
     assert!(
         reason.contains("still holds old versions of [(") && reason.contains(", 7)]"),

@@ -207,12 +207,12 @@ fn the_verdict_is_that_of_trying_every_order() {
 }
 
 #[test]
-fn so_it_is_with_attempts_that_were_resent_without_a_key() {
+fn the_verdict_on_attempts_resent_without_a_key_is_that_of_trying_every_order() {
     compare_verdicts(random_history_with_resends);
 }
 
 #[test]
-fn so_it_is_with_deletions_that_are_undone_or_purged() {
+fn the_verdict_on_undone_or_purged_deletions_is_that_of_trying_every_order() {
     compare_verdicts(random_history_with_undoing);
 }
 

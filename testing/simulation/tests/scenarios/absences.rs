@@ -135,7 +135,7 @@ fn a_cluster_that_comes_back_on_its_own_store_goes_on() {
 }
 
 #[test]
-fn so_does_a_node_whose_peers_have_all_died_or_fallen_silent() {
+fn a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent() {
     for is_silent in [false, true] {
         tell_of_absences(3, async |client, owner, absence| {
             let (fleet, away) = (&client.fleet, absence.begin(client, owner));

@@ -168,7 +168,7 @@ fn a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_
 /// connection is still open.
 #[test]
 #[should_panic(expected = "known bug frozen_router")]
-fn so_is_one_whose_router_was_cut_off_from_every_clock_that_ran() {
+fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran() {
     tell(six_nodes_without_lease, async |client| {
         let (fleet, (owner, _)) = (&client.fleet, create(client).await);
         let _stuck =

@@ -101,7 +101,7 @@ fn a_remembered_head_hides_no_write_or_deletion_that_another_node_has_made() {
 }
 
 #[test]
-fn nor_is_it_believed_if_the_bucket_goes_back_to_it() {
+fn a_remembered_head_is_not_believed_if_the_bucket_goes_back_to_it() {
     for keys in [&[HEAD][..], &[HEAD, FLOOR]] {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
@@ -124,7 +124,7 @@ fn nor_is_it_believed_if_the_bucket_goes_back_to_it() {
 }
 
 #[test]
-fn nor_on_a_copy_of_the_bucket_that_still_has_it() {
+fn a_remembered_head_is_not_believed_on_a_copy_of_the_bucket_that_still_has_it() {
     tell(soon_idle, async |client| {
         let (storage, node) = (&client.fleet.world.storage, create_idle(client).await);
         let copy = storage.copy();

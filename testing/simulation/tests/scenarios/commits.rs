@@ -99,7 +99,7 @@ async fn switch_amid_a_write<T>(client: &Client, hindrance: impl Fn(usize) -> T)
 }
 
 #[test]
-fn nor_on_a_copy_that_only_its_resent_puts_reach() {
+fn no_write_is_acknowledged_on_a_copy_that_only_its_resent_puts_reach() {
     tell(with_sponsors, async |client| {
         assert!(!switch_amid_a_write(client, |it| client.fleet.world.refuse_appends(it)).await);
     });
@@ -107,7 +107,7 @@ fn nor_on_a_copy_that_only_its_resent_puts_reach() {
 
 #[test]
 #[should_panic(expected = "known bug endpoint_leads_to_copy")]
-fn nor_on_one_that_its_puts_reach_after_the_read_of_the_pulse_has_overtaken_them() {
+fn no_write_is_acknowledged_on_a_copy_that_its_puts_reach_after_the_read_of_the_pulse() {
     tell(with_sponsors, async |client| {
         let is_lost = switch_amid_a_write(client, |it| client.fleet.world.hold_appends(it)).await;
         assert!(!is_lost, "known bug endpoint_leads_to_copy");

@@ -347,7 +347,7 @@ fn copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_p
 
 /// Each attempt comes before the destination would discard what it has staged, and is too brief to swap that in.
 #[test]
-fn nor_do_they_keep_its_rows_among_the_destinations_objects() {
+fn abandoned_copies_keep_no_deleted_sources_rows_among_the_destinations_objects() {
     tell(
         |plan| {
             plan.settings.purge_within = ms(300_000);

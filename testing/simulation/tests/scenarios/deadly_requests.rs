@@ -516,7 +516,7 @@ fn an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_res
 
 #[test]
 #[should_panic(expected = "known bug witness_misses_acquittal")]
-fn nor_is_it_if_the_node_that_served_it_has_died_too_before_the_witness_returns() {
+fn an_old_note_is_not_held_against_a_request_whose_server_died_before_the_witness_returned() {
     let complaint = "known bug witness_misses_acquittal";
     check_a_resend_after_a_missed_acquittal(&[1, 2], Return::AfterTheDeath, complaint);
 }
@@ -643,7 +643,7 @@ fn a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again() {
 }
 
 #[test]
-fn so_is_a_witness_that_the_router_cannot_reach_for_over_a_minute() {
+fn a_witness_that_the_router_cannot_reach_for_over_a_minute_is_told_of_an_acquittal() {
     check_a_resend_after_witnesses_were_out_of_reach(ms(70_000), "an old note was counted");
 }
 
@@ -764,7 +764,7 @@ fn an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_th
 
 /// The witnesses cannot tell this from a request that was served while they were away.
 #[test]
-fn nor_if_they_are_evicted_and_return_while_a_resend_is_running() {
+fn resends_kill_no_third_node_if_witnesses_are_evicted_and_return_while_one_is_running() {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {

@@ -116,7 +116,7 @@ fn no_write_is_acknowledged_in_the_first_second_on_a_copy() {
 /// It gives the same reply to every request as the original would.
 #[test]
 #[should_panic(expected = "known bug endpoint_leads_to_copy")]
-fn nor_is_one_on_a_copy_that_is_exactly_current() {
+fn no_write_is_acknowledged_on_a_copy_that_is_exactly_current() {
     tell(
         |_| {},
         async |client| {
@@ -362,7 +362,7 @@ fn a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_
 }
 
 #[test]
-fn so_it_does_if_the_rosters_floor_is_gone_too() {
+fn a_node_that_slept_through_a_rollback_refuses_if_the_rosters_floor_is_gone_too() {
     tell(
         |_| {},
         async |client| {
@@ -431,7 +431,7 @@ fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_
 /// Its clock, and every object that a warm query reads, are just as if it had never stopped.
 #[test]
 #[should_panic(expected = "known bug old_roster")]
-fn so_it_does_if_the_floor_is_put_back_exactly_as_it_knew_it() {
+fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_put_back_exactly_as_it_knew_it() {
     tell(
         |plan| plan.lease = ms(0),
         async |client| {

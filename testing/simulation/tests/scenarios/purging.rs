@@ -116,7 +116,7 @@ fn a_dead_owners_entry_that_lands_after_the_sweep_is_collected() {
 
 /// That keeps the namespace for a minute, and its end may wait as long for a sweep.
 #[test]
-fn so_it_is_if_the_deletion_could_be_undone_at_first() {
+fn a_dead_owners_late_entry_is_collected_if_the_deletion_could_be_undone_at_first() {
     land_an_entry_after_the_sweep(None, ms(50_000 + 120_000));
 }
 

@@ -129,7 +129,7 @@ fn a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted() {
 /// The resend has a key and no count, just like the first write of a new load.
 #[test]
 #[should_panic(expected = "known bug deletion_forgets_receipts")]
-fn nor_one_whose_own_entry_was_lost() {
+fn a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace() {
     tell(
         |_| {},
         async |client| {
@@ -142,7 +142,7 @@ fn nor_one_whose_own_entry_was_lost() {
 /// Its resend was applied, and then lost. Nothing tells the first attempt from a new write.
 #[test]
 #[should_panic(expected = "known bug deletion_forgets_receipts")]
-fn nor_does_a_first_attempt_that_arrives_after_the_deletion() {
+fn a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted() {
     tell(
         |_| {},
         async |client| {
@@ -153,7 +153,7 @@ fn nor_does_a_first_attempt_that_arrives_after_the_deletion() {
 }
 
 #[test]
-fn but_it_is_dropped_if_its_client_has_closed_the_connection() {
+fn a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up() {
     let headers = [Some(("x-stainless-retry-count", 0)), Some(("idempotency-key", 1_001)), None];
     tell(
         |_| {},

@@ -332,7 +332,7 @@ fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_on_purpose_is_appl
 }
 
 #[test]
-fn so_is_a_late_deletion_whose_resend_found_no_namespace() {
+fn a_late_deletion_whose_resend_found_no_namespace_is_dropped() {
     tell(
         |_| {},
         async |client| {

@@ -72,7 +72,7 @@ fn merged_indexes_equal_those_built_afresh_over_any_history() {
 }
 
 #[test]
-fn so_they_do_if_inputs_have_an_older_tokenizer_or_other_options_or_no_index() {
+fn merged_indexes_equal_fresh_ones_if_inputs_have_an_older_tokenizer_other_options_or_no_index() {
     for seed in 0..6 {
         let mut table = if seed % 2 == 0 { outdated() } else { Table::new(schema(true)) };
         let dice = &mut Dice(StdRng::seed_from_u64(seed));

@@ -254,7 +254,7 @@ fn a_change_that_finds_itself_made_is_not_acknowledged_ahead_of_the_floor() {
 }
 
 #[test]
-fn nor_is_the_resend_of_a_copy() {
+fn the_resend_of_a_copy_is_not_acknowledged_ahead_of_the_floor() {
     tell_afresh(async |rig| {
         rig.append("source", 0..1).await;
         rig.append(NAME, 0..1).await;
@@ -340,7 +340,7 @@ fn a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back() {
 
 /// The first attempt waits for a read of the roster. The second finds the change made, and has a lease.
 #[test]
-fn nor_does_it_acknowledge_the_resend_of_such_a_change() {
+fn a_deposed_owner_acknowledges_no_resend_although_its_head_is_put_back() {
     for (change, key) in [
         (Operation::Delete, Some(1)),
         (Operation::Delete, None),

@@ -75,7 +75,7 @@ fn objects_that_cannot_be_deleted_never_make_a_namespace_look_damaged() {
 }
 
 #[test]
-fn nor_do_they_beside_what_is_kept_for_undelete() {
+fn undeletable_objects_beside_what_is_kept_for_undelete_do_not_look_like_damage() {
     lock_objects_through_deletions_and_restarts(|_| {});
 }
 
@@ -152,6 +152,6 @@ fn a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node
 
 #[test]
 #[should_panic(expected = "known bug small_owner_collects_nothing")]
-fn so_it_does_an_entry_that_is_both_damaged_and_too_large() {
+fn a_deletion_collects_an_entry_that_is_both_damaged_and_too_large() {
     assert!(is_large_entry_collected(true, 4 << 20), "known bug small_owner_collects_nothing");
 }

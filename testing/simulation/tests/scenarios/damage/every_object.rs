@@ -226,32 +226,32 @@ fn no_damage_to_an_indexed_namespace_gives_a_wrong_answer_or_destroys_anything()
 }
 
 #[test]
-fn nor_to_one_with_a_sealed_tail() {
+fn no_damage_to_a_namespace_with_a_sealed_tail_misleads_or_destroys() {
     try_all(Shape::Sealed, &["log", "segments"]);
 }
 
 #[test]
-fn nor_to_one_whose_slots_have_one_key() {
+fn no_damage_to_a_namespace_whose_slots_have_one_key_misleads_or_destroys() {
     try_all_adjusted(without_mirrors, Shape::Sealed, &["log", "segments"]);
 }
 
 #[test]
-fn nor_to_one_that_is_read_only() {
+fn no_damage_to_a_read_only_namespace_misleads_or_destroys() {
     try_all(Shape::Held, &["log"]);
 }
 
 #[test]
-fn nor_to_one_that_was_deleted_and_written_again() {
+fn no_damage_to_a_namespace_that_was_deleted_and_written_again_misleads_or_destroys() {
     try_all(Shape::Reborn, &["log"]);
 }
 
 #[test]
-fn nor_to_one_that_is_deleted() {
+fn no_damage_to_a_deleted_namespace_misleads_or_destroys() {
     try_all(Shape::Deleted, &["heads", "receipts"]);
 }
 
 #[test]
-fn nor_to_one_that_is_deleted_and_collected() {
+fn no_damage_to_a_deleted_and_collected_namespace_misleads_or_destroys() {
     try_all_adjusted(without_undo, Shape::Deleted, &["heads", "receipts"]);
 }
 

@@ -63,7 +63,7 @@ async fn lose_a_run(client: &Client, owner: usize, length: u64, last: Operation)
 }
 
 #[test]
-fn so_it_does_a_run_of_lost_entries() {
+fn a_follower_notices_a_run_of_lost_entries() {
     // A peek does not read all of a large entry.
     for (length, last) in [(2, 19), (18, 19), (1, BALLAST_ID), (2, BALLAST_ID)] {
         tell_of_deaf_follower(async |client, owner, follower| {
@@ -123,7 +123,7 @@ fn a_follower_notices_a_lost_seal_though_the_floor_has_gone_back() {
 }
 
 #[test]
-fn so_it_does_the_loss_of_a_successors_first_entries() {
+fn a_follower_notices_the_loss_of_a_successors_first_entries() {
     check_loss_at_a_takeover(&[(2, 0)]);
     check_loss_at_a_takeover(&[(2, 0), (2, 1)]);
     check_loss_at_a_takeover(&[(1, 1), (2, 0)]);
@@ -261,6 +261,6 @@ fn a_follower_that_is_led_to_an_old_copy_of_the_bucket_answers_nothing_from_it()
 /// Each of its requests gets the reply that the original would give, had nobody written.
 #[test]
 #[should_panic(expected = "known bug endpoint_leads_to_copy")]
-fn nor_from_a_copy_that_has_its_latest_pulse() {
+fn a_follower_answers_nothing_from_a_copy_that_has_its_latest_pulse() {
     check_follower_on_a_copy(ms(0), "known bug endpoint_leads_to_copy: a stale answer");
 }

@@ -96,7 +96,7 @@ async fn add_receipts(rig: &Rig, count: usize) {
 }
 
 #[test]
-fn so_they_are_if_the_node_has_no_room_for_the_oldest_receipts() {
+fn resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts() {
     tell_of_a_small_node(async |rig| {
         fill(rig).await;
         add_receipts(rig, 6_000).await;
@@ -141,7 +141,7 @@ fn none_is_refused_if_the_deletion_could_keep_every_receipt() {
 }
 
 #[test]
-fn nor_if_the_missing_receipts_would_have_expired() {
+fn no_resend_is_refused_if_the_missing_receipts_would_have_expired() {
     tell_afresh(async |rig| {
         fill(rig).await;
         rig.replace(rig.slots().last().unwrap(), None);

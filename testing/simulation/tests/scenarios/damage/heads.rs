@@ -351,7 +351,7 @@ fn a_later_head_from_a_restored_copy_is_damage() {
 
 /// Its record of claims no longer reaches back to our floor.
 #[test]
-fn so_is_one_that_has_been_claimed_very_often_there() {
+fn a_head_that_was_claimed_very_often_in_a_restored_copy_is_damage() {
     try_head_of_restored_copy(freshet_storage::head::claims::MAX_CLAIMS + 1, true);
 }
 

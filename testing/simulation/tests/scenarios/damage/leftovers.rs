@@ -83,7 +83,7 @@ fn objects_that_cannot_be_deleted_keep_no_others_in_the_bucket() {
 }
 
 #[test]
-fn nor_do_they_past_the_deadline_if_the_deletion_could_be_undone_at_first() {
+fn undeletable_objects_keep_no_others_past_the_deadline_of_a_deletion_that_could_be_undone() {
     collect_beside_locked_objects(None, HOUR);
 }
 

@@ -142,7 +142,7 @@ fn an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage() {
 }
 
 #[test]
-fn nor_is_such_an_entry_folded_while_its_owner_lives() {
+fn another_clusters_entry_is_not_folded_while_the_owner_lives() {
     let key = slot(NAME, 1, 1);
     let other = entry_of_another_cluster(&key);
     tell_afresh(async |rig| {
@@ -280,7 +280,7 @@ fn a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost() {
 }
 
 #[test]
-fn nor_does_one_whose_clock_stood_still_meanwhile() {
+fn a_frozen_and_deposed_owner_acknowledges_nothing_after_a_lost_seal() {
     assert!(!writes_through_a_lost_seal(ms(0), true));
 }
 
@@ -310,7 +310,7 @@ fn the_loss_of_both_keys_of_an_entry_is_noticed_once_the_floor_has_followed() {
 
 #[test]
 #[should_panic(expected = "known bug lost_last_entry")]
-fn so_it_is_if_its_owner_died_before_that() {
+fn the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_before_the_floor_followed() {
     let rows = rows_without_the_last_entry(|_| {}, ms(0));
     assert!(rows == Err(500), "known bug lost_last_entry: {rows:?}");
 }
@@ -318,7 +318,7 @@ fn so_it_is_if_its_owner_died_before_that() {
 /// The bucket is then exactly what it would be had the owner died before it sent the entry.
 #[test]
 #[should_panic(expected = "known bug lost_last_entry")]
-fn so_is_its_loss_together_with_every_object_that_mentions_it() {
+fn the_loss_of_an_entry_together_with_every_object_that_mentions_it_is_noticed() {
     tell_afresh(async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 0..1).await;

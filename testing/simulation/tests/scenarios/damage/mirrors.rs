@@ -34,7 +34,7 @@ fn no_harm_to_any_one_object_of_a_log_fails_a_request_or_loses_a_row() {
 }
 
 #[test]
-fn nor_to_the_last_entry_of_an_owner_that_died_as_it_acknowledged_it() {
+fn no_harm_to_one_key_loses_the_last_entry_of_an_owner_that_died_as_it_acknowledged_it() {
     let foreign = entry_of_another_cluster(&slot(NAME, 1, 1));
     for body in [None, Some(Bytes::from("damaged")), foreign] {
         for key in both_keys(1, 1) {

@@ -254,7 +254,7 @@ fn one_reply_with_another_clusters_entry_rules_out_no_head() {
 
 /// No entry is left that fits the head. The owner that deletes may have inherited them.
 #[test]
-fn so_it_does_if_every_entry_is_another_clusters() {
+fn deleting_repairs_a_namespace_whose_every_entry_is_another_clusters() {
     let keys = [slot(NAME, 1, 0), slot(NAME, 1, 1)];
     let others = keys.each_ref().map(|key| super::log::entry_of_another_cluster(key));
     for (is_inherited, is_floor_lost) in [(false, false), (true, false), (false, true)] {
@@ -283,7 +283,7 @@ fn so_it_does_if_every_entry_is_another_clusters() {
 
 /// The deletion cannot read the entry, or the entry lands before or after the true one is collected.
 #[test]
-fn so_it_does_if_the_deletion_does_not_meet_that_entry() {
+fn deleting_repairs_another_clusters_entry_without_meeting_it() {
     let key = slot(NAME, 1, 0);
     let other = super::log::entry_of_another_cluster(&key);
     for delay in [None, Some(Duration::ZERO), Some(SWEEPING_TIME)] {
@@ -315,7 +315,7 @@ fn so_it_does_if_the_deletion_does_not_meet_that_entry() {
 /// A process that stops in good order takes its pulse with it.
 #[test]
 #[should_panic(expected = "known bug deletion_misses_foreign_entry")]
-fn so_it_does_if_that_entry_lands_after_the_node_has_stopped() {
+fn deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped() {
     let key = slot(NAME, 1, 0);
     let other = super::log::entry_of_another_cluster(&key);
     tell_afresh(async |rig| {

@@ -38,7 +38,7 @@ fn a_deletion_that_its_owner_has_shown_to_a_query_is_not_undone_by_an_older_head
 }
 
 #[test]
-fn nor_is_a_deletion_that_was_shown_from_the_head_alone() {
+fn a_deletion_that_was_shown_from_the_head_alone_is_not_undone_by_an_older_head() {
     let is_undone = tell_afresh(async |rig| is_deletion_shown_and_undone(rig, true).await);
     assert!(!is_undone);
 }
@@ -113,7 +113,7 @@ fn a_deletion_is_shown_in_no_way_ahead_of_the_floor() {
 }
 
 #[test]
-fn nor_is_the_arrival_of_a_copy() {
+fn the_arrival_of_a_copy_is_shown_in_no_way_ahead_of_the_floor() {
     let copy = json!({"copy_from_namespace": "source"});
     for way in [Look::Query, Look::Branch] {
         check_never_undone(("POST", "/v2/namespaces/tenant", copy.clone()), way);
@@ -121,7 +121,7 @@ fn nor_is_the_arrival_of_a_copy() {
 }
 
 #[test]
-fn nor_is_a_change_of_settings() {
+fn a_change_of_settings_is_shown_in_no_way_ahead_of_the_floor() {
     let read_only = ("PATCH", METADATA, json!({"read_only": true}));
     check_never_undone(read_only, Look::Get(METADATA, "/read_only"));
     let purging = ("PATCH", PURGE, json!({"within_seconds": 7200}));
