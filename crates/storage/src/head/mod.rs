@@ -14,8 +14,6 @@ pub mod past;
 pub mod restore_points;
 mod spares;
 
-use std::cmp::Ordering;
-
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
 use freshet_cluster::{Incarnation, PulseMark};
@@ -514,34 +512,6 @@ impl Head {
     /// Whether `object` is among the head's objects of receipts.
     pub fn names_receipts(&self, object: ObjectId) -> bool {
         self.receipts.iter().any(|info| info.object == object)
-    }
-
-    /// Whether `part` is one of the objects of the head or its restore points, or lies in the log that follows it.
-    pub fn needs(&self, part: Part) -> bool {
-        match part {
-            _ if self.restore_points.keeps(part) => true,
-            Part::Log(position) => position >= self.position,
-            Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
-            Part::Receipts(id) => self.names_receipts(id),
-            Part::Checkpoint(id) => self.checkpoint.as_ref().is_some_and(|it| it.object == id),
-        }
-    }
-
-    /// Whether neither this head nor any later one can need `part`. Seals are not asked about.
-    pub fn is_done_with(&self, part: Part) -> bool {
-        // An owner publishes only what was made for its own epoch.
-        let orphaned = |id| match Epoch::of(id).cmp(&self.epoch) {
-            Ordering::Less => true,
-            Ordering::Equal => self.owner.is_none(),
-            Ordering::Greater => false,
-        };
-        match part {
-            _ if self.restore_points.keeps(part) => false,
-            Part::Log(position) => position < self.position,
-            Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
-            Part::Receipts(id) => orphaned(id) && !self.names_receipts(id),
-            Part::Checkpoint(id) => orphaned(id) && !self.needs(part),
-        }
     }
 
     /// The stored size is even exactly when the namespace exists, so listing reads no heads.

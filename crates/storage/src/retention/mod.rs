@@ -3,4 +3,5 @@
 pub mod copies;
 pub mod loan;
 pub mod marker;
+pub mod needs;
 pub mod purging;

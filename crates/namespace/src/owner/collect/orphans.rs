@@ -16,6 +16,7 @@ use freshet_storage::list::list_all;
 use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
 use freshet_storage::paths::{self, Part, Side};
 use freshet_storage::position::{Epoch, Position};
+use freshet_storage::retention::needs::OwnersWork;
 
 use super::collector::{Collector, Garbage};
 use crate::failure::no_longer_owner;
@@ -39,9 +40,10 @@ impl Collector {
             replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
         self.ensure_marker().await?;
         self.history.check_head(self.tenure.revise(&saved), &listed, &tail).await?;
-        let orphan = |key: &str| {
-            Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
-        };
+        // Only under the head's lock does an output go from being open to being named, or an entry from the tail to a segment.
+        let work = OwnersWork { epoch: *epoch, tail: &tail, may_publish: &|id| self.is_open(id) };
+        let orphan =
+            |key: &str| Part::parse(name, key).filter(|part| saved.head.is_orphan(*part, &work));
         let orphans = listed.iter().filter_map(|Listed { key, bytes }| match orphan(key)? {
             Part::Log(_) if *bytes == SEAL_BYTES => None,
             part => Some(part),
@@ -148,22 +150,5 @@ impl Collector {
         while has_any(&head.lock().await.head) {
             context.host.sleep(POINTS_POLL).await;
         }
-    }
-
-    /// Whether no head can come to need `part`, which is not a seal. The caller holds the head's lock,
-    /// under which an output goes from being open to being named, and an entry from `tail` to a segment.
-    fn is_orphan(&self, head: &Head, tail: &BTreeSet<Position>, part: Part) -> bool {
-        head.is_done_with(part)
-            || match part {
-                _ if head.restore_points.keeps(part) => false,
-                // Earlier epochs are sealed, so what we did not replay lies beyond a seal.
-                Part::Log(position) => {
-                    let was_replayed = tail.contains(&position);
-                    position.epoch < self.tenure.epoch && !was_replayed
-                }
-                Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {
-                    Epoch::of(id) == self.tenure.epoch && !self.is_open(id) && !head.needs(part)
-                }
-            }
     }
 }
