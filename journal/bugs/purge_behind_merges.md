@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_slow_job_gives_way_to_an_urgent_one_but_not_for_ever` in `crates/storage/src/indexer/mod.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/owner/index/schedule.rs`
+- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_slow_job_gives_way_to_an_urgent_one_but_not_for_ever` in `crates/storage/src/indexer/mod.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/owner/index/schedule/mod.rs`
 
 ## How it showed
 

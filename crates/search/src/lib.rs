@@ -50,8 +50,8 @@ pub use query::partial::{
 pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{
-    Built, Front, IdLookups, Purpose, Segment, SegmentInfo, Share, Split, check, fold, fold_within,
-    merge, merge_from_rows, merge_without, ranges_to_open, share_count,
+    Built, Front, IdLookups, Purpose, Segment, SegmentInfo, Share, Split, TextSource, check, fold,
+    fold_within, merge, merge_with, ranges_to_open, share_count,
 };
 pub use snapshot::Snapshot;
 pub use tail::Chunk;

@@ -21,6 +21,15 @@ use crate::{Hidden, Round, bitmap};
 /// The postings of rows that a merge does not take may have one part in this many of its memory.
 const UNUSED_TEXT_ONE_IN: u64 = 6;
 
+/// What a merge makes its text indexes from. The bytes are the same.
+#[derive(Clone, Copy)]
+pub enum TextSource {
+    /// Its inputs' indexes, where they fit.
+    Indexes,
+    /// The text, which is slower, but succeeds even if such an index is damaged.
+    Rows,
+}
+
 /// Merges adjacent segments, leaving out their hidden rows; `None` if nothing is left.
 /// It reads only the blocks that hold live rows. Tombstones may be dropped only if the namespace's
 /// oldest segment is among them.
@@ -32,52 +41,13 @@ pub fn merge(
     reader: &Reader,
 ) -> Result<Option<Built>, ReadError> {
     let needless = keep_tombstones.then_some(&[][..]);
-    merge_without(object, Rotation::drawn_for(object), schema, inputs, needless, u64::MAX, reader)
+    let output = (object, Rotation::drawn_for(object));
+    merge_with(TextSource::Indexes, output, schema, inputs, needless, u64::MAX, reader)
 }
 
 /// The same, leaving out each input's `needless` tombstones, or with `None` all of them. It also leaves
 /// out text indexes that would take it well past the `memory_bytes` that it was forecast to take.
-pub fn merge_without(
-    object: ObjectId,
-    rotation: Rotation,
-    schema: &Schema,
-    inputs: &[(SegmentInfo, Hidden)],
-    needless: Option<&[Hidden]>,
-    memory_bytes: u64,
-    reader: &Reader,
-) -> Result<Option<Built>, ReadError> {
-    merge_with(
-        TextSource::Indexes,
-        (object, rotation),
-        schema,
-        inputs,
-        needless,
-        memory_bytes,
-        reader,
-    )
-}
-
-/// Builds the same bytes as [`merge_without`], but more slowly, since it reads no text index of its
-/// inputs. So it succeeds even if one is damaged.
-pub fn merge_from_rows(
-    object: ObjectId,
-    rotation: Rotation,
-    schema: &Schema,
-    inputs: &[(SegmentInfo, Hidden)],
-    needless: Option<&[Hidden]>,
-    memory_bytes: u64,
-    reader: &Reader,
-) -> Result<Option<Built>, ReadError> {
-    merge_with(TextSource::Rows, (object, rotation), schema, inputs, needless, memory_bytes, reader)
-}
-
-/// What text indexes are made from, where there is a choice.
-enum TextSource {
-    Indexes,
-    Rows,
-}
-
-fn merge_with(
+pub fn merge_with(
     text_source: TextSource,
     (object, rotation): (ObjectId, Rotation),
     schema: &Schema,

@@ -30,7 +30,7 @@ pub use self::front::Front;
 pub(crate) use self::live::LiveSegment;
 pub use self::lookups::IdLookups;
 pub(crate) use self::lookups::Lookup;
-pub use self::merge::{check, merge, merge_from_rows, merge_without};
+pub use self::merge::{TextSource, check, merge, merge_with};
 pub use self::opening::{Purpose, ranges_to_open};
 pub use self::split::{Share, Split, share_count};
 use crate::blocks::{Blocks, ensure};

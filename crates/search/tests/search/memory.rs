@@ -10,7 +10,7 @@ use freshet_model::{
     Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, VectorId, Vectors,
 };
 use freshet_search::{
-    Chunk, Rotation, TestedRows, fold, merge, merge_without, text_bytes, text_room_bytes,
+    Chunk, Rotation, TestedRows, TextSource, fold, merge, merge_with, text_bytes, text_room_bytes,
 };
 
 use crate::generate::{attribute, field, rows, vector_attribute};
@@ -309,9 +309,9 @@ fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_ex
     let share = table.snapshot.merge_of(0..1).share(0);
     let (object, schema) = (table.objects.fresh_id(), table.schema.clone());
     let built = table.objects.read(|reader| {
-        merge_without(
-            object,
-            Rotation::Drawn(1),
+        merge_with(
+            TextSource::Indexes,
+            (object, Rotation::Drawn(1)),
             &schema,
             &share.inputs,
             None,
@@ -325,9 +325,9 @@ fn a_merge_gives_up_on_an_analysis_that_finds_far_more_terms_and_the_next_one_ex
     assert!(segment.merge_bytes(&schema, 0) > 300_000 * 100);
     let inputs = [(segment.info().clone(), Default::default())];
     let object = table.objects.fresh_id();
-    let built = table
-        .objects
-        .read(|it| merge_without(object, Rotation::Drawn(1), &schema, &inputs, None, 0, it));
+    let built = table.objects.read(|it| {
+        merge_with(TextSource::Indexes, (object, Rotation::Drawn(1)), &schema, &inputs, None, 0, it)
+    });
     assert!(!table.store(built).unwrap().needs_text_index(&schema));
 }
 

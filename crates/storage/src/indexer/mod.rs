@@ -21,7 +21,7 @@ use freshet_cluster::Roster;
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
-use freshet_search::{Built, Rotation, SegmentInfo, merge_from_rows, merge_without};
+use freshet_search::{Built, Rotation, SegmentInfo, TextSource, merge_with};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -317,8 +317,9 @@ impl Indexer {
                 let infos = Vec::from_iter(inputs.iter().map(|(info, _)| info.clone()));
                 let merge = move |reader: &Reader, has_met_damage| {
                     let needless = keep_tombstones.then_some(&needless_tombstones[..]);
-                    let merge = if has_met_damage { merge_from_rows } else { merge_without };
-                    merge(contents, rotation, &schema, &inputs, needless, memory_bytes, reader)
+                    let text = if has_met_damage { TextSource::Rows } else { TextSource::Indexes };
+                    let output = (contents, rotation);
+                    merge_with(text, output, &schema, &inputs, needless, memory_bytes, reader)
                 };
                 self.run_rounds(source, &infos, turn, merge).await?
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_format::ObjectId;
 use freshet_model::{Id, Scalar, ScalarType, Schema, Vector, Vectors};
-use freshet_search::{Rotation, merge_from_rows, merge_without};
+use freshet_search::{Rotation, TextSource, merge_with};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -39,10 +39,10 @@ fn add_segment(table: &mut Table, dice: &mut Dice) {
 /// Merges all segments both ways. Says whether any index was read.
 fn assert_same_bytes(table: &Table, memory_bytes: u64) -> bool {
     let inputs = table.snapshot.merge_of(0..table.snapshot.segments().count()).share(0).inputs;
-    let [merged, afresh] = [merge_without, merge_from_rows].map(|merge| {
+    let [merged, afresh] = [TextSource::Indexes, TextSource::Rows].map(|text| {
         let (object, rotation) = (ObjectId(1 << 40), Rotation::DrawnTwice(7));
         let build = |reader: &_| {
-            merge(object, rotation, &table.schema, &inputs, None, memory_bytes, reader)
+            merge_with(text, (object, rotation), &table.schema, &inputs, None, memory_bytes, reader)
         };
         let (built, fetches) =
             table.objects.try_read_from(Arc::new(Memory::default()), build).unwrap();
