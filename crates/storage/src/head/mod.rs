@@ -34,7 +34,7 @@ use crate::head::hints::{Erasure, SizeHint};
 use crate::head::mirroring::{Mirroring, RecordedEnds};
 use crate::head::old_entries::OldEntries;
 use crate::head::restore_points::{RestorePoint, RestorePoints};
-use crate::paths::{self, Part};
+use crate::paths::{self};
 pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
 use crate::retention::copies::{Copies, FinishedCopy};
