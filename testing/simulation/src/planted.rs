@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use freshet_host::planting;
 use parking_lot::Mutex;
 
-use crate::{Failure, run_seeds};
+use crate::{FIRST_SEED_WITH_BACKUPS, Failure, run_seeds};
 
 /// Each bug's name, and what it does.
 static BUGS: LazyLock<BTreeMap<String, String>> = LazyLock::new(|| {
@@ -29,6 +29,13 @@ pub fn find(name: &str) -> Result<&'static str, &'static str> {
     names().find(|listed| *listed == name).ok_or("planted.toml lists no such bug")
 }
 
+/// As many as `seeds`, of the kind that can catch `bug`.
+fn seeds_for(bug: &str, seeds: &Range<u64>) -> Range<u64> {
+    let needs_backups = bug.starts_with("backup-") && seeds.start < FIRST_SEED_WITH_BACKUPS;
+    let offset = if needs_backups { FIRST_SEED_WITH_BACKUPS } else { 0 };
+    seeds.start + offset..seeds.end + offset
+}
+
 /// Runs `seeds` with `bug` planted, until `wanted` of them have failed. Gives the number that ran,
 /// and the failures in order of seed.
 pub fn hunt(
@@ -39,7 +46,7 @@ pub fn hunt(
 ) -> (usize, Vec<Failure>) {
     planting::plant(Some(bug));
     let mut tried = 0;
-    let outcomes = run_seeds(seeds, threads).inspect(|_| tried += 1);
+    let outcomes = run_seeds(seeds_for(bug, &seeds), threads).inspect(|_| tried += 1);
     let mut failures: Vec<_> = outcomes.filter_map(Result::err).take(wanted).collect();
     planting::plant(None);
     failures.sort();
@@ -54,7 +61,7 @@ pub fn catch_again(
 ) -> BTreeMap<&'static str, Failure> {
     let untried = Mutex::new(bugs.iter().copied());
     let catch = |bug: &'static str| {
-        let seed = *LAST_CATCHES.get(bug).filter(|seed| seeds.contains(seed))?;
+        let seed = *LAST_CATCHES.get(bug).filter(|seed| seeds_for(bug, seeds).contains(seed))?;
         Some((bug, hunt(bug, seed..seed + 1, 1, 1).1.pop()?))
     };
     let work = || Vec::from_iter(std::iter::from_fn(|| untried.lock().next()).filter_map(catch));
