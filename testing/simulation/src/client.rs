@@ -16,7 +16,7 @@ pub use self::connection::Attempt;
 use self::connection::{Socket, exchange};
 use crate::checker;
 use crate::fleet::Fleet;
-use crate::history::{Event, History, Moment};
+use crate::history::{EarlySight, Event, History, Moment};
 use crate::reference::{Answer, Operation, Query, Space};
 use crate::wire::{self, Call};
 use crate::world::ms;
@@ -32,13 +32,19 @@ pub struct Client {
     /// The cluster that they use.
     pub fleet: Arc<Fleet>,
     history: Mutex<History>,
+    early_sights: Mutex<Vec<EarlySight>>,
     counter: AtomicU64,
 }
 
 impl Client {
     /// Clients with no history.
     pub fn new(fleet: Arc<Fleet>) -> Self {
-        Self { fleet, history: Mutex::default(), counter: AtomicU64::new(1) }
+        Self {
+            fleet,
+            history: Mutex::default(),
+            early_sights: Mutex::default(),
+            counter: AtomicU64::new(1),
+        }
     }
 
     /// A number that this run has not used.
@@ -233,11 +239,8 @@ impl Client {
         self.push(namespace, Event { operation, began, ended, numbered: None });
     }
 
-    /// Records a state that the namespace had after `began`, or that it will yet show.
-    pub(crate) fn record_early_sight(&self, namespace: &str, began: Moment, rows: Answer) {
-        let ended = Some((Moment { time: Duration::MAX, sequence: u64::MAX }, rows));
-        let operation = Operation::Read(crate::reference::Query::All);
-        self.push(namespace, Event { operation, began, ended, numbered: None });
+    pub(crate) fn record_early_sight(&self, sight: EarlySight) {
+        self.early_sights.lock().push(sight);
     }
 
     fn push(&self, namespace: &str, event: Event) {
@@ -256,7 +259,11 @@ impl Client {
     /// Panics unless every namespace's history so far is linearizable. No write may be under way.
     pub fn check(&self) {
         for (namespace, events) in &*self.history.lock() {
-            checker::check(events).unwrap_or_else(|reason| panic!("`{namespace}`: {reason}"));
+            let sights = self.early_sights.lock();
+            let reads =
+                sights.iter().filter(|it| it.namespace == *namespace).map(|it| it.as_read(events));
+            let events = Vec::from_iter(events.iter().cloned().chain(reads));
+            checker::check(&events).unwrap_or_else(|reason| panic!("`{namespace}`: {reason}"));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use crate::reference::{Answer, Operation};
+use crate::reference::{Answer, Operation, Query};
 
 /// Orders events that fall in the same millisecond, too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +36,25 @@ impl Event {
         self.numbered.zip(other.numbered).is_some_and(|(this, other)| {
             this.request == other.request && this.retry_count > other.retry_count
         })
+    }
+}
+
+/// What a backup found. It may have writes that were sent before it `ended`, and that no query showed until later.
+pub(crate) struct EarlySight {
+    pub(crate) namespace: String,
+    pub(crate) began: Moment,
+    pub(crate) ended: Moment,
+    pub(crate) rows: Answer,
+}
+
+impl EarlySight {
+    /// As a read that lasts until the last of those writes, among `events`, has been answered.
+    pub(crate) fn as_read(&self, events: &[Event]) -> Event {
+        let never = Moment { time: Duration::MAX, sequence: u64::MAX };
+        let sent = events.iter().filter(|it| !it.operation.is_read() && it.began < self.ended);
+        let ends = sent.map(|it| it.ended.as_ref().map_or(never, |(end, _)| *end));
+        let ended = Some((ends.fold(self.ended, Moment::max), self.rows.clone()));
+        Event { operation: Operation::Read(Query::All), began: self.began, ended, numbered: None }
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::Workload;
 use crate::client::{CALM_PATIENCE, RESEND_LIMIT};
+use crate::history::EarlySight;
 use crate::reference::{Answer, Contents, Operation, Query};
 use crate::world::{Computer, OPERATOR, ms};
 
@@ -31,6 +32,7 @@ impl Workload {
         while world.now() < end && self.frozen.lock().len() < MAX_FROZEN {
             let (source, began) = (self.choose_namespace(), client.moment());
             let Some(catalog) = self.try_backup(&bucket, &archive).await else { continue };
+            let ended = client.moment();
             let name = Name::new(&source).expect("it is a name");
             let Some(line) = catalog.namespaces.get(&name) else {
                 client.record(&source, READ, began, Some(Answer::Absent));
@@ -48,7 +50,7 @@ impl Workload {
             assert!(rows.iter().all(|(_, row)| row.stamp < first_later_stamp), "{rows:?}");
             let frozen = Contents { rows: rows.iter().copied().collect(), ..Contents::default() };
             self.frozen.lock().push((restored, Arc::new(frozen)));
-            client.record_early_sight(&source, began, answer);
+            client.record_early_sight(EarlySight { namespace: source, began, ended, rows: answer });
             metrics::counter!("restores from a backup").increment(1);
         }
     }
