@@ -9,9 +9,8 @@ use std::convert::Infallible;
 use freshet_governor::{Scratch, hold, spend};
 use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
 use regex_syntax::ast::{self, Ast, ClassPerlKind, ClassSetBinaryOp, ClassSetItem, Flag, Flags};
+use regex_syntax::hir::Hir;
 use regex_syntax::hir::translate::TranslatorBuilder;
-
-use super::Required;
 
 /// The memory that one compiled pattern may take. Compiling that much takes a few milliseconds.
 pub(super) const MAX_COMPILED_BYTES: usize = 1 << 20;
@@ -28,8 +27,8 @@ const FOLDED_CODE_POINT_NANOS: u64 = 4;
 const NAMED_CLASS_NANOS: u64 = 20_000;
 const NAMED_CLASS_BYTES: u64 = 16 << 10;
 
-/// The automaton and what its matches have in common, or else what is wrong with `regex`.
-pub(super) fn compile(regex: &str) -> Result<(NFA, Required), String> {
+/// The automaton and its syntax tree, or else what is wrong with `regex`.
+pub(super) fn compile(regex: &str) -> Result<(NFA, Hir), String> {
     spend(COMPILING_NANOS);
     let parsed = ast::parse::Parser::new().parse(regex).map_err(|it| it.kind().to_string())?;
     let Ok(weight) = ast::visit(&parsed, Weight::default());
@@ -52,7 +51,7 @@ pub(super) fn compile(regex: &str) -> Result<(NFA, Required), String> {
             None => error.to_string(),
         })?;
     hold(nfa.memory_usage() as u64);
-    Ok((nfa, Required::by(&translated)))
+    Ok((nfa, translated))
 }
 
 /// What a pattern's classes cost to compile, at most.

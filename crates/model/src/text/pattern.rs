@@ -3,11 +3,14 @@
 //! Each takes time in proportion to the string, since patterns cannot backtrack and are limited in size.
 //! Each counts its steps as it goes, so it can be stopped in the middle of a string.
 
+use std::cmp::Reverse;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use freshet_governor::{Scratch, spend};
 use globset::GlobBuilder;
+use memchr::memmem::{self, Finder};
+use regex_syntax::hir::{Hir, HirKind};
 
 use super::Required;
 use super::automaton::{Automaton, MAX_CACHE_BYTES};
@@ -16,11 +19,16 @@ use super::compiling::{MAX_COMPILED_BYTES, compile};
 /// No copy in lower case is made of a longer text.
 const MAX_FOLDED_BYTES: usize = 64 << 10;
 
+/// How many of a pattern's literals are looked for before its automaton runs.
+const MAX_LITERALS: usize = 3;
+
 /// A compiled glob or regular expression.
 #[derive(Clone, Debug)]
 pub struct Pattern {
     regex: Arc<str>,
     automaton: Arc<Automaton>,
+    /// Every match has each of these. They rule most texts out, many times faster than the automaton.
+    literals: Arc<[Finder<'static>]>,
     required: Required,
 }
 
@@ -45,8 +53,19 @@ impl Pattern {
 
     /// One that may match anywhere in a string, or else what is wrong with it.
     pub fn regex(regex: &str) -> Result<Self, String> {
-        let (nfa, required) = compile(regex)?;
-        Ok(Self { regex: regex.into(), automaton: Arc::new(Automaton::new(nfa)), required })
+        let (nfa, syntax) = compile(regex)?;
+        let mut literals = literals_of(&syntax);
+        literals.sort_by_key(|literal| Reverse(literal.len()));
+        Ok(Self {
+            regex: regex.into(),
+            automaton: Arc::new(Automaton::new(nfa)),
+            literals: literals
+                .iter()
+                .take(MAX_LITERALS)
+                .map(|it| Finder::new(it).into_owned())
+                .collect(),
+            required: Required::by(&syntax),
+        })
     }
 
     /// What every text has that matches.
@@ -56,7 +75,19 @@ impl Pattern {
 
     /// Whether `text` matches.
     pub fn matches(&self, text: &str) -> bool {
-        self.automaton.matches(text.as_bytes())
+        spend(text.len() as u64);
+        self.literals.iter().all(|literal| literal.find(text.as_bytes()).is_some())
+            && self.automaton.matches(text.as_bytes())
+    }
+}
+
+/// Some strings that every match contains.
+fn literals_of(syntax: &Hir) -> Vec<&[u8]> {
+    match syntax.kind() {
+        HirKind::Literal(literal) => vec![&literal.0],
+        HirKind::Capture(group) => literals_of(&group.sub),
+        HirKind::Concat(parts) => parts.iter().flat_map(literals_of).collect(),
+        _ => Vec::new(),
     }
 }
 
@@ -110,18 +141,38 @@ impl Fuzzy {
 
     /// Whether `text` has such a substring.
     pub fn matches(&self, text: &str) -> bool {
-        self.has_a_piece(text) && self.search(text, |_, _| ControlFlow::Break(())).is_break()
+        if self.case_sensitive {
+            self.is_near_a_piece(text)
+        } else if text.len() > MAX_FOLDED_BYTES {
+            self.is_in(text)
+        } else if text.is_ascii() {
+            self.is_near_a_piece(&text.to_ascii_lowercase())
+        } else {
+            self.is_near_a_piece(&String::from_iter(text.chars().map(|it| fold(it, false))))
+        }
     }
 
-    /// This rules most texts out, many times faster than a search.
-    fn has_a_piece(&self, text: &str) -> bool {
-        let is_in = |text: &str| self.pieces.iter().any(|piece| text.contains(piece));
-        spend(text.len() as u64);
-        if self.case_sensitive {
-            return is_in(text);
-        }
-        text.len() > MAX_FOLDED_BYTES
-            || is_in(&String::from_iter(text.chars().map(|it| fold(it, false))))
+    /// Searches only around the pieces that `text` has, since finding those is many times faster.
+    fn is_near_a_piece(&self, text: &str) -> bool {
+        let widest = if text.is_ascii() { 1 } else { size_of::<char>() };
+        let longest_match = (self.characters.len() + self.max_edits) * widest;
+        self.pieces.iter().any(|piece| {
+            spend(text.len() as u64);
+            let mut from = 0;
+            while let Some(found) = memmem::find(&text.as_bytes()[from..], piece.as_bytes()) {
+                let start = text.floor_char_boundary((from + found).saturating_sub(longest_match));
+                // This search also covers every piece that starts before here.
+                from = text.len().min(from + found + longest_match);
+                if self.is_in(&text[start..text.ceil_char_boundary(from + longest_match)]) {
+                    return true;
+                }
+            }
+            false
+        })
+    }
+
+    fn is_in(&self, text: &str) -> bool {
+        self.search(text, |_, _| ControlFlow::Break(())).is_break()
     }
 
     /// The bytes of each such substring, without white space around it. Of those that overlap, it

@@ -312,3 +312,31 @@ fn a_fuzzy_text_agrees_with_the_distance_of_every_substring() {
     }
     assert!((1000..9000).contains(&held), "{held}");
 }
+
+#[test]
+fn searching_only_around_a_fuzzy_texts_pieces_misses_nothing_in_a_long_text() {
+    let (mut below, mut held) = (random(4), 0);
+    for round in 0..20_000 {
+        let letters = [['a', 'b', 'c', 'A'], ['a', 'ς', 'Σ', '𐐀']][round % 2];
+        let [sought, text] = [4 + below(8), below(150)]
+            .map(|length| String::from_iter((0..length).map(|_| letters[below(4)])));
+        let fuzzy = Fuzzy::new(&sought, below(3), below(2) == 0);
+        let expected = !fuzzy.locate(&text).is_empty();
+        assert_eq!(fuzzy.matches(&text), expected, "{fuzzy:?} in {text}");
+        held += usize::from(expected);
+    }
+    assert!((2_000..18_000).contains(&held), "{held}");
+}
+
+#[test]
+fn a_patterns_literals_rule_out_no_text_that_matches() {
+    let parts = ["", "ab", "(ab)", "(ab)?", "(a|bé)", "(?i:aÉ)", "(bb){0}", "|b", "(é(a.))", "a+"];
+    let letters = ["", "a", "b", "é", "A"];
+    let texts = letters.map(|one| letters.map(|two| letters.map(|it| [one, two, it].concat())));
+    for regex in parts.map(|one| parts.map(|two| [one, two].concat())).as_flattened() {
+        let (ours, library) = (Pattern::regex(regex).unwrap(), regex::Regex::new(regex).unwrap());
+        for text in texts.as_flattened().as_flattened() {
+            assert_eq!(ours.matches(text), library.is_match(text), "{regex:?} in {text:?}");
+        }
+    }
+}
