@@ -47,10 +47,23 @@ pub fn hunt(
     planting::plant(Some(bug));
     let mut tried = 0;
     let outcomes = run_seeds(seeds_for(bug, &seeds), threads).inspect(|_| tried += 1);
-    let mut failures: Vec<_> = outcomes.filter_map(Result::err).take(wanted).collect();
+    let mut failures: Vec<_> = outcomes
+        .filter_map(Result::err)
+        .filter(|it| passes_without_bugs(it.seed))
+        .take(wanted)
+        .collect();
     planting::plant(None);
     failures.sort();
     (tried, failures)
+}
+
+/// A seed that fails anyway would seem to catch every bug.
+fn passes_without_bugs(seed: u64) -> bool {
+    let bug = planting::current();
+    planting::plant(None);
+    let passes = run_seeds(seed..seed + 1, 1).all(|outcome| outcome.is_ok());
+    planting::plant(bug);
+    passes
 }
 
 /// Runs each of `bugs` on the seed that last caught it, if that is among `seeds`. Gives those that fail again.
