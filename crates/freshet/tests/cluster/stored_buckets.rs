@@ -18,6 +18,8 @@ use crate::verify::{final_status, keys, plant, read};
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/stored");
 /// Enough that a search goes by the rows' codes.
 const ROWS: u64 = 4500;
+/// Enough that a segment has a sieve.
+const WIDE_DIMENSIONS: usize = 72;
 const TEXTS: [&str; 3] = [
     "The tenant terminated the lease under 42 U.S.C. § 1983.",
     "Termination of the merger needs the approval of the S.E.C.",
@@ -26,17 +28,30 @@ const TEXTS: [&str; 3] = [
 
 type Objects = BTreeMap<String, Vec<u8>>;
 
-async fn upsert(table: &Table, client: &Client, ids: std::ops::Range<u64>, version: u64) {
+fn batch_with_text(table: &Table, ids: std::ops::Range<u64>, version: u64) -> Value {
     let mut batch = table.batch(ids, version);
     for row in batch["upsert_rows"].as_array_mut().unwrap() {
         row["text"] = json!(TEXTS.get(row["id"].as_u64().unwrap() as usize % 10));
     }
     let search = json!({"tokenizer": "legal", "stemming": true});
     batch["schema"] = json!({
-        "vector": {"type": "[24]f16", "ann": true},
+        "vector": {"type": format!("[{}]f16", table.dimensions), "ann": true},
         "text": {"type": "string", "full_text_search": search},
     });
-    table.write(client, &batch).await;
+    batch
+}
+
+async fn upsert(table: &Table, client: &Client, ids: std::ops::Range<u64>, version: u64) {
+    table.write(client, &batch_with_text(table, ids, version)).await;
+}
+
+/// A sieve and an index of trigrams.
+async fn store_wide(client: &Client) {
+    let wide = Table::new("wide", WIDE_DIMENSIONS);
+    let mut batch = batch_with_text(&wide, 0..ROWS, 1);
+    batch["schema"]["text"]["regex"] = json!(true);
+    wide.write(client, &batch).await;
+    wide.until_indexed(client).await;
 }
 
 /// Segments, an unindexed tail that hides some of their rows, a read-only branch and a deleted name.
@@ -44,6 +59,7 @@ async fn store_with(binary: &str) -> Objects {
     let cluster = Cluster::start_build(binary, None, 1, &["--grace=200"]).await;
     let (client, cases) = (cluster.client(0), Table::new("cases", 24));
     upsert(&cases, &client, 0..ROWS, 1).await;
+    store_wide(&client).await;
     cases.until_indexed(&client).await;
     let is_collected = async || keys(&cluster, "namespaces/cases/log/").await.is_empty();
     until_true("the log is collected", is_collected).await;
@@ -97,7 +113,20 @@ async fn check_table(client: &Client, table: &Table) {
     assert!(sought == 200 && found >= 190, "{}: recall is {found} of {sought}", table.name);
 }
 
-async fn check(client: &Client) {
+async fn check_wide(client: &Client) {
+    let mut wide = Table::new("wide", WIDE_DIMENSIONS);
+    wide.expect(0..ROWS, 1);
+    check_table(client, &wide).await;
+    let filter = json!(["text", "Regex", "[Tt]erminat(ed|ion)"]);
+    let query = json!({"top_k": ROWS, "filters": filter, "include_attributes": ["version"]});
+    wide.rows.retain(|id, _| id % 10 < 2);
+    assert_eq!(versions(&wide.query(client, &query).await), wide.rows);
+}
+
+async fn check(client: &Client, has_wide: bool) {
+    if has_wide {
+        check_wide(client).await;
+    }
     let (mut cases, mut held) = (Table::new("cases", 24), Table::new("held", 24));
     cases.expect(3..ROWS, 1);
     cases.expect(ROWS - 20..ROWS + 20, 2);
@@ -110,6 +139,8 @@ async fn check(client: &Client) {
 
 /// As it is, and then with every feature on and the tail indexed.
 async fn serve_whole(objects: Objects) {
+    // The earlier buckets were recorded without it.
+    let has_wide = objects.contains_key("heads/wide");
     let cluster = Cluster::start(1, &[]).await;
     cluster.node(0).kill().await;
     cluster.indexer(0).kill().await;
@@ -119,16 +150,16 @@ async fn serve_whole(objects: Objects) {
     tool(&cluster, "verify").await.ok();
     cluster.node(0).start().await.unwrap();
     let client = cluster.client(0);
-    check(&client).await;
+    check(&client, has_wide).await;
 
     for feature in freshet_storage::features::ALL {
         tool(&cluster, &format!("features --enable {}", feature.name)).await.ok();
     }
     cluster.indexer(0).start().await.unwrap();
     Table::new("cases", 24).until_indexed(&client).await;
-    check(&client).await;
+    check(&client, has_wide).await;
     cluster.restart_nodes(|node| node.wipe().unwrap()).await;
-    check(&client).await;
+    check(&client, has_wide).await;
     tool(&cluster, "verify").await.ok();
 }
 
