@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 359: 12 open, 21 partly fixed, 325 fixed, 1 refuted.
+There are 360: 12 open, 21 partly fixed, 326 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -166,6 +166,7 @@ There are 359: 12 open, 21 partly fixed, 325 fixed, 1 refuted.
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
 | [wrapped_line_ends_sentence](wrapped_line_ends_sentence.md) | fixed | wrong answer | A line break ends a sentence, though the line was only wrapped |
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
+| [first_write_drops_key](first_write_drops_key.md) | fixed | security | A first write with a customer's key and no rows threw the key away |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |

@@ -28,3 +28,12 @@ def test_a_key_is_fixed_by_the_first_write_and_changed_by_a_copy():
     for each, expected in [(namespace, first), (same, first), (other, key(2)), (older, key(3))]:
         assert each.with_raw_response.metadata().json()["encryption"] == expected
         assert [row.id for row in each.query(rank_by=("id", "asc"), top_k=5).rows] == [1, 2]
+
+
+@pytest.mark.parametrize("write", [{"upsert_rows": []}, {"deletes": [1]}, {"delete_by_filter": ("id", "Gt", 0)}, {"schema": {}}])
+def test_a_first_write_with_no_rows_fixes_the_key_too(write):
+    client = turbopuffer.Turbopuffer(base_url=os.environ["FRESHET_URLS"].split(",")[0], max_retries=0)
+    namespace = client.namespace(f"keys-{uuid.uuid4().hex}")
+    namespace.write(encryption=key(1), **write)
+    namespace.write(upsert_rows=[{"id": "a", "vector": [1, 2]}], distance_metric="cosine_distance")
+    assert namespace.with_raw_response.metadata().json()["encryption"] == key(1)

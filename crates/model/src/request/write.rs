@@ -25,7 +25,7 @@ pub struct Operations {
     /// `encryption`
     pub encryption: Option<Encryption>,
     /// Whether a missing namespace is created (`true`) or an error (`false`). Left out, it is
-    /// created by upserts, or by a schema that would otherwise be lost.
+    /// created by upserts, or by a schema or a key that would otherwise be lost.
     pub create_namespace: Option<bool>,
     /// `delete_by_filter`
     pub delete_by_filter: Option<ByFilter>,
@@ -197,8 +197,10 @@ impl Operations {
         has_rows(&self.upserts)
     }
 
+    /// Whether it says anything that later writes count on. If a key were dropped, their rows would be stored without it.
     fn declares(&self) -> bool {
         self.declarations().any(|declaration| !declaration.drop)
+            || matches!(self.encryption, Some(Some(_)))
     }
 
     /// A condition governs only its own list of rows. Beside a by-filter operation of its kind, or with
