@@ -207,3 +207,29 @@ async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_i
     asked.check(&client).await;
     logged.check(&client).await;
 }
+
+#[tokio::test]
+async fn a_hold_under_a_revoked_key_can_be_lifted_but_not_by_a_duplicate() {
+    let cluster = start(1).await;
+    let (client, node) = (cluster.client(0), cluster.node(0));
+    let mut held = create(&client, "held", "key").await;
+    held.until_indexed(&client).await;
+    let set_hold = async |read_only: bool, idempotency_key: &str| {
+        let client = cluster.client(0).with_header("idempotency-key", idempotency_key);
+        let body = json!({"read_only": read_only}).to_string();
+        settled(async || client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await)
+            .await;
+        let listed = settled(async || client.get("/v1/namespaces?include=usage").await).await;
+        listed.ok().unwrap()["namespaces"][0]["read_only"] == true
+    };
+    for (read_only, key) in [(true, "placed"), (false, "lifted"), (true, "placed again")] {
+        assert_eq!(set_hold(read_only, key).await, read_only);
+    }
+    node.kill().await;
+    revoke(&cluster, &["key"]).await;
+    node.start().await.unwrap();
+
+    assert!(set_hold(false, "lifted").await, "a duplicate has lifted the hold");
+    assert!(!set_hold(false, "lifted again").await, "the hold cannot be lifted");
+    held.delete_namespace(&client).await;
+}

@@ -96,10 +96,26 @@ pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
 
 /// The head's objects of receipts that are missing, damaged, or under a revoked key.
 pub(crate) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ReceiptsInfo>, Error> {
+    find_failing(tenure, |error| matches!(error, Error::Damaged(_) | Error::KeyRefused(_))).await
+}
+
+/// Those under the revoked key for which the namespace is shut, if it is. None is of a change of settings.
+pub(crate) async fn find_revoked_receipts(tenure: &Tenure) -> Result<Vec<ObjectId>, Error> {
+    let is_refusal = |error: &Error| matches!(error, Error::KeyRefused(_));
+    if !tenure.replica.documents()?.existing().is_err_and(|error| is_refusal(&error)) {
+        return Ok(Vec::new());
+    }
+    Ok(find_failing(tenure, is_refusal).await?.iter().map(|info| info.object).collect())
+}
+
+async fn find_failing(
+    tenure: &Tenure,
+    counts: fn(&Error) -> bool,
+) -> Result<Vec<ReceiptsInfo>, Error> {
     let objects = tenure.head.lock().await.head.receipts.clone();
     let check = async |info: ReceiptsInfo| match read_object(tenure, &info).await {
         Ok(_) => Ok(None),
-        Err(Error::Damaged(_) | Error::KeyRefused(_)) => Ok(Some(info)),
+        Err(error) if counts(&error) => Ok(Some(info)),
         Err(error) => Err(error),
     };
     let checked = try_join_all(objects.into_iter().map(check)).await?;

@@ -267,12 +267,20 @@ impl Collector {
         self: &Arc<Self>,
         receipts: Vec<Receipt>,
     ) -> Result<(ReceiptsInfo, Output), Error> {
+        // They may hold the ids of rows.
+        self.store_receipts_under(&self.tenure.encryption()?, receipts).await
+    }
+
+    /// The same, under this `encryption` and not the namespace's.
+    pub(crate) async fn store_receipts_under(
+        self: &Arc<Self>,
+        encryption: &Encryption,
+        receipts: Vec<Receipt>,
+    ) -> Result<(ReceiptsInfo, Output), Error> {
         let output = self.new_output(Part::Receipts);
         let (name, id) = (&self.tenure.name, output.id);
         let put = |bucket: Bucket| async move { put_receipts(&bucket, name, id, receipts).await };
-        // They may hold the ids of rows.
-        let encryption = self.tenure.encryption()?;
-        Ok((self.put_watched(&encryption, put).await?, output))
+        Ok((self.put_watched(encryption, put).await?, output))
     }
 
     /// Makes sure that the bucket has our marker. The caller already has a reason for it to stay:

@@ -33,7 +33,9 @@ use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
 use crate::owner::retention::{check_room, chosen_period};
-use crate::owner::saved_receipts::{find_lost_receipts, find_unloaded_receipts};
+use crate::owner::saved_receipts::{
+    find_lost_receipts, find_revoked_receipts, find_unloaded_receipts,
+};
 use crate::owner::tenure::Tenure;
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Verdict, ambiguous, issue};
@@ -132,7 +134,11 @@ impl Writer {
                 || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
-        self.change(call, identity, &[], allowed, describe, || Change::Metadata(update)).await
+        let mut revoked = Vec::new();
+        if update.read_only == Some(false) {
+            revoked = Box::pin(find_revoked_receipts(&self.tenure)).await?;
+        }
+        self.change(call, identity, &revoked, allowed, describe, || Change::Metadata(update)).await
     }
 
     /// Changes when deleted rows are purged.
@@ -161,7 +167,7 @@ impl Writer {
     }
 
     /// `allowed` refuses the change, or says whether it would change anything. The change does without
-    /// the `lost` objects of receipts, and drops them. `describe` is run while writes are paused.
+    /// the `lost` objects of receipts, and a deletion drops them. `describe` is run while writes are paused.
     async fn change(
         &self,
         call: &Call,
@@ -260,8 +266,8 @@ async fn swap(
         let cluster = tenure.context.cluster.view().roster.cluster_id();
         let pulse = Some(tenure.context.cluster.pulse_mark());
         head.deletion = Some(Deletion { cluster, pulse, end: paused.end });
+        head.receipts.retain(|info| !lost.contains(&info.object));
     }
-    head.receipts.retain(|info| !lost.contains(&info.object));
     let mut receipts = Vec::new();
     let (update, mut outputs) = match change {
         Change::Replace(mut replacement) => {
@@ -303,10 +309,13 @@ async fn swap(
         Update::Replace(documents) => Some(documents.clone()),
         _ => None,
     };
+    // Those of settings hold nothing of any row, and must outlast the key if a hold is to be lifted safely.
+    let encryption = if replacement.is_some() { tenure.encryption()? } else { None };
     receipts.extend(issued.clone());
     // If we die with only the receipts stored, the census finds them.
-    let stored =
-        OptionFuture::from((!receipts.is_empty()).then(|| collector.store_receipts(receipts)));
+    let stored = OptionFuture::from(
+        (!receipts.is_empty()).then(|| collector.store_receipts_under(&encryption, receipts)),
+    );
     let is_foreign = async { is_deletion && Box::pin(is_log_foreign(tenure)).await };
     let (marked, stored, is_foreign) =
         futures::join!(collector.ensure_marker(), stored, is_foreign);
