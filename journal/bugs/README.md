@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 361: 12 open, 21 partly fixed, 327 fixed, 1 refuted.
+There are 362: 12 open, 21 partly fixed, 328 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -356,6 +356,7 @@ There are 361: 12 open, 21 partly fixed, 327 fixed, 1 refuted.
 | [purge_of_nothing_kept](purge_of_nothing_kept.md) | fixed | broken promise | A deleted namespace that kept no past seemed purged while its rows were in the bucket |
 | [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
+| [refused_copy_logged_as_done](refused_copy_logged_as_done.md) | fixed | broken promise | The audit log showed a refused copy in the background as done |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |

@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token};
 use crate::forward::Request;
 use crate::gzip;
+use crate::records::LateRecord;
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
 
@@ -49,24 +50,26 @@ impl BackgroundCopies {
         Arc::new(Self { router, deferrals, copies: Mutex::default() })
     }
 
-    /// Answers a request to start a copy, or with its `token` a poll of it.
+    /// Answers a request to start a copy, or with its `token` a poll of it. If it starts one, `record` gets
+    /// the reply with which that ends.
     pub(crate) async fn answer(
         self: &Arc<Self>,
         request: Request,
         token: Option<&Token>,
+        record: LateRecord,
     ) -> Result<Reply, Reply> {
         let Some(token) = token else {
             let copy = self.parse(&request)?;
             let mut reply = Reply::forbidden();
             if request.grant.as_ref().is_some_and(|grant| grant.covers(&copy.source)) {
                 let (token, text) = self.deferrals.issue_carrying(&request);
-                self.see_through(request, token)?;
+                self.see_through(request, token, Some(record))?;
                 reply = Reply::ok(api::render_started(&text));
             }
             reply.facts.details().note_copy(&copy);
             return Ok(reply);
         };
-        let mut ending = self.see_through(request, token.clone())?;
+        let mut ending = self.see_through(request, token.clone(), None)?;
         let ended = async { ending.wait_for(Option::is_some).await.ok()?.clone() };
         let ending = self.router.owner.host.timeout(POLL_WAIT, ended).await.ok().flatten();
         Ok(Reply::ok(api::render_poll(token.issued_ms, ending.as_deref())))
@@ -92,7 +95,12 @@ impl BackgroundCopies {
     }
 
     /// Starts resending the copy, unless this node is doing so already.
-    fn see_through(self: &Arc<Self>, request: Request, token: Token) -> Result<Ending, Error> {
+    fn see_through(
+        self: &Arc<Self>,
+        request: Request,
+        token: Token,
+        record: Option<LateRecord>,
+    ) -> Result<Ending, Error> {
         let (tenant, RequestHash(key)) = (request.tenant, token.key);
         let mut copies = self.copies.lock();
         if let Some(ending) = copies.get(&(tenant, key)) {
@@ -109,7 +117,16 @@ impl BackgroundCopies {
         copies.insert((tenant, key), ending.clone());
         drop(copies);
         self.router.owner.host.detach(async move {
-            end.send_replace(Some(this.resend_until_answered(request, &token).await));
+            let reply = this.resend_until_answered(request, &token).await;
+            if let Some(record) = record {
+                record.close(&reply);
+            }
+            let now = this.router.owner.host.wall_time();
+            end.send_replace(Some(match reply.status {
+                // Only the owner knows when it ended.
+                200 => reply.body,
+                status => api::render_ending(status, &reply.body, now).into(),
+            }));
             // If it has been pushed out meanwhile, its place may be another's.
             if this.router.owner.host.timeout(ENDING_TIME, end.closed()).await.is_err() {
                 this.copies.lock().remove(&(tenant, key));
@@ -118,7 +135,7 @@ impl BackgroundCopies {
         Ok(ending)
     }
 
-    async fn resend_until_answered(&self, mut request: Request, token: &Token) -> Bytes {
+    async fn resend_until_answered(&self, mut request: Request, token: &Token) -> Reply {
         let host = &self.router.owner.host;
         let mut reply = self.attempt(&mut request, token).await;
         for _ in 1..MAX_ATTEMPTS {
@@ -128,11 +145,7 @@ impl BackgroundCopies {
             host.sleep(host.jitter(RESEND_PAUSE)).await;
             reply = self.attempt(&mut request, token).await;
         }
-        match reply.status {
-            // Only the owner knows when it ended.
-            200 => reply.body,
-            status => api::render_ending(status, &reply.body, host.wall_time()).into(),
-        }
+        reply
     }
 
     async fn attempt(&self, request: &mut Request, token: &Token) -> Reply {

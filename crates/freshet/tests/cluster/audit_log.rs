@@ -91,6 +91,25 @@ async fn deletions_holds_and_denials_are_logged_by_default_without_a_secret_or_a
 }
 
 #[tokio::test]
+async fn the_log_says_how_a_copy_in_the_background_ended() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a-").await;
+    post(&tenants.client(0, &key), CASE, ROWS).await;
+    // Only an admin key may ask for a copy that is not read-only, and the last finds the name in use.
+    for (read_only, status) in [(false, 403), (true, 200), (true, 400)] {
+        let id = status.to_string();
+        let ann = tenants.client(0, &key).with_header("x-request-id", &id);
+        let body = json!({"copy_from_namespace": "a-case", "read_only": read_only});
+        post(&ann, "/v2/namespaces/a-hold/async", &body.to_string()).await;
+        let end = json!({"operation": "background_copy_end", "request_id": id});
+        let log = having(&once_logged(tenants.cluster.node(0).log(), end.clone()).await, end);
+        let fields =
+            json!({"status": status, "key": "acme", "source": "a-case", "read_only": read_only});
+        assert_eq!(having(&log, fields).len(), 1, "{log:#?}");
+    }
+}
+
+#[tokio::test]
 async fn the_log_in_the_bucket_says_who_read_which_rows_and_usage_adds_up_what_replies_billed() {
     let cluster = Cluster::start(2, &["--audit=rows", "--audit-log=bucket"]).await;
     let written = post(&cluster.client(0), CASE, ROWS).await;

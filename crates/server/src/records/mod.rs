@@ -20,8 +20,8 @@ use freshet_host::{Host, Instant};
 use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority};
+use self::record::{Occasion, Record, UNANSWERED, recorded_headers};
 pub(crate) use self::record::{REQUEST_ID, given_request_id};
-use self::record::{Record, UNANSWERED};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
 use self::sink::Sink;
 use self::usage::{SAVE_INTERVAL, UsageTables};
@@ -72,6 +72,17 @@ pub(crate) struct OpenRecord<'a> {
     id: u64,
     received: Instant,
     is_closed: bool,
+}
+
+/// The record of how a copy in the background ends, which the reply that starts it cannot say.
+pub(crate) struct LateRecord {
+    records: Arc<Records>,
+    headers: HeaderMap,
+    address: Option<IpAddr>,
+    grant: Arc<Grant>,
+    endpoint: Endpoint,
+    id: u64,
+    received: Instant,
 }
 
 impl Records {
@@ -150,7 +161,7 @@ impl Records {
             id: None,
             grant,
             endpoint,
-            has_token: false,
+            occasion: Occasion::Request,
             status,
             is_unsettled: false,
             took: Duration::ZERO,
@@ -162,7 +173,9 @@ impl Records {
     /// Adds `record` to the usage, and to the audit log if it belongs there.
     fn file(&self, record: Record<'_>, now: Instant) {
         let time = self.host.wall_time();
-        self.usage.count(&record, time);
+        if record.occasion != Occasion::EndOfCopy {
+            self.usage.count(&record, time);
+        }
         let Some(Kept { settings, audit_log, .. }) = self.kept.get() else { return };
         let is_slow = record.is_query() && settings.slow_query.is_some_and(|it| record.took >= it);
         let priority = match record.level() {
@@ -224,7 +237,7 @@ impl<'a> OpenRecord<'a> {
         let (records, now) = (self.records, self.records.host.now());
         let record = Record {
             status: reply.status,
-            is_unsettled: reply.status >= 500 && reply.resend == Resend::Unstated,
+            is_unsettled: is_unsettled(reply),
             facts,
             ..self.unanswered(now)
         };
@@ -240,7 +253,11 @@ impl<'a> OpenRecord<'a> {
             id: Some(self.id),
             grant: Some(&self.authorized.grant),
             endpoint: Some(&self.authorized.endpoint),
-            has_token: self.authorized.token.is_some(),
+            occasion: if self.authorized.token.is_some() {
+                Occasion::Fetch
+            } else {
+                Occasion::Request
+            },
             status: UNANSWERED,
             is_unsettled: true,
             took: now - self.received,
@@ -256,4 +273,41 @@ impl Drop for OpenRecord<'_> {
             self.records.file(self.unanswered(now), now);
         }
     }
+}
+
+impl LateRecord {
+    /// For the copy that the request of `start` begins.
+    pub(crate) fn new(records: &Arc<Records>, start: &OpenRecord<'_>) -> Self {
+        Self {
+            records: records.clone(),
+            headers: recorded_headers(start.caller.headers),
+            address: start.caller.address,
+            grant: start.authorized.grant.clone(),
+            endpoint: start.authorized.endpoint.clone(),
+            id: start.id,
+            received: start.received,
+        }
+    }
+
+    /// Records that the copy has ended with `reply`.
+    pub(crate) fn close(self, reply: &Reply) {
+        let now = self.records.host.now();
+        let record = Record {
+            headers: &self.headers,
+            address: self.address,
+            id: Some(self.id),
+            grant: Some(&self.grant),
+            endpoint: Some(&self.endpoint),
+            occasion: Occasion::EndOfCopy,
+            status: reply.status,
+            is_unsettled: is_unsettled(reply),
+            took: now - self.received,
+            facts: reply.facts.clone(),
+        };
+        self.records.file(record, now);
+    }
+}
+
+fn is_unsettled(reply: &Reply) -> bool {
+    reply.status >= 500 && reply.resend == Resend::Unstated
 }

@@ -38,13 +38,22 @@ pub(crate) struct Record<'a> {
     pub(crate) grant: Option<&'a Grant>,
     /// `None` if the path names nothing.
     pub(crate) endpoint: Option<&'a Endpoint>,
-    /// It asks for the answer to a deferred change, or to a copy in the background.
-    pub(crate) has_token: bool,
+    pub(crate) occasion: Occasion,
     pub(crate) status: u16,
     /// A change that did not succeed may have been applied all the same.
     pub(crate) is_unsettled: bool,
     pub(crate) took: Duration,
     pub(crate) facts: Facts,
+}
+
+/// What a record is made for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Occasion {
+    Request,
+    /// A request for the answer to a deferred change, or to a copy in the background.
+    Fetch,
+    /// Such a copy has ended.
+    EndOfCopy,
 }
 
 #[derive(Serialize)]
@@ -99,6 +108,7 @@ impl Record<'_> {
     pub(super) fn operation(&self) -> &'static str {
         match self.endpoint {
             _ if self.is_poll() => "poll",
+            _ if self.occasion == Occasion::EndOfCopy => "background_copy_end",
             Some(Endpoint::Namespace(_, Operation::PurgeStatus)) => "purge_status",
             Some(Endpoint::Namespace(_, Operation::SetPurge)) => "purge_settings",
             Some(endpoint) => endpoint.label(),
@@ -111,7 +121,7 @@ impl Record<'_> {
     }
 
     fn is_poll(&self) -> bool {
-        self.has_token
+        self.occasion == Occasion::Fetch
             && matches!(self.endpoint, Some(Endpoint::Namespace(_, Operation::StartCopy)))
     }
 
@@ -136,6 +146,8 @@ impl Record<'_> {
             || self.facts.details.as_ref().is_some_and(|it| !it.removes && it.source.is_none());
         match self.change() {
             _ if self.is_denial() => AuditLevel::Deletions,
+            // Its start was logged with a 200, whatever has become of it.
+            _ if self.occasion == Occasion::EndOfCopy => AuditLevel::Deletions,
             None => AuditLevel::Reads,
             Some(Operation::Write | Operation::UpdateSchema) if only_adds() => AuditLevel::Changes,
             // A hold refuses a deletion with a 400.
@@ -181,6 +193,12 @@ impl Record<'_> {
         }
         line
     }
+}
+
+/// Those of the `headers` that a record shows.
+pub(super) fn recorded_headers(headers: &HeaderMap) -> HeaderMap {
+    let with_value = |name| headers.get(&name).map(|value| (name, value.clone()));
+    [REQUEST_ID, ACTOR, FORWARDED_FOR].into_iter().filter_map(with_value).collect()
 }
 
 /// A client's own id for its request, if that is fit to be echoed and logged.
