@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 362: 12 open, 21 partly fixed, 328 fixed, 1 refuted.
+There are 363: 12 open, 21 partly fixed, 329 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -370,4 +370,5 @@ There are 362: 12 open, 21 partly fixed, 328 fixed, 1 refuted.
 | [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |
 | [writes_use_up_the_rosters_key](writes_use_up_the_rosters_key.md) | fixed | broken promise | A few writes on each of many nodes used up the reads that a store allows for the roster's key |
+| [zero_vectors_lower_recall](zero_vectors_lower_recall.md) | fixed | broken promise | Recall fell below 0.9 when most of a segment's vectors were zero |
 <!-- end of bugs -->

@@ -228,7 +228,7 @@ impl Index {
     pub fn open(
         object: ObjectId,
         rows: Arc<RowTable>,
-        directory: Directory,
+        mut directory: Directory,
     ) -> Result<Self, Damaged> {
         let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
         let dimensions = directory.code_shape().dimensions();
@@ -258,6 +258,12 @@ impl Index {
             });
         if !is_valid {
             return Err(Damaged::new("inconsistent vector directory"));
+        }
+        // The stored errors are means over all rows. One that equals its centroid counts as 0 there,
+        // which says nothing of the others.
+        directory.code_error = code_error.max(directory.width.least_mean_error(dimensions));
+        if let Some(refinements) = &mut directory.refinements {
+            refinements.error = refinements.error.max(Width::Two.least_mean_error(dimensions));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
         Ok(Self { object, centroids, codes, rows, directory })

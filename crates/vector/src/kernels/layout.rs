@@ -34,6 +34,17 @@ impl Width {
     pub fn top(self) -> i32 {
         (1 << self as i32) - 1
     }
+
+    /// Just under the mean length of a code's error, in units of its scale. After a random rotation,
+    /// that is the same for any vector.
+    pub fn least_mean_error(self, dimensions: usize) -> f32 {
+        let in_each_dimension = match self {
+            Self::One => 0.595,
+            Self::Two => 0.63,
+            Self::Four | Self::Eight => 0.55,
+        };
+        in_each_dimension * (dimensions as f32).sqrt()
+    }
 }
 
 /// What turns a row's integer dot product into a distance.

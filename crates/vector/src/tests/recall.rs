@@ -1,3 +1,5 @@
+use freshet_model::Metric;
+
 use super::fixture::*;
 
 const QUERIES: usize = 40;
@@ -64,4 +66,17 @@ pub fn recall_holds_for_queries_unlike_the_stored_rows() {
         query.iter_mut().zip(other).for_each(|(value, other)| *value = value.midpoint(*other));
     }
     assert_recall(&vectors, &between, &[30_000, 10_000]);
+}
+
+#[test]
+fn recall_holds_when_most_vectors_are_zero() {
+    for dimensions in [48, 128, 400] {
+        let mut vectors = noise(1_000, dimensions, 3);
+        vectors.resize(20_000, vec![0.0; dimensions]);
+        let fixture = Fixture::new(attribute(dimensions, Metric::Cosine), vectors, &[20_000]);
+        let recall =
+            |it: &Vec<f32>| fixture.recall((it, &fixture.distances(it)), 10, false, &|_| true);
+        let mean = noise(QUERIES, dimensions, 4).iter().map(recall).sum::<f64>() / QUERIES as f64;
+        assert!(mean >= 0.98, "{mean} at {dimensions} dimensions");
+    }
 }
