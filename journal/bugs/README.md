@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 363: 12 open, 21 partly fixed, 329 fixed, 1 refuted.
+There are 364: 12 open, 21 partly fixed, 330 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -318,6 +318,7 @@ There are 363: 12 open, 21 partly fixed, 329 fixed, 1 refuted.
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [backlogs_shut_other_keys_out](backlogs_shut_other_keys_out.md) | fixed | broken promise | One key's overfull backlogs shut every other key out of writing |
+| [backup_misses_spare](backup_misses_spare.md) | fixed | broken promise | A backup called a namespace damaged, though a spare key still held its entry |
 | [blocks_and_rows_never_fit](blocks_and_rows_never_fit.md) | fixed | broken promise | A query whose blocks and rows could never fit together got a 429 |
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |

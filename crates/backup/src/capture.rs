@@ -19,15 +19,14 @@ use freshet_storage::errors::{missing, unavailable};
 use freshet_storage::head::{Contents, Head, SavedHead};
 use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use freshet_storage::list::list_between;
-use freshet_storage::log::{
-    Entry, Record, SEAL_BYTES, ends_too_soon, lost_entry, read_entries, read_record,
-};
+use freshet_storage::log::{Entry, SEAL_BYTES, ends_too_soon, lost_entry, read_entries};
 use freshet_storage::paths::{self, Side};
 use freshet_storage::position::{Epoch, Position};
 
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::image::Image;
+use crate::uneven_slot::settled_size;
 
 /// Each takes three round trips, and fails only if the namespace is folded or replaced within them.
 const MAX_TRIES: usize = 8;
@@ -134,30 +133,13 @@ pub(crate) async fn list_log(
         let bytes = match sizes[..] {
             [only] if !head.mirrors(position.epoch) => Some(only),
             [first, second] if first == second => Some(first),
-            _ => read_uneven(host, bucket, name, position, sizes.into_iter().max()).await?,
+            _ => settled_size(host, bucket, (name, head), position).await?,
         };
         Ok::<_, Error>(bytes.map(|bytes| (position, bytes)))
     };
     let judged = stream::iter(slots).map(judge).buffered(CONCURRENT_READS);
     let sizes = judged.try_filter_map(futures::future::ok).try_collect().await?;
     Ok(ListedLog::of(name, head, &sizes))
-}
-
-/// The size of what counts in a slot whose keys differ. That is an entry, even beside a seal. A damaged key with no
-/// entry beside it held none that was acknowledged, unless the head or its floor says so.
-async fn read_uneven(
-    host: &Host,
-    bucket: &Bucket,
-    name: &Name,
-    position: Position,
-    largest: Option<u64>,
-) -> Result<Option<u64>, Error> {
-    match read_record(host, bucket, name, position).await {
-        Ok(Some(Record::Entry(_))) => Ok(largest),
-        Ok(Some(Record::Seal(_))) => Ok(Some(SEAL_BYTES)),
-        Ok(None) | Err(Error::Damaged(_)) => Ok(None),
-        Err(error) => Err(error),
-    }
 }
 
 impl ListedLog {

@@ -19,6 +19,7 @@ mod rekeying;
 mod restore;
 mod take;
 mod transfer;
+mod uneven_slot;
 mod verify;
 
 pub use archive::Archive;

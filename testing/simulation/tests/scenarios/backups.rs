@@ -5,46 +5,86 @@ use std::sync::Arc;
 use freshet_backup::{Archive, Options, Restorer, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_model::Name;
+use freshet_storage::log::seal;
+use freshet_storage::position::Epoch;
 
 use super::*;
+
+const SLOT: &str = "namespaces/tenant/log/0000000001/000000000001";
+
+fn without_indexers(plan: &mut Plan) {
+    plan.indexers = 0;
+}
+
+/// Leaves a deletion under the first key of [`SLOT`] alone, while the last result lives. Gives the owner and another node.
+async fn store_one_key(client: &Client) -> (usize, usize, impl Sized) {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    client.perform(NAME, upsert(client, 0..3, 0)).await;
+    sleep(ms(3_000)).await;
+    let owner = fleet.holders(NAME)[0];
+    let mirror = world.hold_append(owner, world::mirror_of(SLOT).unwrap());
+    client.try_once(owner, NAME, remove(1), ms(1_000)).await;
+    assert!(world.storage.read(SLOT).is_some());
+    (owner, (owner + 1) % 3, mirror)
+}
+
+/// The rows of a backup, which is taken and restored on the machine of `node`.
+async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
+    let (world, host) = (&client.fleet.world, client.fleet.computer(node).unwrap().host());
+    let (bucket, transfers) = (&world.bucket(node, &host), &Transfers::new(host.clone(), 4 << 20));
+    let archive =
+        &Archive { bucket: Bucket::new(host.clone(), Arc::new(MemoryStore::new())), host };
+    let taken =
+        freshet_backup::take(bucket, archive, transfers, &Options::default()).await.unwrap();
+    assert_eq!(taken.failures, []);
+    let (lines, transport) = (Vec::from_iter(taken.catalog.namespaces), &*world.transport(node));
+    let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
+    let restored = restorer.restore(&lines, |_| Name::new("restored").unwrap()).await;
+    restored.unwrap().remove(0).unwrap();
+    let rows = client.insist(0, "restored", &READ).await.0;
+    assert!(matches!(rows, Answer::Rows(_)));
+    rows
+}
+
+#[test]
+fn a_backup_leaves_out_a_write_whose_only_key_is_lost_while_it_is_under_way() {
+    tell(without_indexers, async |client| {
+        let (owner, other, _mirror) = store_one_key(client).await;
+        let lose = async {
+            sleep(ms(5_000)).await;
+            client.fleet.world.storage.spoil(SLOT, None);
+            client.fleet.kill(owner);
+        };
+        let (rows, ()) = futures::join!(back_up_and_restore(client, other), lose);
+        assert_eq!(rows, client.perform(NAME, READ).await);
+    });
+}
 
 #[test]
 #[should_panic(expected = "known bug backup_has_write_that_is_lost")]
 fn a_backup_holds_no_write_that_the_cluster_never_shows() {
-    tell(
-        |plan| plan.indexers = 0,
-        async |client| {
+    tell(without_indexers, async |client| {
+        let (owner, other, _mirror) = store_one_key(client).await;
+        let rows = back_up_and_restore(client, other).await;
+        client.fleet.world.storage.spoil(SLOT, None);
+        client.fleet.kill(owner);
+        let shown = client.perform(NAME, READ).await;
+        assert_eq!(rows, shown, "known bug backup_has_write_that_is_lost");
+    });
+}
+
+#[test]
+fn a_backup_has_an_entry_beside_a_seal_that_only_its_spare_key_still_holds() {
+    for rubbish in [None, Some(7), Some(3_000)] {
+        tell(without_indexers, async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);
-            client.perform(NAME, upsert(client, 0..3, 0)).await;
-            sleep(ms(3_000)).await;
-            let owner = fleet.holders(NAME)[0];
-            let other = (owner + 1) % 3;
-            let slot = "namespaces/tenant/log/0000000001/000000000001";
-            let _mirror = world.hold_append(owner, world::mirror_of(slot).unwrap());
-            client.try_once(owner, NAME, remove(1), ms(1_000)).await;
-            assert!(world.storage.read(slot).is_some());
-
-            let host = fleet.computer(other).unwrap().host();
-            let (bucket, transfers) =
-                (&world.bucket(other, &host), &Transfers::new(host.clone(), 4 << 20));
-            let archive =
-                &Archive { bucket: Bucket::new(host.clone(), Arc::new(MemoryStore::new())), host };
-            let taken = freshet_backup::take(bucket, archive, transfers, &Options::default()).await;
-            let lines = Vec::from_iter(taken.unwrap().catalog.namespaces);
-            world.storage.spoil(slot, None);
+            let (owner, other, _mirror) = store_one_key(client).await;
+            let bucket = world.bucket(other, &fleet.computer(other).unwrap().host());
             fleet.kill(owner);
-
-            let transport = &*world.transport(other);
-            let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
-            let restored = restorer.restore(&lines, |_| Name::new("restored").unwrap()).await;
-            restored.unwrap().remove(0).unwrap();
-            let rows = client.insist(0, "restored", &READ).await.0;
-            assert!(matches!(rows, Answer::Rows(_)));
-            assert_eq!(
-                rows,
-                client.perform(NAME, READ).await,
-                "known bug backup_has_write_that_is_lost"
-            );
-        },
-    );
+            seal(&bucket, &Name::new(NAME).unwrap(), Epoch(1).start().next(), true).await.unwrap();
+            client.perform(NAME, upsert(client, [9], 0)).await;
+            world.storage.spoil(SLOT, rubbish);
+            assert_eq!(back_up_and_restore(client, other).await, client.perform(NAME, READ).await);
+        });
+    }
 }
