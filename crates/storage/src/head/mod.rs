@@ -9,6 +9,7 @@ pub mod contents;
 pub mod failed_opens;
 pub mod hints;
 pub mod mirroring;
+pub mod needs;
 pub mod old_entries;
 pub mod past;
 pub mod restore_points;

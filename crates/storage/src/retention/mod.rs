@@ -1,7 +1,6 @@
-//! Which objects must stay, and by when the others must go.
+//! What keeps objects in the bucket beyond their use, and by when the others must go.
 
 pub mod copies;
 pub mod loan;
 pub mod marker;
-pub mod needs;
 pub mod purging;

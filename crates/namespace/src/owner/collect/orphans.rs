@@ -11,12 +11,12 @@ use std::time::Duration;
 use freshet_bucket::{Listed, parse_upload_note};
 use freshet_model::Error;
 use freshet_storage::errors::{report_damage, unavailable};
+use freshet_storage::head::needs::OwnersWork;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
 use freshet_storage::paths::{self, Part, Side};
 use freshet_storage::position::{Epoch, Position};
-use freshet_storage::retention::needs::OwnersWork;
 
 use super::collector::{Collector, Garbage};
 use crate::failure::no_longer_owner;
