@@ -19,7 +19,7 @@ pub struct Arguments {
     /// that lacks it cannot join the cluster.
     // A new cluster has every feature on, but an upgrade leaves new ones off, because turning one
     // on ends the chance to roll back. Turn it on once the new build is there to stay. Compressing
-    // the log saved 37% of an entry of text, and 13% at 768 dimensions. See journal/formats.md.
+    // the log saves 37% of an entry of text, and 13% at 768 dimensions. See journal/formats.md.
     #[arg(long, value_name = "FEATURE")]
     enable: Option<String>,
 }

@@ -70,7 +70,6 @@ fn a_copy_with_the_version_that_a_patch_overwrote_is_not_excused() {
     );
 }
 
-/// The course of seed 300066191 at `2dae3d4`.
 #[test]
 fn the_shares_of_a_merge_that_loses_its_owner_at_the_deadline_are_excused() {
     let weather = Weather::fair(150..=200);

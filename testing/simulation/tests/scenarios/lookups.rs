@@ -20,7 +20,7 @@ fn patches_to_rows_in_the_bucket_wait_for_it_side_by_side() {
         let began = world.now();
         join_all((0..8).map(patch)).await;
         let together = world.now() - began;
-        // Each takes a few round trips to read and one to write. One after another, they took over 4 s.
+        // Each takes a few round trips to read and one to write. One after another, they would take over 4 s.
         assert!(together < ms(2_000), "{together:?}");
     });
 }

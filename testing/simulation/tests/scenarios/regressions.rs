@@ -362,7 +362,7 @@ fn nodes_that_all_stop_at_once_do_not_wait_for_requests_that_nobody_can_take() {
             };
             let (times, _) =
                 tokio::join!(join_all(fleet.addresses().map(stop)), join_all((0..30).map(write)));
-            // Held requests used to keep them for all of the 15 s that a node gives those.
+            // Held requests must not keep them for all of the 15 s that a node gives those.
             assert!(times.iter().all(|time| *time < ms(10_000)), "{times:?}");
         },
     );

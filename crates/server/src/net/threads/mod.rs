@@ -1,6 +1,6 @@
 //! The threads that serve clients and peers, and that run brief searches.
 //!
-//! Most of what a small query used to cost was waking threads, each of which started with cold caches.
+//! Waking threads, each of which starts with cold caches, would be most of a small query's cost.
 //! So one thread, the *leader*, waits for all the sockets, and takes a query from its first byte to
 //! its reply without telling any other. Further threads, the *helpers*, are woken only when that
 //! would make others wait: when work piles up, or when the leader has stalled.

@@ -27,7 +27,7 @@ use super::timers::{MAX_SHORT_WAIT, Timers};
 /// The most events that a thread takes at once.
 const MAX_EVENTS: usize = 64;
 /// A leader that stays at one step is replaced after one to two of these. Each look is a wake-up, and
-/// at half of this they took 4% of the time of a node with tiny namespaces.
+/// at half of this they take 4% of the time of a node with tiny namespaces.
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// Marks the events of [`Pool::listener`]. Those of sockets carry their descriptors.
 const WAKE_UP: Token = Token(usize::MAX);
