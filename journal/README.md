@@ -2,6 +2,7 @@
 
 Each page records one design decision: the problem, the options that were tried with their figures, and why one was chosen. A figure belongs to the
 commit that its page names. For the system as it is now, read [the architecture](../ARCHITECTURE.md).
+The testers and reviewers that these pages mention were language models.
 
 ## Start here
 - [The job and the target](job-and-target.md)
@@ -141,6 +142,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Model checking](model-checking.md)
 - [Black-box fault runs](fault-runs.md)
 - [Checking the promises from outside](promise-checks.md)
+- [Following the manual as a newcomer](reading-the-manual.md)
 - [Trying to break sponsors and the sieve](breaking-sponsors-and-sieve.md)
 - [Counting costs instead of timing them](counted-costs.md)
 
