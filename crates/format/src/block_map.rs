@@ -1,56 +1,79 @@
 //! The blocks of one object that are in memory, by offset.
 //!
 //! Unlike a cache it never changes, so reading from it takes no lock and touches no reference count.
-//! A search looks up about a hundred blocks, mostly runs of neighbours. So entries are kept in order,
-//! where neighbours share lines of memory. In a hash table each would be two waits for memory.
+//! A search looks up about a hundred blocks, whose entries are rarely in the processor's cache. So this
+//! is a hash table with its keys in place: a look-up waits for memory once, at an address that can be
+//! [asked for](BlockMap::slot) beforehand. The standard table would wait twice, and a sorted list more often.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::RandomState;
 
 use crate::Block;
+
+/// At least half of the slots stay empty, so that runs of full ones are short, and end.
+const SLOTS_PER_BLOCK: usize = 2;
+
+type Slot = Option<(u64, Block)>;
 
 /// Some blocks of one object.
 #[derive(Clone, Default)]
 pub struct BlockMap {
-    /// Ascending by offset.
-    blocks: Box<[(u64, Block)]>,
-    /// For each multiple of `1 << shift`, how many of them start below it.
-    ranks: Box<[u32]>,
-    shift: u32,
+    slots: Box<[Slot]>,
+    /// Random, since a client's data decides the offsets.
+    hasher: RandomState,
 }
 
 impl BlockMap {
     /// The block that starts at `offset`.
     #[inline]
     pub fn get(&self, offset: u64) -> Option<&Block> {
-        let cell = usize::try_from(offset >> self.shift).ok()?;
-        let &[start, end] = self.ranks.get(cell..)?.first_chunk()?;
-        let near = &self.blocks[start as usize..end as usize];
-        near.binary_search_by_key(&offset, |it| it.0).ok().map(|place| &near[place].1)
+        self.slots.get(self.place_of(offset))?.as_ref().map(|(_, block)| block)
     }
 
-    /// Each block with its offset, in order.
+    /// The memory that [getting](Self::get) that block reads first. This does not read it.
+    #[inline]
+    pub fn slot(&self, offset: u64) -> Option<&impl Sized> {
+        self.slots.get(self.first_place_of(offset))
+    }
+
+    /// Each block with its offset, in no order.
     pub fn iter(&self) -> impl Iterator<Item = &(u64, Block)> {
-        self.blocks.iter()
+        self.slots.iter().flatten()
     }
 
     /// Whether it has no block.
     pub fn is_empty(&self) -> bool {
-        self.blocks.is_empty()
+        self.slots.is_empty()
+    }
+
+    #[inline]
+    fn first_place_of(&self, offset: u64) -> usize {
+        ((u128::from(self.hasher.hash_one(offset)) * self.slots.len() as u128) >> 64) as usize
+    }
+
+    /// The slot that has `offset`, or else the empty one in which it belongs.
+    #[inline]
+    fn place_of(&self, offset: u64) -> usize {
+        let mut place = self.first_place_of(offset);
+        while matches!(self.slots.get(place), Some(Some((other, _))) if *other != offset) {
+            place = if place + 1 == self.slots.len() { 0 } else { place + 1 };
+        }
+        place
     }
 }
 
 impl FromIterator<(u64, Block)> for BlockMap {
+    /// Of blocks that have one offset, it keeps the first.
     fn from_iter<I: IntoIterator<Item = (u64, Block)>>(blocks: I) -> Self {
-        let mut blocks = Vec::from_iter(blocks);
-        blocks.sort_by_key(|(offset, _)| *offset);
-        blocks.dedup_by_key(|(offset, _)| *offset);
-        let Some(&(last, _)) = blocks.last() else { return Self::default() };
-        // That makes one or two cells for each block.
-        let shift = (last / blocks.len() as u64).max(1).ilog2();
-        let mut ranks = Vec::with_capacity((last >> shift) as usize + 2);
-        for ((offset, _), rank) in blocks.iter().zip(0..) {
-            ranks.resize((offset >> shift) as usize + 1, rank);
+        let blocks = Vec::from_iter(blocks);
+        let slots = vec![None; SLOTS_PER_BLOCK * blocks.len()].into();
+        let mut map = Self { slots, hasher: RandomState::default() };
+        for entry in blocks {
+            let place = map.place_of(entry.0);
+            map.slots[place].get_or_insert(entry);
         }
-        ranks.push(blocks.len() as u32);
-        Self { blocks: blocks.into(), ranks: ranks.into(), shift }
+        map
     }
 }
 

@@ -226,7 +226,9 @@ impl Reader {
         HashMap::get(&self.pinned.borrow(), &key).cloned()
     }
 
-    fn block_map(&self, object: ObjectId) -> Option<&BlockMap> {
+    /// Those of the object's blocks that can be borrowed, if any can.
+    #[inline]
+    pub fn block_map(&self, object: ObjectId) -> Option<&BlockMap> {
         let BlockMaps { first, rest } = &*self.block_maps;
         let rest = || rest.get_or_init(|| vec![OnceCell::new(); MAX_BLOCK_MAPS - FIRST_BLOCK_MAPS]);
         self.block_map_among(first, object)

@@ -215,6 +215,7 @@ impl RowTable {
     }
 
     /// The block that holds `row`.
+    #[inline]
     pub fn block_of(&self, row: u32) -> Result<BlockRef, Damaged> {
         Ok(self.block(self.block_number(row)?))
     }
