@@ -6,9 +6,11 @@
 use std::borrow::Cow;
 
 use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader, Round};
+use freshet_vector::{prefetch_lookups, prefetch_shared};
 use zerocopy::{FromBytes, Immutable};
 
 const MAX_PREFETCHED_BYTES: usize = 1 << 10;
+const MAX_PREFETCHED_BLOCKS: usize = 16;
 
 /// One segment's blocks, as a [`Reader`] has them.
 #[derive(Clone, Copy)]
@@ -30,6 +32,15 @@ impl Blocks<'_> {
             found.extend(round.attempt(self.get(*block))?);
         }
         round.finish().map(|()| found)
+    }
+
+    /// Starts to load what [getting](Self::get) `blocks` and beginning to read them would wait for.
+    pub fn prefetch(self, blocks: impl Iterator<Item = BlockRef> + Clone) {
+        let blocks = blocks.take(MAX_PREFETCHED_BLOCKS);
+        prefetch_lookups(self.reader, self.object, blocks.clone());
+        if let Some(block_map) = self.reader.block_map(self.object) {
+            blocks.filter_map(|it| block_map.get(it.offset)).for_each(|it| prefetch_shared(it));
+        }
     }
 
     pub fn want(self, blocks: impl IntoIterator<Item = BlockRef>) {

@@ -130,6 +130,24 @@ impl Dictionary {
         prefetch_if_short(&self.pages);
     }
 
+    /// The pages in which the first and the last of the ends of `intervals` are sought.
+    pub fn outer_pages_of(&self, intervals: &[Range<Cut>]) -> impl Iterator<Item = usize> {
+        let page_of = |cut: &Cut| match cut {
+            Cut::At(..) if self.pages.len() == 1 => Some(0),
+            Cut::At(key, _) => self.locate(key.as_key()).ok()?.next(),
+            Cut::Bottom | Cut::Top => None,
+        };
+        let first = intervals.first().and_then(|it| page_of(&it.start));
+        let last = intervals.last().and_then(|it| page_of(&it.end));
+        first.into_iter().chain(last.filter(|_| last != first))
+    }
+
+    /// Starts to load what a look-up reads first of `block`, the page at `index`.
+    pub fn prefetch_page(&self, index: usize, block: &Block) {
+        prefetch_if_short(block);
+        self.page(index, block).iter().for_each(|page| page.keys.prefetch());
+    }
+
     /// Above every key.
     pub fn end(&self) -> Position {
         self.starts[self.pages.len()]

@@ -14,6 +14,8 @@ use crate::bitmap;
 /// A kibibyte: small enough to copy for one row, and 122 pages for a million rows.
 const PAGE_WORDS: usize = 128;
 const PAGE_ROWS: u32 = PAGE_WORDS as u32 * 64;
+/// A pass over the pages loads them this far ahead.
+const PAGES_AHEAD: usize = 3;
 
 type Page = [u64; PAGE_WORDS];
 
@@ -127,6 +129,10 @@ impl Hidden {
         while self.count > 0 && done < words.len() {
             let (index, skip) =
                 ((first_word + done) / PAGE_WORDS, (first_word + done) % PAGE_WORDS);
+            // Each page lies somewhere else, so the processor cannot foresee the next.
+            if done + PAGES_AHEAD * PAGE_WORDS < words.len() {
+                self.page(index + PAGES_AHEAD).into_iter().for_each(freshet_vector::prefetch);
+            }
             if let Some(page) = self.page(index) {
                 bitmap::subtract(&mut words[done..], &page[skip..]);
             }

@@ -175,6 +175,16 @@ impl<'a> Keys<'a> {
         }
     }
 
+    /// Starts to load the numbers that [ranking](Self::rank) compares first.
+    pub fn prefetch(self) {
+        if let Self::Numbers(numbers) = self
+            && let stride @ 1.. = numbers.len() / SEARCH_FAN_OUT
+        {
+            (1..SEARCH_FAN_OUT)
+                .for_each(|part| freshet_vector::prefetch(&numbers[part * stride - 1]));
+        }
+    }
+
     #[inline]
     pub fn get(self, index: usize) -> Result<Key<'a>, Damaged> {
         let key = match self {

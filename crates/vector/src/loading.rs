@@ -7,6 +7,7 @@ use freshet_format::{ReadError, Reader, Record, Round, RowRecord};
 
 use crate::index::Index;
 use crate::kernels::{prefetch, prefetch_start};
+use crate::lookups::prefetch_lookups;
 
 /// How many rows are loaded together.
 pub const BATCH_ROWS: usize = 16;
@@ -49,6 +50,9 @@ pub fn load_vectors<'a, 'r>(
     let listed = || rows.iter().enumerate().filter_map(|(place, row)| Some((place, (*row)?)));
     for (_, (index, row)) in listed() {
         index.rows.layout_bytes(row).into_iter().for_each(prefetch_start);
+    }
+    for (_, (index, row)) in listed() {
+        prefetch_lookups(reader, index.object, index.rows.block_of(row));
     }
     let (mut found, mut records) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
     for (place, (index, row)) in listed() {

@@ -15,10 +15,10 @@ use crate::mapping::Reordered;
 use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
 use crate::shortlist::{self, Cutoff};
-use crate::tail::TailScan;
+use crate::tail::{Chunk, TailScan};
 use crate::target::{Target, Words};
 use crate::top_k::{Bound, TopK};
-use crate::{Candidates, Chunks, Neighbor, NoRows, Part, Parts, TailVectors};
+use crate::{Candidates, Chunks, Neighbor, NoRows, Part, Parts};
 
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for.
@@ -162,12 +162,8 @@ impl Nearest {
     pub fn run(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<Vec<Neighbor>, ReadError> {
         self.search_segments(parts, reader)?;
         if matches!(self.stage, Stage::Tail) {
-            let mut scan = TailScan::new();
-            for chunk @ (_, vectors, _) in chunks(parts.tail) {
-                vectors
-                    .windows()
-                    .try_for_each(|window| scan.scan(chunk, window, &mut self.best))?;
-            }
+            parts.tail.iter().for_each(|&(vectors, _)| prefetch(vectors));
+            TailScan::scan_all(chunks(parts.tail), &mut self.best)?;
         }
         Ok(self.best.take())
     }
@@ -288,9 +284,7 @@ fn reorder<'a>(parts: &Parts<'a>, reader: &'a Reader) -> Vec<Option<Reordered<'a
 }
 
 /// The chunks that have candidates.
-fn chunks<'a>(
-    tail: &Chunks<'a>,
-) -> impl Iterator<Item = (Part, &'a TailVectors, &'a dyn Candidates)> {
+fn chunks<'a>(tail: &Chunks<'a>) -> impl Iterator<Item = Chunk<'a>> {
     let numbered =
         tail.iter().zip(0..).map(|(&(vectors, rows), at)| (Part::Chunk(at), vectors, rows));
     numbered.filter(|(_, _, candidates)| candidates.estimate() > 0)

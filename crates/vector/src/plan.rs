@@ -13,7 +13,7 @@ use freshet_format::{ReadError, Round};
 
 use crate::candidates::mask_of;
 use crate::home::Start;
-use crate::kernels::{list_bits, prefetch};
+use crate::kernels::list_bits;
 use crate::ranking::least;
 use crate::recycled::Recycled;
 use crate::sieve::Gaps;
@@ -141,7 +141,6 @@ impl Plan {
         let most = MAX_LISTED_MATCHES.max(MAX_LISTED_PER_CLUSTER * clusters);
         self.listed.clear();
         self.measured.clear();
-        prefetch(&target.index.directory.starts[..]);
         if target.matches <= most {
             target.list_all(&mut self.listed)?;
             if self.listed.len() <= LIST_LEEWAY * most {

@@ -30,6 +30,8 @@ pub const ROTATION: Rotation = Rotation::Overlapping;
 const MAX_WINDOW_BYTES: usize = 512 << 10;
 /// Each prefilter is used on no fewer rows than this, which cost as much as preparing the query for it.
 const MIN_PREFILTER_ROWS: [usize; 2] = [48, 3];
+/// So many codes of a window are loaded while the one before it is scanned.
+const PREFETCHED_ROWS: usize = 12;
 /// After the coarse prefilter has let most rows through, it is left out for this many windows.
 const SKIPPED_WINDOWS: u32 = 7;
 /// Widens each computed error, whose own sum was rounded.
@@ -112,6 +114,9 @@ fn discounted(squared_length: f32, dimensions: usize) -> f32 {
     squared_length * (1.0 - 4.0 * (dimensions / floats::LANES + 96) as f32 * f32::EPSILON)
 }
 
+/// A chunk's number, its vectors and its candidates.
+pub type Chunk<'a> = (Part, &'a TailVectors, &'a dyn Candidates);
+
 /// One search's scan of the tail, with the buffers that it reuses from window to window.
 pub struct TailScan<'a> {
     rotated: Option<Rotated>,
@@ -142,12 +147,46 @@ impl<'a> TailScan<'a> {
         }
     }
 
-    /// Offers `best` every candidate in one window of a chunk that could be in the answer.
+    /// Offers `best` every candidate in `chunks` that could be in the answer.
+    ///
+    /// A small window is mostly waits for memory. So two scans take turns, and each starts to load its
+    /// window before the other finishes its own.
+    pub fn scan_all(
+        chunks: impl Iterator<Item = Chunk<'a>>,
+        best: &mut TopK,
+    ) -> Result<(), Damaged> {
+        let mut windows =
+            chunks.flat_map(|chunk| chunk.1.windows().map(move |window| (chunk, window)));
+        let Some((mut begun, first)) = windows.next() else { return Ok(()) };
+        let (mut current, mut next) = (&mut Self::new(), &mut Self::new());
+        current.begin(begun, first, best)?;
+        for (chunk, window) in windows {
+            next.begin(chunk, window, best)?;
+            current.finish(std::mem::replace(&mut begun, chunk), best)?;
+            (next.rotated, next.windows_to_skip) =
+                (current.rotated.take(), current.windows_to_skip);
+            (current, next) = (next, current);
+        }
+        current.finish(begun, best)
+    }
+
+    /// The same for one window of a chunk.
     pub fn scan(
         &mut self,
-        (part, chunk, candidates): (Part, &'a TailVectors, &dyn Candidates),
+        chunk: Chunk<'a>,
         window: Range<u32>,
         best: &mut TopK,
+    ) -> Result<(), Damaged> {
+        self.begin(chunk, window, best)?;
+        self.finish(chunk, best)
+    }
+
+    /// Lists the candidates of a window, and starts to load what they will be tested by first.
+    fn begin(
+        &mut self,
+        (_, chunk, candidates): Chunk<'a>,
+        window: Range<u32>,
+        best: &TopK,
     ) -> Result<(), Damaged> {
         if chunk.dimensions != best.query.0.len() {
             return Err(Damaged::new("log entry differs from the schema in its dimensions"));
@@ -155,6 +194,18 @@ impl<'a> TailScan<'a> {
         self.rows.clear();
         // The tail is in memory, so this is never told to wait.
         list_range(candidates, window, &mut self.rows).map_err(Damaged::new)?;
+        let mut prefilters = chunk.prefilters.iter().zip(MIN_PREFILTER_ROWS);
+        match prefilters.find(|(_, least_rows)| self.rows.len() >= *least_rows) {
+            Some((codes, _)) => {
+                prefetch(&chunk.center.values[..]);
+                codes.rows().prefetch(&self.rows[..self.rows.len().min(PREFETCHED_ROWS)]);
+            }
+            None => self.rows.iter().for_each(|&row| prefetch(&chunk.vectors[row as usize])),
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, (part, chunk, _): Chunk<'a>, best: &mut TopK) -> Result<(), Damaged> {
         // A bound needs a full answer to compare with.
         let lacking = best.lacking().min(self.rows.len());
         for row in self.rows.drain(..lacking) {

@@ -8,10 +8,17 @@ use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 use crate::candidates::{Candidates, has_any, list_if_cheap};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
-use crate::kernels::{Batch, CodeRows, list_bits};
+use crate::kernels::floats::LANES;
+use crate::kernels::{Batch, CodeRows, list_bits, prefetch, runs};
+use crate::lookups::prefetch_lookups;
 use crate::recycled::Recycled;
 use crate::sieve::{Sifter, SignSpace};
 use crate::top_k::TopK;
+
+/// What was loaded to find more blocks of one kind than this would leave the cache before its turn.
+const MAX_PREFETCHED_LOOKUPS: usize = 256;
+/// Placing a listed row in its cluster takes as long as counting the bits of this many words.
+const WORDS_PER_PLACED_ROW: usize = 4;
 
 pub struct Target<'a> {
     pub segment: u32,
@@ -50,6 +57,10 @@ impl<'a> Target<'a> {
     ) -> Self {
         let blocks = vec![OnceCell::new(); index.codes.block_count()];
         let matches = candidates.estimate() as usize;
+        prefetch(&index.directory.starts[..]);
+        let most = matches.min(MAX_PREFETCHED_LOOKUPS);
+        prefetch_lookups(reader, index.object, index.centroids.blocks().take(most));
+        prefetch_lookups(reader, index.object, index.codes.blocks().take(most));
         let (query, sifter) = (best.query_in(index), OnceCell::new());
         Self { segment, index, candidates, matches, query, words, sifter, blocks, reader }
     }
@@ -76,6 +87,8 @@ impl<'a> Target<'a> {
     /// A tile of its sieve, if there is one in memory.
     pub fn tile(&self, number: u32) -> Result<Option<Cow<'a, Block>>, Damaged> {
         let Some((sieve, _)) = self.index.sieve() else { return Ok(None) };
+        let next = sieve.tiles.get(number as usize + 1).copied();
+        prefetch_lookups(self.reader, self.index.object, next);
         self.reader.find(self.index.object, sieve.tiles[number as usize])
     }
 
@@ -126,33 +139,63 @@ impl<'a> Target<'a> {
         Ok(())
     }
 
-    /// Appends the distance of the centroid of each of ascending `rows`, measuring each one once.
+    /// Appends the distance of the centroid of each candidate, given them all as ascending `rows`. It measures each centroid once.
     pub fn measure_for_rows(
         &self,
         rows: &[u32],
         distances: &mut Vec<f32>,
     ) -> Result<(), ReadError> {
-        let ends = &self.index.directory.starts[1..];
-        // The clusters that have any of the rows, and each row's place among those.
-        let (mut clusters, mut places) = (Recycled::<u32>::default(), Recycled::<u32>::default());
-        clusters.resize(rows.len().min(ends.len()), 0);
-        places.resize(rows.len(), 0);
-        let clusters = &mut clusters[..];
-        let (mut cluster, mut found) = (0, 0);
-        for (&row, place) in rows.iter().zip(places.iter_mut()) {
-            found += usize::from(found == 0 || ends[cluster] <= row);
-            // One step without a branch is usually enough. Counting several at once saves others.
-            cluster += usize::from(ends[cluster] <= row);
-            while ends[cluster] <= row {
-                let next = ends[cluster..].first_chunk::<8>();
-                cluster += next.map_or(1, |next| next.iter().filter(|&&end| end <= row).count());
+        // The clusters that have any of the rows, and how many rows come before the end of each.
+        let (clusters, ends) = match self.words.get() {
+            Some(words) if words.len() < WORDS_PER_PLACED_ROW * rows.len() => {
+                self.runs_of_words(words)
             }
-            (clusters[found - 1], *place) = (cluster as u32, found as u32 - 1);
-        }
-        let mut measured = Recycled::default();
-        self.measure(&clusters[..found], &mut measured)?;
-        distances.extend(places.iter().map(|&place| measured[place as usize]));
+            _ => self.runs_of_rows(rows),
+        };
+        let (mut measured, start) = (Recycled::default(), distances.len());
+        self.measure(&clusters, &mut measured)?;
+        distances.resize(start + rows.len() + LANES, 0.0);
+        runs::fill(&mut distances[start..], 0..rows.len() as u32, &ends, &measured);
+        distances.truncate(start + rows.len());
         Ok(())
+    }
+
+    fn runs_of_words(&self, words: &[u64]) -> (Recycled<u32>, Recycled<u32>) {
+        let [mut clusters, mut ends, mut before] = <[Recycled<u32>; 3]>::default();
+        ends.extend_from_slice(&self.index.directory.starts[1..]);
+        before.resize(words.len() + 1, 0);
+        runs::rank_bits(words, &mut ends, &mut before);
+        clusters.resize(ends.len(), 0);
+        let (mut kept, mut start) = (0, 0);
+        for cluster in 0..ends.len() {
+            let end = ends[cluster];
+            (clusters[kept], ends[kept]) = (cluster as u32, end);
+            (kept, start) = (kept + usize::from(end > start), end);
+        }
+        clusters.truncate(kept);
+        ends.truncate(kept);
+        (clusters, ends)
+    }
+
+    fn runs_of_rows(&self, rows: &[u32]) -> (Recycled<u32>, Recycled<u32>) {
+        let limits = &self.index.directory.starts[1..];
+        let [mut clusters, mut ends] = <[Recycled<u32>; 2]>::default();
+        clusters.resize(rows.len().min(limits.len()), 0);
+        ends.resize(clusters.len(), 0);
+        let (mut cluster, mut found) = (0, 0);
+        for (&row, end) in rows.iter().zip(1..) {
+            found += usize::from(found == 0 || limits[cluster] <= row);
+            // One step without a branch is usually enough. Counting several at once saves others.
+            cluster += usize::from(limits[cluster] <= row);
+            while limits[cluster] <= row {
+                let next = limits[cluster..].first_chunk::<8>();
+                cluster += next.map_or(1, |next| next.iter().filter(|&&it| it <= row).count());
+            }
+            (clusters[found - 1], ends[found - 1]) = (cluster as u32, end);
+        }
+        clusters.truncate(found);
+        ends.truncate(found);
+        (clusters, ends)
     }
 
     /// Appends to `batch` the codes of a `run` of ascending rows that share a block.

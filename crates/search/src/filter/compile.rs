@@ -272,6 +272,9 @@ impl<'a> Compiler<'a> {
         postings: &[Range<u32>],
         count: u32,
     ) -> Result<Plan, Damaged> {
+        let pages = bitmaps.iter().flat_map(|bitmap| bitmap.pages.iter().copied());
+        let first_pages = postings.iter().filter_map(|span| column.first_page_of(span));
+        self.blocks.prefetch(pages.chain(first_pages));
         let mut stored = SmallVec::with_capacity(bitmaps.len());
         for bitmap in bitmaps {
             stored.extend(self.fetched(bitmap.load(self.blocks))?);

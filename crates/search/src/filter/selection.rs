@@ -11,17 +11,18 @@ use super::patterns::Patterns;
 use super::plan::Plan;
 use crate::Hidden;
 use crate::bitmap;
-use crate::blocks::prefetch_if_short;
+use crate::index::column::Column;
 use crate::predicate::{Intervals, Predicate, Prepared, Test};
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
 use crate::segment::{Access, Segment};
 use crate::survey::Survey;
-use freshet_vector::{Candidates, prefetch};
+use freshet_vector::{Candidates, prefetch, prefetch_lookups};
 use smallvec::SmallVec;
 
 /// What was loaded for more segments than this would leave the first-level cache before its turn.
 const MAX_PREFETCHED_SEGMENTS: usize = 16;
+const MAX_PREFETCHED_TESTS: usize = 4;
 
 /// One segment's part of a filter, which may take several rounds to get ready.
 pub(crate) enum SegmentFilter {
@@ -101,18 +102,27 @@ impl SegmentFilter {
     pub fn prefetch(filter: &Prepared, segments: &[LiveSegment], reader: &Reader) {
         let segments = segments.iter().take(MAX_PREFETCHED_SEGMENTS).map(|live| &*live.segment);
         let mut columns = SmallVec::<[_; MAX_PREFETCHED_SEGMENTS]>::new();
+        let tests = filter.predicate.tests();
         for segment in segments {
-            for &attribute in filter.prefetched() {
-                let column = segment.indexes().columns.get(attribute).inspect(|it| prefetch(*it));
-                columns.extend(column.map(|column| (segment.info().contents, column)));
+            for &test in tests.iter().take(MAX_PREFETCHED_TESTS) {
+                let column =
+                    test.field.attribute().and_then(|it| segment.indexes().columns.get(it));
+                let column = column.inspect(|it| prefetch(*it));
+                columns.extend(column.map(|column| (segment.info().contents, column, test)));
             }
         }
-        columns.iter().for_each(|(_, column)| column.prefetch());
-        for (object, column) in columns {
-            if let [only] = column.dictionary.pages[..]
-                && let Ok(Some(page)) = reader.find(object, only)
-            {
-                prefetch_if_short(&page);
+        columns.iter().for_each(|(_, column, _)| column.prefetch());
+        let mut pages = SmallVec::<[_; MAX_PREFETCHED_SEGMENTS]>::new();
+        for (object, Column { dictionary, .. }, test) in columns {
+            for page in dictionary.outer_pages_of(&test.intervals) {
+                prefetch_lookups(reader, object, [dictionary.pages[page]]);
+                pages.push((object, dictionary, page));
+            }
+        }
+        for (object, dictionary, page) in pages {
+            let offset = dictionary.pages[page].offset;
+            if let Some(block) = reader.block_map(object).and_then(|it| it.get(offset)) {
+                dictionary.prefetch_page(page, block);
             }
         }
     }

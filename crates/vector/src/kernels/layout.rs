@@ -106,6 +106,11 @@ impl<'a> CodeRows<'a> {
         }
     }
 
+    /// Starts to load these `rows`.
+    pub fn prefetch(&self, rows: &[u32]) {
+        rows.iter().for_each(|&row| prefetch(self.row(row)));
+    }
+
     pub(super) fn row(&self, row: u32) -> &'a [u8] {
         let row_bytes = self.shape.row_bytes();
         &self.bytes[(row - self.first_row) as usize * row_bytes..][..row_bytes]
@@ -143,6 +148,13 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 #[inline(always)]
 pub fn prefetch_start(bytes: &[u8]) {
     prefetch_line(bytes.as_ptr());
+}
+
+/// The same, and for the line before, where an `Arc` of whole lines counts its references.
+#[inline(always)]
+pub fn prefetch_shared(bytes: &[u8]) {
+    prefetch_line(bytes.as_ptr().wrapping_sub(LINE_BYTES));
+    prefetch_start(bytes);
 }
 
 /// The same for the one line that holds `byte`.

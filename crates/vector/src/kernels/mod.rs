@@ -27,7 +27,8 @@ mod tests;
 
 pub use batch::{Batch, Gaps};
 pub use layout::{
-    CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch, prefetch_start,
+    CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch, prefetch_shared,
+    prefetch_start,
 };
 pub use panel::Panel;
 pub use select::{list_bits, list_counted_bits, select};

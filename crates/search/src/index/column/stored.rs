@@ -134,6 +134,11 @@ impl Column {
         self.lookup_blocks().chain(self.bitmaps().flat_map(|bitmap| bitmap.pages.iter().copied()))
     }
 
+    /// The page in which `postings` start, unless there are none.
+    pub fn first_page_of(&self, postings: &Range<u32>) -> Option<BlockRef> {
+        self.postings.get(postings.clone().next()? as usize / PAGE_POSTINGS).copied()
+    }
+
     pub fn want_postings(&self, postings: Range<u32>, blocks: Blocks<'_>) {
         if !postings.is_empty() {
             let end = (postings.end as usize).div_ceil(PAGE_POSTINGS).min(self.postings.len());
