@@ -310,13 +310,17 @@ impl FairLane {
 
     /// Runs a part of `query`, within the memory of its key and the time that suits this lane.
     fn run_for(&self, query: &Account, work: Work) -> Result<(), Stop> {
-        // A small search is never checked, so timing starts at the first check. It leaves out waits
-        // for a core, which are not the search's fault.
-        let first_check = OnceCell::new();
+        // The thread's own time leaves out waits for a core, which are not the search's fault. But reading
+        // it is a system call, so the first half of the limit goes by the clock, and few searches outlast that.
+        let (first_check, halfway) = (OnceCell::new(), OnceCell::new());
         let limit = if self.lane == Lane::Medium { MAX_MEDIUM_SEARCH } else { MAX_BRIEF_SEARCH };
         let is_long = || {
-            let now = self.host.thread_time();
-            now.saturating_sub(*first_check.get_or_init(|| now)) > limit
+            let now = self.host.now();
+            if now - *first_check.get_or_init(|| now) <= limit / 2 {
+                return false;
+            }
+            let used = self.host.thread_time();
+            used.saturating_sub(*halfway.get_or_init(|| used)) > limit / 2
         };
         let has_slower_lane = self.lane != Lane::Query;
         // Memory that nobody was charged for has most likely been taken by the long queries.
