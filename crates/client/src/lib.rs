@@ -2,6 +2,9 @@
 
 #![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
 
+use std::error::Error;
+use std::io;
+use std::iter::successors;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +21,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 
 /// What the official SDKs allow a request.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -127,7 +130,8 @@ impl Client {
         let exchange = async {
             let mut deadline = Instant::now() + self.timeout;
             let response = self.pool.request(request.body(Full::new(body.into()))?);
-            let response = timeout_at(deadline, response).await.context("timed out")??;
+            let response = timeout_at(deadline, response).await.context("timed out")?;
+            let response = response.map_err(with_advice)?;
             let ((head, mut pieces), mut body) = (response.into_parts(), Vec::new());
             while let Some(piece) =
                 timeout_at(deadline, pieces.frame()).await.context("timed out")?
@@ -170,4 +174,19 @@ impl Client {
     pub async fn delete(&self, namespace: &str) -> Result<Reply> {
         self.send("DELETE", &format!("/v2/namespaces/{namespace}"), "").await
     }
+}
+
+/// The library's reasons for refusing a certificate are only codes.
+fn with_advice(error: hyper_util::client::legacy::Error) -> anyhow::Error {
+    let mut causes = successors(error.source(), |&cause| match cause.downcast_ref::<io::Error>() {
+        Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
+        None => cause.source(),
+    });
+    if !causes.any(|it| matches!(it.downcast_ref(), Some(rustls::Error::InvalidCertificate(_)))) {
+        return error.into();
+    }
+    anyhow::Error::from(error).context(
+        "the node's certificate is not accepted. It must name this host, be current, and be signed by a \
+         trusted authority. One that signs itself needs `basicConstraints=CA:FALSE`",
+    )
 }

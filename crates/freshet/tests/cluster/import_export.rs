@@ -311,7 +311,7 @@ async fn https_works_only_with_a_trusted_certificate() {
     .await;
 
     let (line, row) = (format!("import secure - --url {url}"), r#"{"id":1,"n":2}"#);
-    tool_with_input(&cluster, &line, row).await.failed("certificate");
+    tool_with_input(&cluster, &line, row).await.failed("certificate is not accepted");
     tool_with_input(&cluster, &format!("{line} --ca-certificate {certificate}"), row).await.ok();
     assert_eq!(exported(&cluster, "secure").await.1, [json!({"id": 1, "n": 2})]);
 }
