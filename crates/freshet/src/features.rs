@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use freshet_bucket::{Bucket, CloudStore};
 use freshet_cluster::{Roster, read_roster, turn_on};
 use freshet_host::Host;
-use freshet_storage::features::ALL;
+use freshet_storage::features::{ALL, FORMAT_5, FORMAT_6};
 
 /// The flags of `freshet features`.
 #[derive(clap::Args)]
@@ -32,8 +32,12 @@ pub fn run(Arguments { bucket: url, enable }: Arguments) -> Result<()> {
         if let Some(name) = enable {
             let feature = ALL.iter().find(|feature| feature.name == name);
             let feature = feature.with_context(|| format!("this build has no feature `{name}`"))?;
-            let turned_on = turn_on(&host, &bucket, *feature).await;
-            turned_on.with_context(|| format!("cannot turn `{name}` on at {url}"))?;
+            // Each format builds on the one before, and every build that has it has that too.
+            let earlier = (*feature == FORMAT_6).then_some(FORMAT_5);
+            for feature in earlier.into_iter().chain([*feature]) {
+                let turned_on = turn_on(&host, &bucket, feature).await;
+                turned_on.with_context(|| format!("cannot turn `{name}` on at {url}"))?;
+            }
         }
         let (roster, _) = read_roster(&bucket).await.with_context(|| format!("reading {url}"))?;
         let offered = roster.members.iter().flat_map(|member| &member.features);

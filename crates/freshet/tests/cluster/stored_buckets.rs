@@ -152,6 +152,8 @@ async fn serve_whole(objects: Objects) {
     let client = cluster.client(0);
     check(&client, has_wide).await;
 
+    let newest = tool(&cluster, "features --enable format-6").await.ok();
+    assert!(newest.stdout.contains("format-5: on"), "{}", newest.stdout);
     for feature in freshet_storage::features::ALL {
         tool(&cluster, &format!("features --enable {}", feature.name)).await.ok();
     }
