@@ -25,6 +25,10 @@ use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Ta
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
 pub const PART_BYTES: u64 = 2 << 20;
+/// A download has many parts in flight, so larger ones make it no slower, and halve its requests.
+const MAX_DOWNLOAD_PART_BYTES: u64 = 4 << 20;
+/// They are smaller unless this many fit.
+const MIN_DOWNLOAD_PARTS_IN_FLIGHT: u64 = 8;
 /// Parts of one range in flight: enough to fill a network card, and to leave turns for others.
 const PARTS_IN_FLIGHT: usize = 64;
 /// An upload in parts takes two more round trips, in which one connection carries about this much.
@@ -280,7 +284,7 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        self.get_parts(&self.kinds.range, None, key, range).await
+        self.get_parts((&self.kinds.range, PART_BYTES), None, key, range).await
     }
 
     /// As `get_range`, in a turn that the caller has got from the [queue](Self::queue). Only the first
@@ -291,14 +295,24 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        let is_fill = matches!(permit.priority(), Priority::Fill | Priority::AwaitedFill);
-        let kind = if is_fill { &self.kinds.download } else { &self.kinds.range };
-        self.get_parts(kind, Some(permit), key, range).await
+        let parts = match permit.priority() {
+            Priority::Fill | Priority::AwaitedFill => {
+                (&self.kinds.download, MAX_DOWNLOAD_PART_BYTES)
+            }
+            _ => (&self.kinds.range, PART_BYTES),
+        };
+        self.get_parts(parts, Some(permit), key, range).await
+    }
+
+    /// How much a fill should ask for in its next turn. It is less on a slow link, or with little memory.
+    pub fn download_part_bytes(&self) -> u64 {
+        let share = self.link.queue.capacity_bytes(Priority::Fill) / MIN_DOWNLOAD_PARTS_IN_FLIGHT;
+        if share >= MAX_DOWNLOAD_PART_BYTES { MAX_DOWNLOAD_PART_BYTES } else { PART_BYTES }
     }
 
     async fn get_parts(
         &self,
-        kind: &Kind,
+        (kind, part_bytes): (&Kind, u64),
         first_turn: Option<&Permit>,
         key: &str,
         range: Range<u64>,
@@ -306,7 +320,7 @@ impl Bucket {
         // One part waits at a time, so a small read is never behind all of a large one.
         let front = &tokio::sync::Mutex::new(());
         let read = |start: u64| async move {
-            let end = range.end.min(start.saturating_add(PART_BYTES));
+            let end = range.end.min(start.saturating_add(part_bytes));
             let mut _own_turn = None;
             if start > range.start || first_turn.is_none() {
                 let _front = front.lock().await;
@@ -315,7 +329,7 @@ impl Bucket {
             let progress = Progress::of_size(end - start);
             Ok((end - start, self.transfer(kind, key, Some(start..end), &progress).await?))
         };
-        let starts = (range.start..range.end).step_by(PART_BYTES as usize);
+        let starts = (range.start..range.end).step_by(part_bytes as usize);
         let mut reads = stream::iter(starts).map(read).buffered(PARTS_IN_FLIGHT);
         let mut parts = Vec::new();
         while let Some((asked_bytes, part)) = reads.try_next().await? {

@@ -234,6 +234,12 @@ impl Queue {
         most.bytes = most.bytes.min(bytes);
     }
 
+    /// How much the work of one priority could have on its way, if there were no other.
+    pub(crate) fn capacity_bytes(&self, priority: Priority) -> u64 {
+        let state = self.0.state.lock();
+        state.window_bytes.min(state.classes[priority as usize].limits.most.bytes)
+    }
+
     /// Whether over half of the window is in use.
     pub(crate) fn is_busy(&self) -> bool {
         let state = self.0.state.lock();

@@ -301,7 +301,7 @@ impl Copy<'_> {
         }
         let (tiers, source) = (entry.tiers.clone(), file.clone());
         let read = move |piece, permit| read_piece(tiers.clone(), source.clone(), piece, permit);
-        let ranges = pieces(range, DISK_PIECE_BYTES);
+        let ranges = pieces(range, || DISK_PIECE_BYTES);
         let mut reads = self.job.read_ahead(&entry.tiers.disk_queue, ranges, read);
         while let Some(read) = reads.started.recv().await {
             let (found, _permit) = read.await;
@@ -329,16 +329,19 @@ impl Copy<'_> {
         let damaged = |error| FetchError::Damaged(latest(&keys), error);
         let (job, source) = (self.job.clone(), keys.clone());
         let read = move |piece, permit| download_piece(job.clone(), source.clone(), piece, permit);
-        let ranges = stretches.iter().flat_map(|it| pieces(it.lacking.clone(), PART_BYTES));
-        let ranges = Vec::from_iter(ranges).into_iter();
+        let tiers = entry.tiers.clone();
+        let piece_bytes = move || tiers.download_part_bytes();
+        let lacking = Vec::from_iter(stretches.iter().map(|it| it.lacking.clone()));
+        let ranges = lacking.into_iter().flat_map(move |it| pieces(it, piece_bytes.clone()));
         let mut reads = self.job.read_ahead(&entry.tiers.bucket_queue, ranges, read);
         let mut blocks = Vec::new();
-        for Stretch { lacking, at_hand } in stretches {
+        for Stretch { mut lacking, at_hand } in stretches {
             let mut splitter = self.splitter(lacking.clone());
-            for _ in pieces(lacking, PART_BYTES) {
+            while !lacking.is_empty() {
                 let read = reads.started.recv().await.ok_or_else(FetchError::stopping)?;
                 let (body, _permit) = read.await;
                 let body = body?;
+                lacking.start += body.len() as u64;
                 let piece = body.clone();
                 let push = move |job: &Job| (splitter.push(&piece), job.is_wanted(), splitter);
                 let (pushed, is_wanted);
@@ -392,7 +395,14 @@ async fn download_piece(
     }
 }
 
-fn pieces(range: Range<u64>, piece_bytes: u64) -> impl Iterator<Item = Range<u64>> {
-    let end = range.end;
-    range.step_by(piece_bytes as usize).map(move |start| start..end.min(start + piece_bytes))
+/// Cuts up `range`, and asks for the size of each piece only when that is due.
+fn pieces(
+    mut range: Range<u64>,
+    piece_bytes: impl Fn() -> u64,
+) -> impl Iterator<Item = Range<u64>> {
+    std::iter::from_fn(move || {
+        let piece = range.start..range.end.min(range.start + piece_bytes());
+        range.start = piece.end;
+        (!piece.is_empty()).then_some(piece)
+    })
 }

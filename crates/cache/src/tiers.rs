@@ -119,6 +119,11 @@ impl Tiers {
         }
     }
 
+    /// See [`Bucket::download_part_bytes`].
+    pub(crate) fn download_part_bytes(&self) -> u64 {
+        self.bucket.download_part_bytes()
+    }
+
     /// Exactly `range` of a segment, not yet verified, and the key that it was found under.
     pub(crate) async fn read_bucket(
         &self,

@@ -44,6 +44,23 @@ async fn one_query_brings_the_index_and_only_sustained_use_the_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_download_has_large_parts_unless_memory_is_short_or_the_link_slow() {
+    for (memory_mib, link_mib_s, parts) in
+        [(256, 1e3, 30..36), (64, 1e3, 60..66), (256, 8.0, 50..66)]
+    {
+        let machine = Machine::new(1024 * MIB);
+        machine.store.limit_link(link_mib_s * MIB as f64);
+        let cache = machine.start(memory_mib * MIB).await;
+        let segment = Segment::typical(&machine.store, "a", 1, 120).await;
+        publish(&cache, &segment).await;
+        machine.wait(20_000).await;
+        assert!(segment.state(&cache) >= State::Disk);
+        let gets = take(&machine.store.gets);
+        assert!(parts.contains(&gets), "{gets} with {memory_mib} MiB at {link_mib_s} MiB/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_namespace_that_fits_in_memory_is_read_from_a_block_map_until_a_busier_one_needs_the_room()
  {
     let machine = Machine::new(1024 * MIB);
