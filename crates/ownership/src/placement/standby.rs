@@ -19,6 +19,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// A shorter visit does not repay a second download. This also lets the survivors of a failure settle
 /// before they replace the copies that they have just used.
 const MIN_SPELL_OF_USE: Duration = Duration::from_secs(10);
+/// Nor does a visit of a few queries to a large namespace. So until this time, they must be enough to
+/// have paid for so many downloads (journal/idle-visits.md).
+const MAX_VISIT: Duration = Duration::from_secs(30);
+const MIN_DOWNLOADS_PAID: u64 = 8;
 
 /// An owner's request that a node keep these segments of a namespace, and no others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,7 +63,7 @@ impl Told {
         let gist = Gist { roster, bytes, has_rows: residency.state >= State::Disk };
         let is_due = match self.0 {
             Some((told, next)) => told != gist || now >= next,
-            None => spell >= MIN_SPELL_OF_USE && residency.is_in_use() && residency.bytes() > 0,
+            None => is_worth_a_copy(residency, spell),
         };
         if is_due {
             self.0 = Some((gist, now + RENEW_AFTER));
@@ -71,6 +75,13 @@ impl Told {
     pub fn note_failure(&mut self, now: Instant) {
         self.0 = self.0.map(|(gist, next)| (gist, next.min(now + RETRY_AFTER)));
     }
+}
+
+fn is_worth_a_copy(residency: &Residency, spell: Duration) -> bool {
+    let downloads = if spell < MAX_VISIT { MIN_DOWNLOADS_PAID } else { 1 };
+    let row_bytes = residency.row_bytes.saturating_mul(downloads);
+    let is_paid = Residency { row_bytes, ..*residency }.is_in_use();
+    spell >= MIN_SPELL_OF_USE && is_paid && residency.bytes() > 0
 }
 
 /// Of the `others`, in placement's order and each with its zone: the node that takes over if the
@@ -99,6 +110,16 @@ mod tests {
         assert_eq!(holders(None, &[None, None]), [0]);
         assert_eq!(holders(Some("a"), &[Some("b"), Some("c")]), [0]);
         assert_eq!(holders(Some("a"), &[Some("a"), Some("a"), Some("b"), Some("c")]), [0, 2]);
+    }
+
+    #[test]
+    fn a_large_namespace_is_copied_if_it_is_busy_or_stays_in_use_and_not_for_one_visit() {
+        let is_copied = |(heat, seconds)| {
+            let residency = Residency { row_bytes: 550 << 20, heat, ..Residency::default() };
+            let (spell, now) = (Duration::from_secs(seconds), Instant::default());
+            Told::default().take_turn(&residency, spell, RosterVersion(1), now)
+        };
+        assert_eq!([(11.0, 12), (100.0, 10), (25.0, 30)].map(is_copied), [false, true, true]);
     }
 
     #[test]
