@@ -76,6 +76,8 @@ pub(crate) struct Loader<'a> {
     memory: Option<Arc<Reservation>>,
     /// Blocks and records that were not in memory.
     pub fetched: usize,
+    /// The size of those that this node's own disk or the bucket supplied.
+    pub read_bytes: u64,
     /// Those that were not on disk either.
     pub from_bucket: usize,
 }
@@ -112,6 +114,7 @@ impl<'a> Loader<'a> {
             asks_holders: true,
             memory: None,
             fetched: 0,
+            read_bytes: 0,
             from_bucket: 0,
         }
     }
@@ -178,11 +181,12 @@ impl<'a> Loader<'a> {
 
     fn sibling(&self) -> Self {
         let (cache, memory) = (self.cache.clone(), self.memory.clone());
-        Self { cache, memory, fetched: 0, from_bucket: 0, ..*self }
+        Self { cache, memory, fetched: 0, read_bytes: 0, from_bucket: 0, ..*self }
     }
 
     fn absorb<T>(&mut self, (output, sibling): (T, Self)) -> T {
         self.fetched += sibling.fetched;
+        self.read_bytes += sibling.read_bytes;
         self.from_bucket += sibling.from_bucket;
         output
     }
@@ -370,16 +374,18 @@ impl<'a> Loader<'a> {
         if self.task == Task::Query {
             Account::note(if from_bucket > 0 { Stage::Bucket } else { Stage::Disk }, took);
         }
+        let bytes: u64 = blocks.iter().map(|(_, block)| block.len() as u64).sum();
         tracing::debug!(
             namespace = %self.name,
             task = ?self.task,
             blocks = blocks.len(),
             from_bucket,
-            bytes = blocks.iter().map(|(_, block)| block.len()).sum::<usize>(),
+            bytes,
             ?took,
             "fetched a round"
         );
         self.fetched += blocks.len();
+        self.read_bytes += bytes;
         self.from_bucket += from_bucket;
         reader.pin(blocks);
         Ok(())

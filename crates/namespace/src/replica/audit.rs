@@ -34,6 +34,9 @@ const OVERLOADED_DISCOUNT: f32 = 32.0;
 /// block or record that is read from the cache disk.
 const SEARCH_OVERHEAD: Duration = Duration::from_micros(50);
 const READ_OVERHEAD: Duration = Duration::from_micros(10);
+/// And each byte of those. Verifying and copying take about half of this. It also keeps audits to
+/// the same share of a drive of 1 GB/s as they have of a core (journal/beyond-memory.md).
+const READ_NANOS_PER_BYTE: u64 = 1;
 
 /// How an `ANN` query was answered.
 pub(super) struct Served {
@@ -175,6 +178,7 @@ impl Running {
         let mut loader = Loader::for_audit(context, name, cache.clone());
         let answer = loader.run(Some(Lane::Query), step).await;
         self.cost += *spent.lock() + READ_OVERHEAD * loader.fetched as u32;
+        self.cost += Duration::from_nanos(READ_NANOS_PER_BYTE * loader.read_bytes);
         Ok(distances(&answer?.into_rows()))
     }
 }
