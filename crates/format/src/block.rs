@@ -8,7 +8,7 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, Immutable};
 
 use crate::Damaged;
 
@@ -65,37 +65,30 @@ impl BlockRef {
     }
 }
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C, align(64))]
-struct CacheLine([u8; 64]);
+const ALIGNMENT: usize = 64;
 
 /// A verified payload, aligned to 64 bytes so that it can be viewed as any array. Cheap to clone.
 #[derive(Clone)]
 pub struct Block {
-    lines: Arc<[CacheLine]>,
-    payload_bytes: usize,
+    /// The payload, with padding around it. An allocator that is asked for the alignment takes its slow path.
+    padded: Arc<[u8]>,
+    payload: Range<u32>,
 }
 
 impl Block {
     /// A copy of `payload`, which the caller vouches for.
-    #[allow(unsafe_code, reason = "one memcpy into new memory is faster than a loop over lines")]
+    #[allow(unsafe_code, reason = "zeroing the memory first would be a second pass over it")]
     pub fn copy_of(payload: &[u8]) -> Self {
-        let count = payload.len().div_ceil(size_of::<CacheLine>());
-        let mut lines = Arc::<[CacheLine]>::new_uninit_slice(count);
-        let target = Arc::get_mut(&mut lines).expect("it has not been shared");
-        if let Some(last) = target.last_mut() {
-            last.write(CacheLine::new_zeroed());
-        }
-        // SAFETY: the lines are new, and at least as long as the payload. Any bytes are a valid line.
-        // The payload fills every line but perhaps the last, which has just been zeroed.
-        let lines = unsafe {
-            target
-                .as_mut_ptr()
-                .cast::<u8>()
-                .copy_from_nonoverlapping(payload.as_ptr(), payload.len());
-            lines.assume_init()
-        };
-        Self { lines, payload_bytes: payload.len() }
+        let mut padded = Arc::<[u8]>::new_uninit_slice(payload.len() + ALIGNMENT);
+        let target = Arc::get_mut(&mut padded).expect("it has not been shared");
+        let start = target.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        let end = start + payload.len();
+        target[..ALIGNMENT].write_copy_of_slice(&[0; ALIGNMENT]);
+        target[payload.len()..].write_copy_of_slice(&[0; ALIGNMENT]);
+        target[start..end].write_copy_of_slice(payload);
+        let payload = start as u32..end.try_into().expect("blocks are far below 4 GiB");
+        // SAFETY: `start` is under `ALIGNMENT`, so those three writes have left no gap.
+        Self { padded: unsafe { padded.assume_init() }, payload }
     }
 
     /// Verifies the whole blocks in `bytes`, which were read from `start`.
@@ -146,8 +139,9 @@ impl Block {
 
 impl Deref for Block {
     type Target = [u8];
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &self.lines.as_bytes()[..self.payload_bytes]
+        &self.padded[self.payload.start as usize..self.payload.end as usize]
     }
 }
 
@@ -196,5 +190,19 @@ impl BlockWriter {
     /// The object.
     pub fn finish(self) -> Vec<u8> {
         self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_any_length_is_whole_and_aligned() {
+        let bytes = Vec::from_iter(1..=255);
+        let blocks = Vec::from_iter((0..bytes.len()).map(|end| Block::copy_of(&bytes[..end])));
+        for (end, block) in blocks.iter().enumerate() {
+            assert_eq!((&block[..], block.as_ptr().addr() % ALIGNMENT), (&bytes[..end], 0));
+        }
     }
 }
