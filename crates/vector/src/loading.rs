@@ -56,7 +56,8 @@ pub fn load_vectors<'a, 'r>(
     }
     let (mut found, mut records) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
     for (place, (index, row)) in listed() {
-        found[place] = Some(index.rows.find(row, reader)?);
+        let row = found[place].insert(index.rows.find(row, reader)?);
+        index.rows.visit_location(row, reader, prefetch_start);
     }
     found.iter().flatten().for_each(|row| prefetch_start(row.extent_bytes()));
     for ((place, (index, _)), found) in listed().zip(found.iter_mut().filter_map(Option::take)) {

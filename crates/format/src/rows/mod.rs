@@ -161,6 +161,16 @@ impl RowTable {
         Ok(FoundRow { row, number, place, block: reader.find(self.object, self.block(number))? })
     }
 
+    /// If the block of a `found` row is not at hand, shows `visit` the bytes that will locate it instead.
+    #[inline]
+    pub fn visit_location(&self, found: &FoundRow<'_>, reader: &Reader, visit: impl FnOnce(&[u8])) {
+        if found.block.is_none()
+            && let Ok(Some(page)) = reader.find(self.object, self.page_of(found.row))
+        {
+            visit(&page[(found.row % PAGE_ROWS) as usize * END_BYTES..]);
+        }
+    }
+
     /// The second half.
     #[inline]
     pub fn read<'r>(
