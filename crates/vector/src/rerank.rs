@@ -3,7 +3,10 @@
 //! Each row that is measured tightens the bound that the others must meet. So rows on disk are read
 //! in *waves*: a few more than the answer has, and then those that the bound still allows. That is
 //! usually two waves. A round trip to the bucket costs more than any rows that it could spare, so
-//! there they are read at once. Long vectors leave out of that one wave the rows that are hardly ever needed.
+//! there they are read at once.
+//!
+//! The estimates of long vectors are good enough to foresee the bound. So their first wave has the rows that
+//! it is likely to allow: in two searches of three from disk, and in nearly all from the bucket.
 //!
 //! No row is left out for want of room. Thousands of copies make a shortlist of thousands, whose
 //! missing rows are then asked for a window at a time. After the first window they are taken in the order
@@ -17,7 +20,7 @@ use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::loading::{BATCH_ROWS, load_vectors};
 use crate::refinement::Refiner;
-use crate::shortlist::{Cutoff, Entry};
+use crate::shortlist::{Cutoff, Entry, Forecast};
 use crate::sieve_floors::SieveFloors;
 use crate::standing::Floors;
 use crate::top_k::TopK;
@@ -87,11 +90,11 @@ impl Rerank {
     ) -> Result<(), ReadError> {
         let Self { entries, measured, next, waiting, rest } = self;
         let entries = &mut entries[*measured..];
-        let bucket_wave_end = match entries.first().filter(|_| *next == 0 && best.start.is_none()) {
-            Some(first) if is_refined_and_in_bucket(index_of(first.segment), reader) => {
-                put_likely_first(entries, best.count)
-            }
-            _ => entries.len(),
+        let first = entries.first().filter(|_| *next == 0 && best.start.is_none());
+        let forecast = first.and_then(|it| forecast_for(index_of(it.segment), reader));
+        let (wave_end, bucket_wave_end) = match forecast {
+            Some(forecast) => [put_likely_first(entries, best.count, forecast); 2].into(),
+            None => (wave_end(*next, best.count), entries.len()),
         };
         let entries = &*entries;
         let extra = if rest.is_empty() { MAX_BYTES_PER_ROW * best.count as u64 } else { 0 };
@@ -129,7 +132,6 @@ impl Rerank {
             }
         }
 
-        let wave_end = wave_end(*next, best.count);
         let is_in_bucket =
             |it: &Pending| index_of(it.entry(entries).segment).rows.tier(reader) == Tier::Bucket;
         while *next < entries.len() && has_room(waiting) {
@@ -168,13 +170,18 @@ pub fn measure_at_hand(
     Ok(missing)
 }
 
-fn is_refined_and_in_bucket(index: &Index, reader: &Reader) -> bool {
-    index.directory.refinements.is_some() && index.rows.tier(reader) == Tier::Bucket
+/// How to choose the first wave of the rows of `index`, if its estimates allow that.
+fn forecast_for(index: &Index, reader: &Reader) -> Option<Forecast> {
+    match index.directory.refinements.map(|_| index.rows.tier(reader))? {
+        Tier::Memory => None,
+        Tier::Disk => Some(Forecast::FOR_DISK),
+        Tier::Bucket => Some(Forecast::FOR_BUCKET),
+    }
 }
 
 /// Moves to the front those `entries` that an answer of `count` rows is likely to need, and says how many.
-fn put_likely_first(entries: &mut [Entry], count: usize) -> usize {
-    let likely = Cutoff::likely(entries, count);
+fn put_likely_first(entries: &mut [Entry], count: usize, forecast: Forecast) -> usize {
+    let likely = Cutoff::likely(entries, count, forecast);
     entries.sort_by_key(|entry| !likely.admits(entry));
     entries.partition_point(|entry| likely.admits(entry))
 }

@@ -18,9 +18,6 @@ use crate::top_k::TopK;
 const CAUTION: f32 = 1.1;
 /// Refined estimates need less to place the answer's last row, since fewer lie near enough to be lucky.
 const REFINED_CAUTION: f32 = 0.55;
-/// The same for a cutoff that is too low about once in a hundred searches (journal/refinements.md).
-const LIKELY: f32 = 0.35;
-const LIKELY_UNREFINED: f32 = 0.7;
 
 /// How many times its uncertainty a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
@@ -101,6 +98,21 @@ impl Entry {
     }
 }
 
+/// How many times their uncertainty estimates are raised by, for a [likely](Cutoff::likely) cutoff.
+/// One that is too low costs another round of reads, and one that is too high needless rows.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    refined: f32,
+    unrefined: f32,
+}
+
+impl Forecast {
+    /// Too low in about one search of three (journal/beyond-memory.md).
+    pub const FOR_DISK: Self = Self { refined: 0.05, unrefined: 0.1 };
+    /// Too low in one or two of a hundred (journal/refinements.md).
+    pub const FOR_BUCKET: Self = Self { refined: 0.35, unrefined: 0.7 };
+}
+
 /// How near a row must be to stay in the shortlist.
 #[derive(Clone, Copy, Default)]
 pub struct Cutoff {
@@ -121,8 +133,9 @@ impl Cutoff {
     }
 
     /// The cutoff that measuring will probably come to, for an answer of `count` rows from these `entries`.
-    pub fn likely(entries: &[Entry], count: usize) -> Self {
-        let caution = |it: &Entry| if it.unrefined.is_some() { LIKELY_UNREFINED } else { LIKELY };
+    pub fn likely(entries: &[Entry], count: usize, forecast: Forecast) -> Self {
+        let Forecast { refined, unrefined } = forecast;
+        let caution = |it: &Entry| if it.unrefined.is_some() { unrefined } else { refined };
         let mut raised = Vec::from_iter(entries.iter().map(|it| it.raised(caution(it))));
         if raised.len() < count {
             return Self::NONE;
