@@ -157,9 +157,11 @@ impl NodeArguments {
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, memory_bytes, threads).await?;
         let nodes = self.nodes_on_machine.map_or(1, u64::from);
-        let cache_bytes = self.cache_memory.unwrap_or(default_cache_bytes(memory_bytes) / nodes);
+        let usual_cache_bytes = default_cache_bytes(memory_bytes) / nodes;
+        let cache_bytes = self.cache_memory.unwrap_or(usual_cache_bytes);
         let budget = Budget::new(memory_bytes, cache_bytes, self.backlog_limit);
-        allocator::suit(cache_bytes);
+        // A smaller cache than usual only leaves the allocator more room.
+        allocator::suit(cache_bytes.max(usual_cache_bytes));
         freshet_server::limit_arriving_messages(budget.request_bytes);
         let cache = Cache::start(host.clone(), bucket.clone(), cache_bytes, self.open_disk()).await;
         // After the cache has set its own limits, which go by its size alone.

@@ -113,7 +113,7 @@ async fn restart_with(
         node.set_variable("FRESHET_CACHE_DISK", disk_bytes);
         node.set_variable("FRESHET_THREADS", NODE_THREADS);
         node.set_variable("FRESHET_GRACE", USUAL_GRACE_MS);
-        // A node with a small cache makes its allocator thrifty and slow, unless this is set. These
+        // A node on a small machine makes its allocator thrifty and slow, unless this is set. These
         // nodes stand for large ones, so they get the delay that those have.
         node.set_variable("MIMALLOC_PURGE_DELAY", ROOMY_PURGE_DELAY_MS);
     }
