@@ -56,3 +56,17 @@ One run each, on 32 cores with AVX2. The CPU is that of nodes and indexers until
 | `cd71fe79`, 250,000 rows | 27,000; 22,200 | 240 |
 | A million rows | 24,500; 23,300 | 277 |
 | The same with `--backlog-limit 1GiB` | 54,500; 44,700 | 286 |
+
+## Why the default does not follow the node's memory
+A large node has the memory for a backlog of 1 GiB. But memory is not what the limit mainly protects, and the other costs do not shrink on a large node.
+
+| A full backlog of | 256 MiB | 1 GiB |
+|---|--:|--:|
+| Rows of 768 dimensions with text | 65,000 | 260,000 |
+| A search without a filter; at 10%, in ms of one core (`search --segments 30000 --tail ROWS --dimensions 768`) | 1.6; 0.7 | 6.3; 2.8 |
+| Seconds for a takeover to download it at 500 MB/s, by arithmetic, before it indexes the rows | 0.5 | 2.1 |
+
+A backlog is full whenever the indexers are down, so every deployment would pay that, and not only bulk loads. The node that takes over may also be smaller than the owner. And even 1 GiB gives 54,500 rows a second.
+
+So the default stays, and **60,000 by default is missed.** At 24,500 a second, a full backlog means 2.6 s for each row, which is twice the roofline above. That left out the transfers: a connection needs 0.2 s for a fold's segment.
+It also left out the wait for earlier folds, and a refused client's pause of half a second. The target would need 1.1 s.

@@ -38,3 +38,24 @@ The other changes were not measured one by one.
 ## Wrong at first
 
 The floor of a new name had the size of a deleted one's, which the list call skips unread. And followers refused to probe for a second after a creation, since the floor lagged behind the head. Staged tests found both; the model, which has neither sizes nor followers, could not.
+
+## Later: a visit read its matter twice
+
+[Standby copies](standby-copies.md) came after those runs, and began after requests in ten different seconds. A visit has twelve. So another node downloaded the matter too, for 20 s after the lawyer had gone.
+
+| `freshet bench visit --seed 1` | Requests | Bytes, in matters |
+|---|--:|--:|
+| `78d26876`, the higher of two rounds. A quiet machine gave 967 | 1,028 | 2.01 |
+| With both changes below, the median of three | **548** | **1.01** |
+
+Both targets are met. The changes were not run apart, but the copy was about 310 requests, and the larger parts save about 130 by arithmetic.
+
+- **Until it has had 30 seconds of use, a copy needs the queries that would pay for eight downloads.** That is about 70 here. Waiting 30 s in every case would also delay the copies of busy namespaces, which need them most.
+  A matter of under about 80 MB is still copied for such a visit, and any matter for a long one.
+- **Downloads have parts of 4 MiB,** if eight fit both the window and the memory for downloads. Slow links and small nodes keep 2 MiB, and so do queries, which wait for their slowest part.
+  The rent stays at one request for 2 MiB, since a download also costs CPU and room.
+
+In those three rounds, at a load average of 150, 17 of the 30 later queries took one round trip (203-322 ms) and nine less. Four took 561-835 ms, probably behind the download, which ran just then. So "one at most" is **missed** once or twice in a visit.
+
+**GETs for a top 10** on 30,000 real rows are 15.6 without a filter, 19-20 at 10% and 22-24 at 1%. The mean of all 17 filters is 20.6, against a target of 20.
+A [first wave](refinements.md) at 0.25 and not 0.35 gives 19.5, but then 4.4% of the queries take a second round trip, and not 1.6%. One GET is not worth that, so it stays.

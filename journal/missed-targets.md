@@ -102,7 +102,7 @@ have newer ones.
 - A query on a ten-row namespace takes [about 290 µs of CPU](query-overhead.md) on four nodes with sponsors, on a busy
   machine, against a target of 100.
 - The first touch of a huge page can [stall a network thread](headline-gap.md#huge-pages-kept) for up to 38 ms, on a
-  node whose cache has 2 GiB or more.
+  node whose cache has 2 GiB or more, or would by default.
 - Deleting an idle namespace takes five round trips to the bucket, and so does creating one under a name that was
   deleted. Without sponsors, every write takes one more.
 - Each segment of a [spread namespace](../docs/operating/replicas.md#a-namespace-that-outgrows-a-node) is cached by one
@@ -115,7 +115,7 @@ have newer ones.
   [3 s](partial-answers.md#figures), against a target of four round trips.
 - A node served only about 300 queries a second whose rows come from the bucket. Each made about 45 requests.
 - The first query to an idle namespace takes about 600 ms for 130,000 rows, and 750-830 ms for a million. Both are over
-  their targets. [A visit](idle-visits.md) of eleven hybrid queries makes about 770 requests, against a target of 700.
+  their targets. [A visit](idle-visits.md) of eleven hybrid queries has one or two that take more than a round trip.
 - The list call gives at most about 600 names a second in pages of 1,000. Only `limit` is faster.
 - Idle namespaces that are open or cached still take [a little CPU](many-namespaces.md#open-namespaces), and a burst of
   openings can take a node to twice `--max-open-namespaces`.
