@@ -88,18 +88,19 @@ pub fn render_overviews(page: &NamePage, overviews: &[Result<Overview, Error>]) 
 }
 
 fn describe(name: &Name, overview: &Overview) -> Value {
-    if overview.is_deleted {
+    let mut entry = if overview.is_deleted {
         let [deleted_at, purged_at] = [overview.deleted_at, overview.purged_at].map(time_or_null);
-        return json!({"id": name, "deleted": true, "deleted_at": deleted_at, "purged_at": purged_at});
-    }
-    let mut entry = json!({
-        "id": name,
-        "approx_row_count": overview.rows,
-        "approx_logical_bytes": overview.logical_bytes,
-        "stored_bytes": overview.stored_bytes,
-        "updated_at": time_or_null(overview.updated_at),
-        "read_only": overview.properties.read_only,
-    });
+        json!({"id": name, "deleted": true, "deleted_at": deleted_at, "purged_at": purged_at})
+    } else {
+        json!({
+            "id": name,
+            "approx_row_count": overview.rows,
+            "approx_logical_bytes": overview.logical_bytes,
+            "stored_bytes": overview.stored_bytes,
+            "updated_at": time_or_null(overview.updated_at),
+            "read_only": overview.properties.read_only,
+        })
+    };
     if let Some(branching) = &overview.properties.branching {
         entry["branching"] = json!(branching);
     }

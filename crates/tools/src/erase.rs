@@ -156,22 +156,23 @@ async fn erase(remote: Remote, name: Name, wait: Duration) -> Result<()> {
 /// A branch may have any name, so this goes through all namespaces.
 async fn report_spared(remote: &Remote, prefix: &str) -> Result<()> {
     let is_inside = |name: &Name| name.as_str().starts_with(prefix);
-    let (inside, mut outside): (Vec<Entry>, Vec<Entry>) = remote
-        .entries("", "include=usage")
-        .await?
-        .into_iter()
-        .partition(|it: &Entry| is_inside(&it.id));
+    let (inside, mut outside): (Vec<Entry>, Vec<Entry>) =
+        survey(remote, "").await?.into_iter().partition(|it: &Entry| is_inside(&it.id));
     for hold in inside.iter().filter(|it| it.read_only) {
         println!("spared {}: it is under a legal hold", hold.id);
     }
     let (mut descendants, mut known) = (BTreeSet::new(), None);
     while known.replace(descendants.len()) != Some(descendants.len()) {
-        outside.retain(|Entry { id, read_only, branching, .. }| {
+        outside.retain(|Entry { id, read_only, branching, dates }| {
             let Some(Branching { parent }) = branching else { return false };
             if !is_inside(parent) && !descendants.contains(parent) {
                 return true;
             }
-            let kind = if *read_only { "legal hold" } else { "branch" };
+            let kind = match (read_only, &dates.deleted_at) {
+                (true, _) => "legal hold",
+                (false, Some(_)) => "deleted but unpurged branch",
+                (false, None) => "branch",
+            };
             println!("spared {id}: it is a {kind} of {parent}, outside the prefix");
             descendants.insert(id.clone());
             false

@@ -98,3 +98,16 @@ async fn the_list_call_gives_the_sizes_of_open_and_idle_namespaces_and_opens_non
     })
     .await;
 }
+
+#[tokio::test]
+async fn erasing_names_a_deleted_branch_until_that_is_purged() {
+    let cluster = Cluster::start(1, &["--grace=1s", "--retention=7d"]).await;
+    call(&cluster, "POST", "/v2/namespaces/acme-a", ROWS).await;
+    call(&cluster, "POST", "/v2/namespaces/trial", r#"{"branch_from_namespace":"acme-a"}"#).await;
+    call(&cluster, "DELETE", "/v2/namespaces/trial", "").await;
+    let plan = async || tool(&cluster, "erase --prefix acme- --dry-run").await.ok().stdout;
+    let spared = "spared trial: it is a deleted but unpurged branch of acme-a, outside the prefix";
+    assert_eq!(plan().await, format!("would erase acme-a\n{spared}\n"));
+    call(&cluster, "POST", "/v1/namespaces/trial/purge", "").await;
+    assert_eq!(plan().await, "would erase acme-a\n");
+}

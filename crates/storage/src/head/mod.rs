@@ -457,8 +457,14 @@ impl Head {
     /// What it says to those who list it, or ask about its purging.
     pub fn overview(&self) -> Overview {
         let erasure = self.erasure.filter(|it| it.generation == self.generation);
+        let mut properties = self.properties.clone();
+        if self.is_deleted() {
+            // A deleted branch has its parent's rows for as long as its past is kept.
+            let mut points = self.restore_points.all().iter().rev();
+            properties.branching = points.find_map(|it| it.past.properties.branching.clone());
+        }
         Overview {
-            properties: self.properties.clone(),
+            properties,
             is_deleted: self.is_deleted(),
             deleted_at: self.deleted_at.filter(|_| self.is_deleted()),
             purged_at: erasure.map(|it| it.purged_at),
