@@ -289,6 +289,12 @@ pub(crate) fn is_envelope(body: &[u8]) -> bool {
     matches!(body, [b'F', b'A'..=b'Z', _, _, _, 0, ..])
 }
 
+/// A body for an object that only tests the store. It starts as an envelope does, since any other body
+/// could be a proxy's page, and reading it would take a listing too.
+pub fn test_body(filling: &[u8]) -> bytes::Bytes {
+    [b"FTST\0\0", filling].concat().into()
+}
+
 /// Whether a restore could guess a type from the key. It cannot from a slot of the log, where a blank page
 /// that passed for damage would fill every empty slot.
 fn has_extension(path: &str) -> bool {

@@ -36,6 +36,7 @@ pub use bucket::{Bucket, LARGE_PUT_BYTES, PART_BYTES};
 pub use cloud::{BadSettings, CloudStore};
 pub use doubt::Doubt;
 pub use folder_store::{FolderStore, is_partial_file};
+pub use genuine::test_body;
 pub use health::Health;
 pub use link::{CONCURRENT_LARGE_PUTS, read_cost};
 pub use memory_store::MemoryStore;

@@ -178,11 +178,8 @@ impl LocalCluster {
         if self.options.external_bucket.is_none() {
             self.emulator.start().await?;
         }
-        // Nodes go first, because whoever creates the roster fixes its lease.
-        for group in [self.nodes(), self.indexers()] {
-            try_join_all(group.iter().map(|process| process.start())).await?;
-        }
-        Ok(())
+        let members = [self.nodes(), self.indexers()].concat();
+        try_join_all(members.iter().map(|member| member.start())).await.map(drop)
     }
 
     /// Runs a command of `freshet` that works on the bucket, as an operator would.

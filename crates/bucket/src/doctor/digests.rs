@@ -3,17 +3,17 @@
 //! Some stores take a large body by another path, which may skip its digest or its condition. An entry of
 //! the log is one conditional PUT, however large it is.
 
-use bytes::Bytes;
 use futures::FutureExt;
 
 use super::subject::{Finding, Subject, require};
 use crate::bucket::LARGE_PUT_BYTES;
-use crate::{Created, Precondition, Progress};
+use crate::{Created, Precondition, Progress, test_body};
 
 pub(super) async fn check(subject: &Subject) -> Result<(), Finding> {
     let bucket = &subject.bucket;
     for bytes in [1000].into_iter().chain(subject.is_thorough.then_some(LARGE_PUT_BYTES + 1000)) {
-        let (key, body) = (subject.key("digests", bytes), Bytes::from(vec![1; bytes]));
+        let filled_with = |byte| test_body(&vec![byte; bytes]).slice(..bytes);
+        let (key, body) = (subject.key("digests", bytes), filled_with(1));
         let damaged = || bucket.store.refuses_damage(&key, body.clone()).boxed();
         let size = Progress::of_size(bytes as u64);
         let is_refused = bucket.call(&bucket.kinds.conditional, &size, damaged).await?;
@@ -26,7 +26,7 @@ pub(super) async fn check(subject: &Subject) -> Result<(), Finding> {
             Created::Unknown(error) => Err(error),
         };
         require(creates(body.clone()).await?, "it refused a write to an absent key")?;
-        let other = Bytes::from(vec![2; bytes]);
+        let other = filled_with(2);
         // A slow `create` may find the key taken, and give up before the store has had to judge it.
         let insist = || subject.write_once(&key, other.clone(), Precondition::Absent);
         let overwrites =

@@ -3,20 +3,20 @@
 //! Freshet finds the end of a log by reading until a key is absent, and a node learns that it was
 //! evicted by reading the member list. One stale answer to either loses writes or serves old data.
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 
 use super::subject::{Finding, Subject, require};
-use crate::{Listed, Precondition};
+use crate::{Listed, Precondition, test_body};
 
 /// They differ in length, which is all that a listing shows of them.
-const FIRST: Bytes = Bytes::from_static(b"first version");
-const SECOND: Bytes = Bytes::from_static(b"the second version");
-const RANGE_BYTES: usize = 4;
+const FIRST: &[u8] = b"first version";
+const SECOND: &[u8] = b"the second version";
+/// Past the start that both bodies share.
+const RANGE_BYTES: usize = 10;
 
 pub(super) async fn round(subject: &Subject, key: String) -> Result<(), Finding> {
     let bucket = &subject.bucket;
-    let write = async |body, when| subject.write_once(&key, body, when).await;
+    let write = async |text, when| subject.write_once(&key, test_body(text), when).await;
     // This also gives a cache the chance to remember that the key is absent.
     expect(subject, &key, None, "before it was written").await?;
 
@@ -39,10 +39,10 @@ pub(super) async fn round(subject: &Subject, key: String) -> Result<(), Finding>
 async fn expect(
     subject: &Subject,
     key: &str,
-    body: Option<Bytes>,
+    text: Option<&[u8]>,
     when: &str,
 ) -> Result<(), Finding> {
-    let bucket = &subject.bucket;
+    let (bucket, body) = (&subject.bucket, text.map(test_body));
     let stale = |read| format!("{read} of a key was wrong {when}");
     let whole = async {
         let reads = try_join_all((0..subject.clients).map(|_| bucket.get(key))).await?;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 
 use super::subject::Subject;
@@ -26,7 +25,7 @@ pub struct Timing {
 
 pub(super) async fn measure(subject: &Subject) -> Vec<Timing> {
     let store = &subject.bucket.store;
-    let body = Bytes::from(vec![0; BODY_BYTES]);
+    let body = crate::test_body(&[0; BODY_BYTES]);
     let write = async |key: &str| store.put(key, body.clone(), Precondition::Absent).await;
     vec![
         time(subject, "conditional write", write).await,

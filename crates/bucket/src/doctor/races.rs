@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use super::subject::{Finding, Subject, require};
-use crate::{Object, Precondition, StoreError, Tag};
+use crate::{Object, Precondition, StoreError, Tag, test_body};
 
 /// Large enough that a store which writes in place can be caught half-way.
 const BODY_BYTES: usize = 16 << 10;
@@ -29,7 +29,7 @@ async fn race(subject: &Subject, key: &str, before: Option<&Object>) -> Result<O
     let when = before.map_or(Precondition::Absent, |old| Precondition::Matches(old.tag.clone()));
     let write = async |_| {
         let token = bucket.host.token().to_le_bytes();
-        let body = Bytes::from(token.repeat(BODY_BYTES / token.len()));
+        let body = test_body(&token.repeat(BODY_BYTES / token.len()));
         let reply = subject.once(bucket.store.put(key, body.clone(), when.clone())).await;
         Write { body, reply }
     };

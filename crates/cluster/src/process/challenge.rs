@@ -1,7 +1,6 @@
 //! Finds out whether a member runs on our store: we write an object under a random name, the
 //! *challenge*, and ask the member to read it. The question changes nothing at the member.
 
-use bytes::Bytes;
 use freshet_bucket::{Bucket, Unreachable};
 use freshet_format::envelope;
 
@@ -21,7 +20,7 @@ pub(super) fn key(challenge: u64) -> String {
 }
 
 pub(super) async fn write(bucket: &Bucket, challenge: u64) -> Result<(), Unreachable> {
-    bucket.put(&key(challenge), Bytes::from_static(b"challenge")).await
+    bucket.put(&key(challenge), freshet_bucket::test_body(b"challenge")).await
 }
 
 pub(super) async fn delete(bucket: &Bucket, challenge: u64) {

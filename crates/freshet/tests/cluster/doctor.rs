@@ -135,6 +135,15 @@ async fn a_node_does_not_start_on_a_store_with_any_of_the_defects() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_passes_its_checks_on_a_store_whose_listings_outlast_the_limit_on_a_read() {
+    let server = Server::start().await;
+    let (latency, list_factor) = (Some(Latency::between(20, 20)), Some(300));
+    let all = Profile { latency, list_factor, ..Profile::default() };
+    server.set_faults(Faults { all, ..Faults::default() });
+    start_a_node(&server).await.failed("there is no cluster at");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_defect_that_only_the_doctor_can_see_stops_nodes_until_the_store_passes() {
     let server = Server::start().await;
     let (key_contains, defect) =
