@@ -3,6 +3,7 @@
 //! Each query asks for the vector of a row whose write was acknowledged, and must find that row first.
 //! Times count from when a request was due, so a stall is not hidden by the requests that it delayed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,11 +24,16 @@ const DIMENSIONS: usize = 128;
 const QUERY_INTERVAL: Duration = Duration::from_millis(5);
 const WRITE_INTERVAL: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(5);
+/// What a reply says of where its time went.
+const STAGES: [&str; 5] =
+    ["server_total_ms", "freshness_wait_ms", "queue_ms", "cpu_ms", "bucket_ms"];
 
 /// What the bystander saw.
 #[derive(Default, Serialize)]
 pub struct Experience {
     pub query_p99_ms: f64,
+    /// The means of [`STAGES`] over the slowest 2% of the queries. The rest of their time was spent unread.
+    pub slowest_queries: BTreeMap<&'static str, u64>,
     pub write_p99_ms: f64,
     /// Requests that were refused, timed out or gave a wrong answer.
     pub failed: usize,
@@ -42,7 +48,7 @@ pub struct Bystander {
     writes: JoinHandle<Vec<Timed>>,
 }
 
-type Timed = (Duration, Result<()>);
+type Timed = (Duration, Result<Value>);
 
 /// A vector that depends only on `id`.
 pub fn vector(id: u64, dimensions: usize) -> Vec<i8> {
@@ -75,9 +81,10 @@ impl Bystander {
         let writes = runtime.spawn(repeat(WRITE_INTERVAL, is_done.clone(), move |turn| {
             let (client, newest) = (client.clone(), newest.clone());
             async move {
-                client.write(NAMESPACE, &json!({"upsert_rows": [row(ROWS + turn)]})).await?.ok()?;
+                let batch = json!({"upsert_rows": [row(ROWS + turn)]});
+                let reply = client.write(NAMESPACE, &batch).await?.ok()?;
                 newest.store(ROWS + turn, Relaxed);
-                Ok(())
+                Ok(reply)
             }
         }));
         Ok(Self { runtime, is_done, queries, writes })
@@ -92,6 +99,7 @@ impl Bystander {
         let failures: Vec<_> = results.filter_map(|result| result.as_ref().err()).collect();
         Ok(Experience {
             query_p99_ms: p99_ms(&queries),
+            slowest_queries: stages_of_slowest(&queries),
             write_p99_ms: p99_ms(&writes),
             failed: failures.len(),
             first_failure: failures.first().map(|error| format!("{error:#}")),
@@ -99,7 +107,7 @@ impl Bystander {
     }
 }
 
-async fn find(client: Client, id: u64) -> Result<()> {
+async fn find(client: Client, id: u64) -> Result<Value> {
     let query = json!({
         "rank_by": ["vector", "ANN", vector(id, DIMENSIONS)],
         "filters": ["group", "Eq", id % 10],
@@ -107,10 +115,10 @@ async fn find(client: Client, id: u64) -> Result<()> {
     });
     let answer = client.query(NAMESPACE, &query).await?.ok()?;
     ensure!(answer["rows"][0]["id"] == id, "row {id} was not found by its own vector");
-    Ok(())
+    Ok(answer)
 }
 
-async fn repeat<F: Future<Output = Result<()>> + Send + 'static>(
+async fn repeat<F: Future<Output = Result<Value>> + Send + 'static>(
     period: Duration,
     is_done: Arc<AtomicBool>,
     request: impl Fn(u64) -> F,
@@ -126,6 +134,18 @@ async fn repeat<F: Future<Output = Result<()>> + Send + 'static>(
         });
     }
     requests.join_all().await
+}
+
+fn stages_of_slowest(queries: &[Timed]) -> BTreeMap<&'static str, u64> {
+    let answers = queries.iter().filter_map(|(time, answer)| Some((*time, answer.as_ref().ok()?)));
+    let mut answers = Vec::from_iter(answers);
+    answers.sort_unstable_by_key(|(time, _)| *time);
+    let slowest = &answers[answers.len() * 98 / 100..];
+    let mean = |stage| {
+        let times = slowest.iter().filter_map(|(_, answer)| answer["performance"][stage].as_u64());
+        times.sum::<u64>() / slowest.len().max(1) as u64
+    };
+    STAGES.map(|stage| (stage, mean(stage))).into()
 }
 
 fn p99_ms(requests: &[Timed]) -> f64 {

@@ -71,11 +71,12 @@ fn misses(bystander: &Experience, aftermath: &Aftermath) -> Vec<String> {
 }
 
 fn line(Outcome { abuse, bystander, aftermath, misses }: &Outcome) -> String {
-    let Experience { query_p99_ms, write_p99_ms, failed, .. } = bystander;
+    let Experience { query_p99_ms, slowest_queries, write_p99_ms, failed, .. } = bystander;
     let calm = aftermath.calm_after.map(|time| format!(", calm in {} ms", time.as_millis()));
     let verdict = if misses.is_empty() { "ok".into() } else { misses.join(", ").to_uppercase() };
     format!(
-        "{abuse}: p99 {query_p99_ms:.1} and {write_p99_ms:.0} ms, {failed} failed, {} MiB{}, got {:?}: {verdict}",
+        "{abuse}: p99 {query_p99_ms:.1} and {write_p99_ms:.0} ms, {failed} failed, {} MiB{}, got {:?}: {verdict}\n  \
+         slowest queries: {slowest_queries:?}",
         aftermath.peak_bytes >> 20,
         calm.unwrap_or_default(),
         aftermath.replies,
