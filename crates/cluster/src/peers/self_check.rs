@@ -112,7 +112,15 @@ impl Vitals {
         vitals
     }
 
-    pub(super) fn note_round_trip(&mut self, took: Duration) {
+    /// A peer that has answered nothing since may be dead, which is no symptom of ours. If it is only our
+    /// network that stalls, the late replies will show that.
+    pub(super) fn note_lost_ping(&mut self, sent: Instant) {
+        if self.heard_at > sent {
+            self.note_round_trip(MAX_SAMPLE);
+        }
+    }
+
+    fn note_round_trip(&mut self, took: Duration) {
         let sum = self.round_trip * (AVERAGED_PINGS - 1) + took.min(MAX_SAMPLE);
         self.round_trip = sum / AVERAGED_PINGS;
     }

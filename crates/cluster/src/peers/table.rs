@@ -122,9 +122,9 @@ impl PeerTable {
         });
     }
 
-    /// A watched `peer` did not answer a ping within `limit`.
-    pub(crate) fn on_lost_ping(&mut self, peer: Incarnation, limit: Duration) {
-        self.update(peer, |peer| peer.vitals.iter_mut().for_each(|it| it.note_round_trip(limit)));
+    /// A watched `peer` has not answered a ping that was `sent` then.
+    pub(crate) fn on_lost_ping(&mut self, peer: Incarnation, sent: Instant) {
+        self.update(peer, |peer| peer.vitals.iter_mut().for_each(|it| it.note_lost_ping(sent)));
     }
 
     pub(crate) fn on_large_ping(&mut self, peer: Incarnation, has_passed: bool) {

@@ -52,7 +52,7 @@ pub(super) async fn ping(shared: &Shared, peer: Incarnation, limit: Duration) ->
         let (mut state, now) = shared.lock();
         // A refusal is quick, and says nothing of our network.
         if now - sent >= limit {
-            state.peers.on_lost_ping(peer, limit);
+            state.peers.on_lost_ping(peer, sent);
         }
         return false;
     };

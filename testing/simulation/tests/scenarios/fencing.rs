@@ -50,6 +50,28 @@ fn an_owner_that_vanishes_alone_or_with_one_sponsor_stops_writes_for_at_most_fiv
 }
 
 #[test]
+fn whichever_of_only_three_processes_is_left_takes_writes_within_five_seconds() {
+    let only_three = |plan: &mut Plan| {
+        sponsored(plan);
+        (plan.nodes, plan.indexers) = (3, 0);
+    };
+    for place in [1, 2] {
+        tell(only_three, async |client| {
+            let (world, (mut group, _)) = (&client.fleet.world, owner_with(client, 2).await);
+            let survivor = group.remove(place);
+            let silence = |it: &usize| world.sever(Place::Process(*it), Place::Processes);
+            let (_silent, lost) = (Vec::from_iter(group.iter().map(silence)), world.now());
+            group.iter().for_each(|it| client.fleet.vanish(*it));
+            let write = || client.try_once(survivor, NAME, upsert(client, [1], 1), CALM_PATIENCE);
+            while !matches!(write().await, Attempt::Answered(_)) && world.now() < lost + LONG_ENOUGH
+            {
+            }
+            assert!(world.now() - lost <= ms(5_000), "it took {:?}", world.now() - lost);
+        });
+    }
+}
+
+#[test]
 fn an_owner_that_vanishes_with_two_sponsors_holds_writes_up_until_an_operator_fences_it() {
     tell(sponsored, async |client| {
         let (group, survivor) = owner_with(client, 2).await;
