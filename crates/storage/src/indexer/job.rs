@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshet_cluster::{FORMAT_5, Roster, Rpc, Service};
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
+use freshet_governor::Tenant;
 use freshet_model::{Attribute, Error, Name, Schema};
 use freshet_search::{Hidden, SegmentInfo, Share};
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,9 @@ pub struct Work {
     /// Whether the owner can search text indexes that have every reading. Those of older builds cannot.
     #[serde(default)]
     pub knows_readings: bool,
+    /// The key that last wrote to the namespace. Keys take turns at an indexer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<Tenant>,
     /// Multiplies the time limit.
     pub timeout_factor: u32,
 }
@@ -215,6 +219,7 @@ impl Work {
             draws_rotation: false,
             draws_twice: false,
             knows_readings: true,
+            tenant: None,
             timeout_factor: 1,
         }
     }
@@ -248,6 +253,7 @@ impl Work {
             draws_rotation: false,
             draws_twice: false,
             knows_readings: true,
+            tenant: None,
             timeout_factor: 1,
         }
     }

@@ -230,11 +230,13 @@ impl Indexer {
     async fn reserve(&self, work: &Work) -> Memory {
         let (class, [folds, small, large]) = (self.class_of(work), &*self.classes);
         let units_here = units(work).min(class.units.into()) as u32;
-        let mut memory =
-            vec![class.memory.reserve(&self.host, units_here, self.is_urgent(work)).await];
+        let mut memory = vec![
+            class.memory.reserve(&self.host, units_here, work.tenant, self.is_urgent(work)).await,
+        ];
         if std::ptr::eq(class, large) && units(work) > u64::from(large.units) * 5 / 4 {
             for other in [small, folds] {
-                memory.push(other.memory.reserve(&self.host, other.units, false).await);
+                memory
+                    .push(other.memory.reserve(&self.host, other.units, work.tenant, false).await);
             }
         }
         memory
@@ -481,6 +483,22 @@ mod tests {
         assert_eq!(units_taken(150).await, [128]);
         assert_eq!(units_taken(400).await, [401]);
         assert_eq!(units_taken(700).await, [512, 128, 128]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_keys_job_waits_for_at_most_one_of_the_many_that_another_has_queued() {
+        let (store, bucket) = Scripted::new();
+        store.weather(|_| Fate::Takes(ms(200)));
+        let (indexer, ended) =
+            (Indexer::new(store.host.clone(), bucket, 1 << 20), Mutex::new(vec![]));
+        let run = async |key| {
+            let mut job = job(false, 1);
+            job.work.tenant = Some(freshet_governor::Tenant(key));
+            let _ = indexer.run(job).await;
+            ended.lock().push(key);
+        };
+        futures::future::join_all([1, 1, 1, 1, 1, 2].map(run)).await;
+        assert_eq!(*ended.lock(), [1, 1, 2, 1, 1, 1]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -81,7 +81,7 @@ pub(crate) async fn run_job(
         source: source.clone(),
         target: tenure.name.clone(),
         output: output.id(),
-        work: Work { draws_rotation, draws_twice, ..work },
+        work: Work { draws_rotation, draws_twice, tenant: Some(tenure.share().tenant), ..work },
         watch_period: watch_period(context.settings.collect_within()),
     };
     let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;
