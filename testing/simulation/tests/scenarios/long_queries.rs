@@ -82,6 +82,11 @@ impl Stage {
 
     /// Like [`Self::ask`], for 16 searches in one request. The first owner reads for only one in each `pause`.
     async fn ask_slowly(&self, pause: Duration) -> (bool, Duration) {
+        self.ask_slowly_for(1, pause).await
+    }
+
+    /// The same, for searches of so many `rows`, which may take several rounds of reads.
+    async fn ask_slowly_for(&self, rows: u32, pause: Duration) -> (bool, Duration) {
         let Self { world, client, .. } = self;
         let trickle = async {
             loop {
@@ -91,7 +96,7 @@ impl Stage {
                 sleep(ms(1)).await;
             }
         };
-        let search = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true});
+        let search = json!({"rank_by": ["id", "asc"], "top_k": rows, "include_attributes": true});
         let request = http::Request::post(format!("/v2/namespaces/{NAME}/query"));
         let (body, began) = (json!({"queries": vec![search; 16]}), world.now());
         tokio::select! {
@@ -181,6 +186,21 @@ fn a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it() {
         let ((), (is_answered, took)) = tokio::join!(purge, stage.ask_slowly(ms(1_000)));
         // Had it begun again, it would have had no rows to read.
         assert!(is_answered && took > ms(16_000), "{is_answered} after {took:?}");
+    });
+}
+
+#[test]
+fn a_query_keeps_its_segments_for_a_tenth_of_the_time_to_purge() {
+    let adjust = |plan: &mut Plan| {
+        (plan.settings.grace, plan.settings.purge_within) = (ms(0), ms(1_200_000));
+    };
+    Stage::tell_with(adjust, async |stage| {
+        let purge = async {
+            sleep(ms(2_000)).await;
+            stage.replace_segments().await;
+        };
+        let ((), (is_answered, took)) = tokio::join!(purge, stage.ask_slowly_for(28, ms(2_500)));
+        assert!(is_answered && took > ms(115_000), "{is_answered} after {took:?}");
     });
 }
 

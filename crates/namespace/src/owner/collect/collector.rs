@@ -42,9 +42,9 @@ const MAX_GARBAGE: usize = 1 << 20;
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 
 /// A segment that queries still read is spared past its grace period for this share of the time for
-/// collecting, since a purge's waits take up to seven eighths of that. The least time comes out of the
-/// minute that every deadline adds.
-const SPARED_ONE_IN: u32 = 16;
+/// collecting, since a purge's waits take up to seven eighths of that. With a `--purge-within` of an hour
+/// or more, no query lasts as long. The least time comes out of the minute that every deadline adds.
+const SPARED_ONE_IN: u32 = 10;
 const MIN_TIME_SPARED: Duration = Duration::from_secs(20);
 
 /// Deletes what one owner has replaced or abandoned, and keeps its marker.
