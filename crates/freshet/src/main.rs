@@ -95,6 +95,7 @@ fn main() -> anyhow::Result<()> {
     let line = config_file::extend(CommandLine::command(), std::env::args_os().collect())?;
     let command = CommandLine::parse_from(line).command;
     process::raise_open_file_limit();
+    process::enlarge_file_table();
     match command {
         #[cfg(feature = "dev")]
         Command::Dev(arguments) => dev::run(arguments),

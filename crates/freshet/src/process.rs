@@ -10,6 +10,8 @@ use tokio::signal::unix::{SignalKind, signal};
 const ASSUMED_MEMORY_BYTES: u64 = 8 << 30;
 /// Linux refuses more than this by default, even where the hard limit is unlimited.
 const MAX_OPEN_FILES: u64 = 1 << 20;
+/// A node's connections, those in its lobby and those to the bucket. Each takes eight bytes of the table.
+const EXPECTED_OPEN_FILES: u64 = 1 << 16;
 
 /// The usual soft limit of 1,024 is less than one SDK's connection pool and the cache's files.
 /// If it cannot be raised, the process serves fewer connections.
@@ -17,6 +19,14 @@ pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum.or(Some(MAX_OPEN_FILES));
     let _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// Linux doubles a process's table of open files whenever it is full. Once there are threads, that stops
+/// every `accept` and `open` for tens of milliseconds, just when connections are pouring in. So call this before.
+pub fn enlarge_file_table() {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let last = limit.min(EXPECTED_OPEN_FILES).saturating_sub(1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last as i32);
 }
 
 /// Completes at the first SIGTERM or Ctrl-C after the call.
