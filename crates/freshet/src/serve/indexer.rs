@@ -7,6 +7,7 @@ use freshet_cluster::{ClusterConfig, Role};
 use freshet_namespace::Settings;
 use freshet_server::IndexerNode;
 use freshet_server::net::{NetworkThreads, Peers, Server};
+use tokio::runtime::Handle;
 
 use super::{Member, MemberArguments, spare_cores};
 use crate::{process, units};
@@ -29,7 +30,14 @@ pub struct IndexerArguments {
 /// Serves until SIGTERM or Ctrl-C, then leaves the cluster.
 pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
-    // Every thread inherits this, so an indexer gives way to a node on the same machine.
+    // The network threads answer roll calls, for which queries wait. So they come from a thread that keeps its priority.
+    let (send_runtime, runtime) = std::sync::mpsc::channel::<Handle>();
+    let starter = std::thread::spawn(move || {
+        let runtime = runtime.recv()?;
+        let _in_runtime = runtime.enter();
+        anyhow::Ok(NetworkThreads::start(2)?)
+    });
+    // Every other thread inherits this, so an indexer gives way to a node on the same machine.
     process::lower_thread_priority();
     rayon::ThreadPoolBuilder::new()
         .num_threads(arguments.member.threads())
@@ -38,7 +46,9 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
         .build_global()?;
     let workers = arguments.member.threads().clamp(2, MAX_TASK_THREADS);
     arguments.clone().member.run(workers, Settings::default().drain_limit, async move |stop| {
-        if let Some((server, indexer)) = stop.or(arguments.start()).await? {
+        send_runtime.send(Handle::current())?;
+        let threads = starter.join().expect("starting threads does not panic")?;
+        if let Some((server, indexer)) = stop.or(arguments.start(threads)).await? {
             server.run_indexer(indexer, stop.asked()).await;
         }
         Ok(())
@@ -46,13 +56,11 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
 }
 
 impl IndexerArguments {
-    async fn start(&self) -> Result<(Server, IndexerNode)> {
+    async fn start(&self, threads: NetworkThreads) -> Result<(Server, IndexerNode)> {
         let memory_bytes = self.memory.unwrap_or_else(|| process::memory_bytes() / 4);
         crate::allocator::suit(memory_bytes);
-        let Member { host, bucket, server, threads, config, .. } = self
-            .member
-            .prepare(Role::Indexer, WEIGHT, memory_bytes, NetworkThreads::start(2)?)
-            .await?;
+        let Member { host, bucket, server, threads, config, .. } =
+            self.member.prepare(Role::Indexer, WEIGHT, memory_bytes, threads).await?;
         host.detach(spare_cores::keep_some_idle(host.clone(), self.member.threads()));
         // It takes no sponsors, but is one, and gives and leaves evidence.
         let config = ClusterConfig { sponsors: self.member.sponsors.settings(None), ..config };

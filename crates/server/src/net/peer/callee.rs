@@ -143,7 +143,15 @@ impl Link {
     fn start(self: &Arc<Self>, service: Service, Message { call, to, body, .. }: Message) {
         let link = self.clone();
         let run = async move {
-            let answer = AssertUnwindSafe(link.called.callee.answer(to, service, body));
+            let Called { host, callee, .. } = &link.called;
+            let answer = AssertUnwindSafe(match service {
+                // One step of a job can copy hundreds of megabytes, and an indexer is a sponsor too.
+                Service::Job => {
+                    let callee = callee.clone();
+                    host.spawn(async move { callee.answer(to, service, body).await }).boxed()
+                }
+                _ => callee.answer(to, service, body),
+            });
             let (kind, body) = match answer.catch_unwind().await {
                 Ok(Some(reply)) => (Kind::Reply, reply),
                 Ok(None) => (Kind::Declined, Bytes::new()),
