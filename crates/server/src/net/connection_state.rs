@@ -11,7 +11,7 @@ use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 
 use super::body::{GRACE, SLOWEST_BYTES_PER_SECOND};
-use super::threads::Lookout;
+use super::threads::{Lookout, take_turns_as};
 use super::{Binding, peer};
 use crate::keys::Tenant;
 use crate::keys::quotas::CountedConnection;
@@ -158,6 +158,7 @@ impl Connection {
     ) -> Result<(), Error> {
         let mut state = self.state.lock();
         if state.counted.as_ref().is_none_or(|(counted, _)| counted.tenant != tenant) {
+            take_turns_as(tenant);
             let counted = count();
             state.is_over_limit = counted.is_err();
             state.counted = Some((counted?, trusted.clone()));

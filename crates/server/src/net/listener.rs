@@ -26,6 +26,7 @@ use super::lobby::{Caller, Guest, Lobby};
 use super::peer::Called;
 use super::site::{Process, ServerSettings, Site};
 use super::starting::{CROWD, Starting};
+use crate::keys::Tenant;
 use crate::{IndexerNode, Node};
 
 const ACCEPT_BACKLOG: i32 = 8192;
@@ -214,7 +215,7 @@ impl Port {
             };
             match accepted {
                 Ok(Some(socket)) => {
-                    let guest = Guest { socket, opened: listener.found_empty };
+                    let guest = Guest { socket, opened: listener.found_empty, is_writing: false };
                     let is_calm =
                         !lobby.has_lines() && lobby.len() < CROWD && !starting.has_crowd();
                     match is_calm.then(|| self.take_place(Caller::Unknown)).flatten() {
@@ -243,11 +244,14 @@ impl Port {
         starting: &mut Starting,
     ) {
         let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
-        let is_in_a_crowd = !matches!(caller, Caller::Key(_)) || starting.is_crowd(caller);
+        let (tenant, is_in_a_crowd) = match caller {
+            Caller::Key(tenant) => (tenant, starting.is_crowd(caller) && !guest.is_writing),
+            Caller::Unknown | Caller::Stranger => (Tenant::NOBODY, true),
+        };
         let counted = starting.count(caller, self.site.host.now());
         let serve = lazy(|_| drop(counted))
             .then(move |()| connection::serve(site, guest.socket, guest.opened, sweeps, place));
-        self.site.settings.threads.spawn_client(is_in_a_crowd, serve.map(drop)).detach();
+        self.site.settings.threads.spawn_client(tenant, is_in_a_crowd, serve.map(drop)).detach();
     }
 
     fn take_place(&self, caller: Caller) -> Option<OwnedSemaphorePermit> {

@@ -29,6 +29,8 @@ pub(super) struct Guest {
     pub socket: TcpStream,
     /// The earliest that its client can have connected.
     pub opened: Instant,
+    /// It seems to bring a change, which is not to wait behind a crowd of queries.
+    pub is_writing: bool,
 }
 
 /// Whose line a connection waits in.
@@ -73,7 +75,8 @@ impl Lobby {
         match guest.socket.peek(&mut bytes) {
             Ok(count @ 1..) => {
                 let caller = self.caller_of(&bytes[..count]);
-                self.lines.entry(caller).or_default().push_back(guest);
+                let is_writing = looks_like_a_change(&bytes[..count]);
+                self.lines.entry(caller).or_default().push_back(Guest { is_writing, ..guest });
                 self.in_lines += 1;
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -156,10 +159,16 @@ impl Lobby {
     }
 }
 
-async fn until_it_speaks(Guest { socket, opened }: Guest) -> Option<Guest> {
-    let socket = tokio::net::TcpStream::from_std(socket).ok()?;
+fn looks_like_a_change(request: &[u8]) -> bool {
+    let target = request.strip_prefix(b"POST ");
+    let path = target.and_then(|it| it.split(|byte| b" ?".contains(byte)).next());
+    path.is_some_and(|path| !path.ends_with(b"/query"))
+}
+
+async fn until_it_speaks(guest: Guest) -> Option<Guest> {
+    let socket = tokio::net::TcpStream::from_std(guest.socket).ok()?;
     timeout(STRANGER_TIMEOUT, socket.peek(&mut [0])).await.ok()?.ok()?;
-    Some(Guest { socket: socket.into_std().ok()?, opened })
+    Some(Guest { socket: socket.into_std().ok()?, ..guest })
 }
 
 /// Tells a client that nothing was done, as far as that is possible without waiting.

@@ -12,7 +12,9 @@
 
 use std::collections::VecDeque;
 
-use super::ready::{Priority, Ready};
+use freshet_governor::Tenant;
+
+use super::ready::{Place, Priority, Ready};
 
 /// A brief search takes about as long as this many tasks.
 const TASKS_IN_A_SEARCH: usize = 4;
@@ -23,12 +25,16 @@ const MAX_WORK_WITHOUT_HELP: usize = 32;
 const WORK_BETWEEN_POLLS: usize = 16;
 /// Searches go on at this pace even when there is no end to the tasks.
 const MAX_TASKS_BETWEEN_SEARCHES: usize = 64;
+/// Admission decides whose search is run in each turn. Within so many, it comes to a key that has few.
+const HURRIED_SEARCHES: usize = 8;
 
 /// The tasks `T` and the searches `S` that are ready to run, and the threads, by their numbers.
 pub(super) struct Agenda<T, S> {
     tasks: Ready<T>,
     searches: VecDeque<S>,
     tasks_since_search: usize,
+    /// So many of the searches do not wait for tasks.
+    hurried_searches: usize,
     work_since_poll: usize,
     leader: usize,
     /// The leader is waiting for the sockets, and nobody has called it yet.
@@ -71,6 +77,7 @@ impl<T, S> Agenda<T, S> {
             tasks: Ready::new(),
             searches: VecDeque::new(),
             tasks_since_search: 0,
+            hurried_searches: 0,
             work_since_poll: 0,
             leader: 0,
             is_leader_listening: false,
@@ -83,8 +90,8 @@ impl<T, S> Agenda<T, S> {
         }
     }
 
-    pub fn add_task(&mut self, task: T, priority: Priority) {
-        self.tasks.push(task, priority);
+    pub fn add_task(&mut self, task: T, place: impl Into<Place>) {
+        self.tasks.push(task, place);
     }
 
     /// How many clients' connections are waiting to be read.
@@ -94,6 +101,13 @@ impl<T, S> Agenda<T, S> {
 
     pub fn add_search(&mut self, search: S) {
         self.searches.push_back(search);
+    }
+
+    /// Call it after adding a search of `tenant`, which must not wait for other keys' flood of tasks.
+    pub fn hurry_past_flood(&mut self, tenant: Tenant) {
+        if self.tasks.is_flooded_by_others(tenant) {
+            self.hurried_searches = self.searches.len().min(HURRIED_SEARCHES);
+        }
     }
 
     /// Makes sure that the leader comes back to the agenda. Unless it is listening, it will anyway.
@@ -138,7 +152,8 @@ impl<T, S> Agenda<T, S> {
             return Some(Step::Poll);
         }
 
-        let is_overdue = self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES
+        let is_overdue = (self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES
+            || self.hurried_searches > 0)
             && self.tasks.count(Priority::Membership) == 0;
         if may_search && (self.tasks.is_empty() || is_overdue) {
             self.work_since_poll += TASKS_IN_A_SEARCH;
@@ -153,6 +168,7 @@ impl<T, S> Agenda<T, S> {
     fn take_search(&mut self, thread: usize) -> Option<Step<T, S>> {
         let search = self.searches.pop_front()?;
         self.tasks_since_search = 0;
+        self.hurried_searches = self.hurried_searches.saturating_sub(1);
         self.has_searched = true;
         self.searching.push(thread);
         Some(Step::Search(search))

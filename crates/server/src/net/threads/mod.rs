@@ -10,6 +10,7 @@
 //! search. Tasks here use Tokio's channels all the same, and its timers for all but short waits.
 
 mod agenda;
+mod line;
 mod pool;
 mod ready;
 mod socket;
@@ -21,15 +22,17 @@ mod timers;
 use std::io;
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_task::Task;
+use freshet_governor::Tenant;
 use freshet_host::{Host, Instant, Lane, Machine};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use self::pool::Pool;
+use self::ready::Place;
 pub(super) use self::ready::Priority;
 pub(super) use self::socket::Lookout;
 use super::Io;
@@ -61,12 +64,13 @@ impl NetworkThreads {
         priority: impl Fn() -> Priority + Send + Sync + 'static,
         task: impl Future<Output = ()> + Send + 'static,
     ) -> Task<()> {
-        self.0.spawn(move |_| priority(), task)
+        self.0.spawn(move |_| priority().into(), task)
     }
 
     /// The same, for a client's connection. One that `is_in_a_crowd` waits for those that are open.
     pub(super) fn spawn_client(
         &self,
+        tenant: Tenant,
         is_in_a_crowd: bool,
         task: impl Future<Output = ()> + Send + 'static,
     ) -> Task<()> {
@@ -77,7 +81,9 @@ impl NetworkThreads {
             false if is_from_socket => Priority::Arrival,
             false => Priority::Begun,
         };
-        self.0.spawn(priority, task)
+        let key = Arc::new(AtomicU64::new(tenant.0));
+        let task = KEY.scope(key.clone(), task);
+        self.0.spawn(move |it| Place(priority(it), Tenant(key.load(Relaxed))), task)
     }
 
     /// Makes a connection usable by these threads' tasks.
@@ -86,6 +92,16 @@ impl NetworkThreads {
         let lookout = socket.lookout();
         Ok((Box::new(socket), lookout))
     }
+}
+
+tokio::task_local! {
+    /// The [`Tenant`] in whose turns a client's connection is served.
+    static KEY: Arc<AtomicU64>;
+}
+
+/// From now on, the connection that is being polled is served in the turns of `tenant`.
+pub(super) fn take_turns_as(tenant: Tenant) {
+    let _ = KEY.try_with(|key| key.store(tenant.0, Relaxed));
 }
 
 struct Searching {

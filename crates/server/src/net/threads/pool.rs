@@ -12,6 +12,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
+use freshet_host::Share;
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags};
@@ -19,7 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::agenda::{Agenda, Step, Wake};
-use super::ready::Priority;
+use super::ready::Place;
 use super::socket::Sockets;
 use super::time_slice;
 use super::timers::{MAX_SHORT_WAIT, Timers};
@@ -92,22 +93,26 @@ impl Pool {
         Ok(pool)
     }
 
-    /// `priority` is asked each time that the task becomes ready, and told whether a socket has woken it.
+    /// `place` is asked each time that the task becomes ready, and told whether a socket has woken it.
     pub fn spawn(
         self: &Arc<Self>,
-        priority: impl Fn(bool) -> Priority + Send + Sync + 'static,
+        place: impl Fn(bool) -> Place + Send + Sync + 'static,
         future: impl Future<Output = ()> + Send + 'static,
     ) -> Task<()> {
         let pool = self.clone();
         let schedule =
-            move |task| pool.add(|agenda| agenda.add_task(task, priority(IS_POLLING.get())));
+            move |task| pool.add(|agenda| agenda.add_task(task, place(IS_POLLING.get())));
         let (runnable, task) = async_task::spawn(future, schedule);
         runnable.schedule();
         task
     }
 
     pub fn search(&self, search: Search) {
-        self.add(|agenda| agenda.add_search(search));
+        let tenant = Share::current().tenant;
+        self.add(|agenda| {
+            agenda.add_search(search);
+            agenda.hurry_past_flood(tenant);
+        });
     }
 
     /// `None` unless the wait is short, and it is one of these threads that asks.

@@ -7,10 +7,14 @@
 //!
 //! New connections come last. One costs many refusals, and clients open more while their open ones wait. See `journal/overload.md`.
 
-use std::collections::VecDeque;
+use freshet_governor::Tenant;
+
+use super::line::Line;
 
 /// A line gives those after it one turn after so many of its own, so that neither peers nor a flood shut clients out.
 const MAX_TURNS_IN_A_ROW: usize = 16;
+/// The later lines move slowly in a flood. A key that has no part in it may have this many tasks pass them.
+const MAX_PROMOTED: usize = 4;
 
 /// Which line a task waits in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +36,17 @@ impl Priority {
     }
 }
 
+/// A line, and the key in whose turn a task leaves it.
+pub(super) struct Place(pub Priority, pub Tenant);
+
+impl From<Priority> for Place {
+    fn from(priority: Priority) -> Self {
+        Self(priority, Tenant::NOBODY)
+    }
+}
+
 pub(super) struct Ready<T> {
-    lines: [VecDeque<T>; 4],
+    lines: [Line<T>; 4],
     /// For each line, its turns since a later one that is waiting had one.
     turns_in_a_row: [usize; 4],
 }
@@ -43,23 +56,33 @@ impl<T> Ready<T> {
         Self { lines: Default::default(), turns_in_a_row: [0; 4] }
     }
 
-    pub fn push(&mut self, task: T, priority: Priority) {
-        self.lines[priority as usize].push_back(task);
+    pub fn push(&mut self, task: T, place: impl Into<Place>) {
+        let Place(mut priority, tenant) = place.into();
+        if self.lines[priority as usize].is_flooded_by_others(tenant)
+            && self.lines[Priority::Begun as usize].waiting(tenant) < MAX_PROMOTED
+        {
+            priority = Priority::Begun;
+        }
+        self.lines[priority as usize].push(task, tenant);
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        if let Some(task) = self.lines[Priority::Membership as usize].pop_front() {
+        if let Some(task) = self.lines[Priority::Membership as usize].pop() {
             return Some(task);
         }
         let last = self.lines.iter().rposition(|line| !line.is_empty())?;
         for (line, turns) in self.lines[..last].iter_mut().zip(&mut self.turns_in_a_row) {
             if !line.is_empty() && *turns < MAX_TURNS_IN_A_ROW {
                 *turns += 1;
-                return line.pop_front();
+                return line.pop();
             }
             *turns = 0;
         }
-        self.lines[last].pop_front()
+        self.lines[last].pop()
+    }
+
+    pub fn is_flooded_by_others(&self, tenant: Tenant) -> bool {
+        self.lines[Priority::Arrival as usize].is_flooded_by_others(tenant)
     }
 
     pub fn count(&self, priority: Priority) -> usize {
@@ -67,7 +90,7 @@ impl<T> Ready<T> {
     }
 
     pub fn len(&self) -> usize {
-        self.lines.iter().map(VecDeque::len).sum()
+        self.lines.iter().map(Line::len).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -88,6 +111,16 @@ mod tests {
         let order =
             [vec![Membership], vec![Begun; 16], vec![Arrival], vec![Begun; 4], vec![Arrival; 2]];
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| ready.pop())), order.concat());
+    }
+
+    #[test]
+    fn a_request_passes_another_keys_flood_but_a_second_flood_does_not() {
+        let mut ready = Ready::new();
+        for key in [1, 2] {
+            (0..100).for_each(|_| ready.push(key, Place(Arrival, Tenant(key))));
+        }
+        assert!(ready.count(Begun) < 16);
+        assert_eq!(ready.pop(), Some(2));
     }
 
     #[test]
