@@ -22,11 +22,14 @@ use super::growth::Growth;
 const LONGEST_BURST: Duration = Duration::from_millis(250);
 /// In an overload, queries are let in only while no more requests than this are unread.
 const SHORT_QUEUE: usize = 64;
+/// Beyond this, a long line would be most of the connections that a node takes.
+const MAX_COUNTED_CORES: usize = 8;
 /// The keys' counts are halved when they add up to this, which also bounds their number.
 const COUNTED_QUERIES: usize = 4096;
 
-#[derive(Default)]
 pub(crate) struct Door {
+    /// The lengths above are for each of so many cores.
+    cores: usize,
     /// Spares the lock while the line is short.
     was_long: AtomicBool,
     crowd: Mutex<Crowd>,
@@ -42,14 +45,36 @@ struct Crowd {
     all_queries: usize,
 }
 
+impl Default for Door {
+    fn default() -> Self {
+        Self::new(1)
+    }
+}
+
 impl Door {
+    pub(crate) fn new(cores: usize) -> Self {
+        let (was_long, crowd) = Default::default();
+        Self { cores: cores.clamp(1, MAX_COUNTED_CORES), was_long, crowd }
+    }
+
+    /// Demand is [surging](super::surge), so a line that is not short is an overload already.
+    pub(crate) fn note_surge(&self, unread: usize, now: Instant) {
+        if !self.is_short(unread) {
+            self.crowd.lock().overloaded_until = now + OVERLOADED_AFTER;
+        }
+    }
+
+    fn is_short(&self, unread: usize) -> bool {
+        unread <= SHORT_QUEUE * self.cores
+    }
+
     /// Whether to refuse a query of `tenant`, behind which so many requests are `unread`.
     pub(crate) fn refuses(&self, tenant: Tenant, unread: usize, now: Instant) -> bool {
-        let (was_long, is_long) = (self.was_long.load(Relaxed), unread > LONG_QUEUE);
+        let (was_long, is_long) = (self.was_long.load(Relaxed), unread > LONG_QUEUE * self.cores);
         if was_long && !is_long {
             self.was_long.store(false, Relaxed);
         }
-        if unread <= SHORT_QUEUE {
+        if self.is_short(unread) {
             return false;
         }
         let mut crowd = self.crowd.lock();
@@ -69,7 +94,7 @@ impl Door {
 
     /// Counts a request that is never refused here, so that a flood of those is not blamed on another key's queries.
     pub(crate) fn note_other(&self, tenant: Tenant, unread: usize) {
-        if unread > SHORT_QUEUE {
+        if !self.is_short(unread) {
             self.crowd.lock().count(tenant);
         }
     }

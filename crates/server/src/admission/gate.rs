@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use freshet_governor::Tenant;
-use freshet_host::Instant;
+use freshet_host::{Instant, Machine};
 use parking_lot::Mutex;
 
 use super::door::Door;
 use super::refusals::Refusals;
-use super::{RETRY_AFTER, too_many_queries};
+use super::{Admission, RETRY_AFTER, too_many_queries};
 use crate::forward::Request;
 use crate::reply::Reply;
 
@@ -40,14 +40,22 @@ struct RetryBudgets {
 impl Gate {
     pub(crate) fn new(cores: usize) -> Self {
         let budgets = Mutex::new(RetryBudgets::new(cores));
-        Self { door: Door::default(), refusals: Refusals::default(), budgets }
+        Self { door: Door::new(cores), refusals: Refusals::default(), budgets }
     }
 
-    /// The refusal, if `query` is one too many for this node, which has so many `unread` requests, or for
-    /// those that it would go to.
-    pub(crate) fn refusal(&self, query: &Request, unread: usize, now: Instant) -> Option<Reply> {
+    /// The refusal, if `query` is one too many for this node, or for those that it would go to.
+    pub(crate) fn refusal(
+        &self,
+        query: &Request,
+        admission: &Admission,
+        now: Instant,
+    ) -> Option<Reply> {
+        let (unread, is_resend) = (admission.unread_requests(), query.retry_count > Some(0));
+        if admission.note_demand(is_resend, now) {
+            self.door.note_surge(unread, now);
+        }
         let is_refused = self.door.refuses(query.tenant, unread, now)
-            || self.refusals.refuses(query.tenant, &query.name, query.retry_count > Some(0), now);
+            || self.refusals.refuses(query.tenant, &query.name, is_resend, now);
         is_refused.then(|| self.advise(query, too_many_queries().into(), now))
     }
 

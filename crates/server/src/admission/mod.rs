@@ -18,6 +18,7 @@ mod growth;
 mod idle_cores;
 mod queue;
 mod refusals;
+mod surge;
 #[cfg(test)]
 mod tests;
 
@@ -39,6 +40,7 @@ pub(crate) use gate::Gate;
 use growth::Growth;
 use idle_cores::{IdleCores, Team};
 use queue::{Places, Queue, Round};
+use surge::Surge;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// The processor time that a search may use in each of the faster lanes. Both are ten times the greatest
@@ -47,6 +49,9 @@ const MAX_BRIEF_SEARCH: Duration = Duration::from_millis(4);
 const MAX_MEDIUM_SEARCH: Duration = Duration::from_millis(20);
 /// While searches wait longer than this for a thread, none gets helpers.
 const CALM_DELAY: Duration = Duration::from_millis(1);
+/// A lane that has refused nothing for this long takes its next excess for a burst. Otherwise, on a
+/// machine that often stalls for a moment, each stall would pass for the last overload going on.
+const RESPITE: Duration = Duration::from_millis(100);
 
 type Work = Box<dyn FnOnce() + Send>;
 type Lines<T> = Round<Tenant, Round<u64, Fifo<T>>>;
@@ -69,6 +74,7 @@ pub(crate) struct Admission {
     query: Arc<FairLane>,
     write: Arc<FairLane>,
     searching: Arc<Searching>,
+    surge: Surge,
 }
 
 struct Queued {
@@ -84,7 +90,7 @@ struct FairLane {
     machine: Arc<dyn Machine>,
     lane: Lane,
     places: [Places; 2],
-    outlook: Outlook,
+    longest_burst: Duration,
     waiting: Mutex<Waiting>,
     queued: AtomicUsize,
     /// `None` for the write lane.
@@ -97,6 +103,7 @@ struct FairLane {
 struct Waiting {
     lines: Lines<Queued>,
     growth: Growth,
+    last_refusal: Instant,
 }
 
 /// How busy the node is with searches.
@@ -131,7 +138,7 @@ impl Admission {
                 machine: host.machine(),
                 lane,
                 places,
-                outlook: Outlook { is_hurried: false, longest_burst },
+                longest_burst,
                 waiting: Mutex::default(),
                 queued: AtomicUsize::new(0),
                 searching: (lane != Lane::Write).then(|| searching.clone()),
@@ -146,12 +153,22 @@ impl Admission {
             query: lane(Lane::Query, places(cores)),
             write: lane(Lane::Write, places(cores)),
             searching,
+            surge: Surge::new(cores),
         })
+    }
+
+    /// Notes that a client has sent this node a query, and says whether those are [surging](surge).
+    pub(crate) fn note_demand(&self, is_resend: bool, now: Instant) -> bool {
+        if !is_resend {
+            self.surge.count(now);
+        }
+        self.surge.is_under_way(now)
     }
 
     /// Lets a query in, unless its share of a lane is full.
     pub(crate) fn admit(&self, share: Share, now: Instant) -> Result<(), Error> {
-        self.search_lanes().try_for_each(|lane| lane.admit(share, now))
+        let is_surging = self.surge.is_under_way(now);
+        self.search_lanes().try_for_each(|lane| lane.admit(share, is_surging, now))
     }
 
     fn search_lanes(&self) -> impl Iterator<Item = &FairLane> {
@@ -187,18 +204,22 @@ pub(crate) fn too_many_queries() -> Error {
 }
 
 impl FairLane {
-    fn admit(&self, share: Share, now: Instant) -> Result<(), Error> {
+    fn admit(&self, share: Share, is_surging: bool, now: Instant) -> Result<(), Error> {
         if self.queued.load(Relaxed) == 0 {
             return Ok(());
         }
         let mut waiting = self.waiting.lock();
         let late = self.searching.as_ref().map_or(0, |it| it.arrears.queued());
         let is_hurried =
-            waiting.growth.is_steep(self.queued.load(Relaxed).saturating_sub(late), now);
-        let outlook = Outlook { is_hurried, ..self.outlook };
+            waiting.growth.is_steep(self.queued.load(Relaxed).saturating_sub(late), now)
+                || is_surging;
+        let has_had_respite = !is_hurried && now - waiting.last_refusal > RESPITE;
+        let longest_burst = if has_had_respite { LONGEST_BURST } else { self.longest_burst };
+        let outlook = Outlook { is_hurried, longest_burst };
         if !waiting.lines.refuses(&path(share), &self.places, outlook, now) {
             return Ok(());
         }
+        waiting.last_refusal = now;
         let shed = waiting.lines.shed(&path(share), now);
         drop(waiting);
         // What is no query's search cannot be refused, so it goes to the back instead.

@@ -269,6 +269,25 @@ async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
     assert_eq!(admission.queued(), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn brief_stalls_do_not_prolong_an_overload_that_has_ended() {
+    let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
+    let admission = Admission::new(&Host::new(machine.clone()), 1, true);
+    let mut last_refusal = 0;
+    for millisecond in 0..10_000 {
+        machine.0.sleep(Duration::from_millis(1)).await;
+        match admission.admit(Share::NOBODY, machine.0.now()) {
+            Ok(()) => admission.compute(Lane::Brief, Box::new(|| ())),
+            Err(_) => last_refusal = millisecond,
+        }
+        if millisecond >= 2_000 && millisecond % 500 >= 40 {
+            let turns = Vec::from_iter((0..2).filter_map(|_| machine.1.lock().pop()));
+            turns.into_iter().for_each(|(_, turn)| turn());
+        }
+    }
+    assert!((2_000..4_000).contains(&last_refusal), "{last_refusal}");
+}
+
 fn account(is_long: bool) -> Arc<Account> {
     Account::new(Governor::new(4 << 20, 0).reserve(Pool::Requests, Tenant(1)), is_long)
 }

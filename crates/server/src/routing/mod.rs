@@ -157,7 +157,7 @@ impl Router {
 
     /// The refusal, if a query is one too many for this node or for those that it would go to.
     pub(crate) fn refusal_at_once(&self, query: &Request, now: Instant) -> Option<Reply> {
-        self.gate.refusal(query, self.owner.admission.unread_requests(), now)
+        self.gate.refusal(query, &self.owner.admission, now)
     }
 
     /// A node that follows `name` knows its replicas before any reply has named them.
