@@ -15,8 +15,6 @@ have newer ones.
 - A deleted state is kept for its [retention](../docs/api/undo.md#retention) and a sixteenth, from when the deletion was
   sent to the bucket. If saving that takes longer than the sixteenth, a state that a follower showed meanwhile is lost
   that much early.
-- If two of only three processes vanish, writes wait about 6.5 s with sponsors, against a target of 5. With a fourth
-  process, such as an indexer, they wait 2.5 s.
 - The 503 that names `freshet fence` comes only after 10 s for a read and 25 s for a write. `freshet status` and the
   alert show the cause sooner.
 - When all nodes restart under full load, they take 5-6 s to be ready, and p99 is 0.7-0.9 s for the first second. It
@@ -63,7 +61,6 @@ have newer ones.
   delays other keys' queries by hundreds of milliseconds.
 - Under TLS, a new connection waits behind a flood of connections that begin a handshake, for a second or more. Those
   that a tenant already has are not affected.
-- Keys share the indexers without any rule of fairness.
 - A flood of cold queries, small writes, huge replies or connections with a key [takes another key's p99](floods.md)
   from 5 ms to 50-180, against a target of twice.
 - A surge of writes to one namespace triples the p99 of the others on its node.

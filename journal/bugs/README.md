@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 365: 12 open, 21 partly fixed, 331 fixed, 1 refuted.
+There are 367: 12 open, 21 partly fixed, 333 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -224,6 +224,7 @@ There are 365: 12 open, 21 partly fixed, 331 fixed, 1 refuted.
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
+| [checks_at_start_list_each_read](checks_at_start_list_each_read.md) | fixed | lost service | No node could start on a slow store, and all started slowly |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
 | [copy_of_unopened_source](copy_of_unopened_source.md) | fixed | lost service | A copy of a source whose head or log was damaged got a 503 for ever |
 | [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
@@ -259,6 +260,7 @@ There are 365: 12 open, 21 partly fixed, 331 fixed, 1 refuted.
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
 | [listing_takes_too_long](listing_takes_too_long.md) | fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
+| [lone_survivor_blames_itself](lone_survivor_blames_itself.md) | fixed | lost service | The last of three processes took writes only after 6.5 s |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
 | [long_scores_refused](long_scores_refused.md) | fixed | lost service | A ranking of eight million rows by times in nanoseconds got a 413 on a node of 1 GiB |

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it`, `a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again`, `a_long_query_is_answered_though_its_owner_stops_and_the_successor_replaces_its_segments` and `a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another` in `testing/simulation/tests/scenarios/long_queries.rs`
-- **Left:** A query gets a 503 if its segments are collected in each of four attempts. On the owner, each must outlast `--grace` and at least 20 s more, which is 255 s by default. `a_long_query_is_answered_though_a_purge_takes_its_segments_in_every_attempt` is expected to fail.
+- **Test:** `a_query_keeps_its_segments_for_a_tenth_of_the_time_to_purge`, `a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it`, `a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again`, `a_long_query_is_answered_though_its_owner_stops_and_the_successor_replaces_its_segments` and `a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another` in `testing/simulation/tests/scenarios/long_queries.rs`
+- **Left:** A query gets a 503 if its segments are collected in each of four attempts. On the owner, each must outlast `--grace` and a tenth of `--purge-within`, which no query can if that is an hour or more. Then it takes four changes of owner. `a_long_query_is_answered_though_a_purge_takes_its_segments_in_every_attempt` is expected to fail.
 
 ## How it showed
 
@@ -28,8 +28,8 @@ The same held for a query that was still running when its stopping node had wait
 
 ## Fix
 
-A node's collector [spares a segment](../../crates/namespace/src/owner/collect/collector.rs) while a query on that node has it in its snapshot. That lasts for at most 20 s past the grace period, or a sixteenth of `--purge-within`
-(counted up to an hour) if that is more: 225 s by default. No deadline for purging was lengthened, and a purge on request is still done only when a listing shows the objects gone.
+A node's collector [spares a segment](../../crates/namespace/src/owner/collect/collector.rs) while a query on that node has it in its snapshot. That lasts for at most 20 s past the grace period, or a tenth of `--purge-within`
+(counted up to an hour) if that is more: 360 s by default, where no query runs for over 312 s. It was at first a sixteenth, but a purge leaves an eighth unused. No deadline for purging was lengthened, and a purge on request is still done only when a listing shows the objects gone.
 
 That cannot help on a follower, after a handover, or for longer queries. So a query that has lost its snapshot, or whose node has left in good order, [gets its 10 s anew](../../crates/server/src/routing/progress.rs),
 up to three times. The limit of five minutes still counts from its arrival.
