@@ -152,6 +152,11 @@ impl<'a> Loader<'a> {
             let step = reading_in_place(self.cache.clone(), max_waiting, step);
             return Box::pin(self.run_with(self.reader(), Some(Lane::Query), step)).await;
         }
+        // Listing what it lacks can take a search ten times its forecast, and a flood of those would fill the network threads.
+        let is_in_cold_flood = self.task == Task::Query
+            && self.cache.lacks_rows()
+            && self.context.pins.is_flooded_by(Share::current().tenant);
+        let lane = lane.map(|lane| if is_in_cold_flood { Lane::Query } else { lane });
         self.run_with(self.reader(), lane, step).await
     }
 

@@ -89,6 +89,11 @@ impl Pins {
         self.charged_bytes.load(Ordering::Relaxed) > self.limit_bytes + 2 * self.turn_bytes()
     }
 
+    /// Whether the queries of `tenant` together hold more than any one can.
+    pub fn is_flooded_by(&self, tenant: Tenant) -> bool {
+        self.turns.lock().keys.get(&tenant).is_some_and(|key| key.bytes > self.turn_bytes())
+    }
+
     /// The share of a query of `tenant` that has pinned nothing yet.
     pub fn charge(&self, tenant: Tenant) -> Charge<'_> {
         Charge { pins: self, tenant, bytes: 0, arrival: None, uncharged_bytes: 0 }
