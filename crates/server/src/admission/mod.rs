@@ -372,6 +372,8 @@ impl Machine for Admission {
         let waited = query.as_ref().map_or(Duration::ZERO, |query| query.wait_for_first_work(now));
         let late_line = self.searching.arrears.join(share, waited, now);
         let queued = Queued { work, query, since: now, is_late: late_line.is_some() };
+        // Arrears keep the cores full, so they must not take those from the lanes of a lower priority.
+        let fair = if late_line.is_some() { &self.query } else { fair };
         fair.push(late_line.unwrap_or(share), queued, now);
         if fair.lane == Lane::Brief { fair.offer_turn() } else { fair.start_threads(now) }
     }
