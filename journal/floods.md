@@ -37,6 +37,6 @@ An earlier build had [0.46](retry-storms.md#figures) there, so that may be chanc
 Bodies under 32 KiB are parsed where they arrive, which was thought to take 100 µs. In a profile of the flood, over half of the node's time was on the network threads, and parsing led it.
 A lower limit on size would send 768-d batches in base64 to another thread too, though they parse quickly. So the limit is on time: a fifth of one thread.
 
-## What is left
+## What was left
 
-The network threads still serve in order of arrival. In the cold flood they had 72% of the node's time, and in the keyed one 67%. Indexers have no rule of fairness among keys.
+[A later page](surges-and-stalls.md#floods) takes this up. The network threads still serve in order of arrival. In the cold flood they had 72% of the node's time, and in the keyed one 67%. Indexers have no rule of fairness among keys.

@@ -61,8 +61,8 @@ have newer ones.
   delays other keys' queries by hundreds of milliseconds.
 - Under TLS, a new connection waits behind a flood of connections that begin a handshake, for a second or more. Those
   that a tenant already has are not affected.
-- A flood of cold queries, small writes, huge replies or connections with a key [takes another key's p99](floods.md)
-  from 5 ms to 50-180, against a target of twice.
+- A flood of small writes, connections with a key or cold queries [takes another key's p99](surges-and-stalls.md#floods)
+  from 4 ms to 10, 17 or 72, against a target of twice.
 - A surge of writes to one namespace triples the p99 of the others on its node.
 - A namespace is set aside only after nodes have died opening it for five minutes, and each later try can kill one more.
 
@@ -122,8 +122,8 @@ have newer ones.
   with text, and cannot under the default `--backlog-limit`.
 - A phrase takes [twice as long](text-index.md#speed-and-size) as in tantivy at the median.
 - Replicas take 25-40 s to spread. Under skewed traffic, more than 16 small nodes add nothing.
-- In an overload's first 2 s, [many answers are late](retry-storms.md#figures), and a third of the refusals take over 50
-  ms.
+- In an overload's first 2 s, [many answers are late](surges-and-stalls.md) at five times capacity, and a fifth of the
+  refusals take over 50 ms. Just beyond capacity, more do.
 - When a node fails at 70% of capacity, other namespaces' p99
   [rises from 7 ms to 30-50](standby-copies.md#a-failure-at-70) for two seconds. In a rolling restart of such nodes, one
   second in twelve is over 50 ms.

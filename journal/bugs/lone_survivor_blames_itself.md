@@ -16,3 +16,4 @@ so it took its own network for ailing, and held back until it stopped believing 
 ## Fix
 
 A lost ping is a symptom only if that peer has answered another since it was sent. If the network only stalls, the late replies still show that.
+On real processes, writes are now back in 3.6-4.6 s.
