@@ -16,4 +16,5 @@ The emulator's listings take ten round trips, so from 500 ms on such a read outl
 ## Fix
 
 Those bodies start as an envelope does. A local cluster also starts its indexers beside its nodes, since they wait for a node to create the roster anyway. A benchmark's cluster now starts in 4.5-5.7 s.
+One on a bucket of 500-600 ms starts in 28 s, and on one of 1,000-1,200 ms in 37 s.
 After every process is killed and its disk wiped, writes are back 11.7 s after the restart, where that took 16.8 s.
