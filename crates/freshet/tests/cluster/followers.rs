@@ -35,7 +35,7 @@ pub async fn answered(client: &Client, proof: &str) -> u64 {
 /// The value of the metric whose line has all the `wanted` parts.
 async fn counter(client: &Client, wanted: &[&str]) -> u64 {
     let page = client.get("/metrics").await.unwrap().body;
-    let mut lines = str::from_utf8(&page).unwrap().lines();
+    let mut lines = str::from_utf8(&page).unwrap().lines().filter(|it| !it.starts_with('#'));
     let line = lines.find(|line| wanted.iter().all(|part| line.contains(part)));
     line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
 }
