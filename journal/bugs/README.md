@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 367: 12 open, 21 partly fixed, 333 fixed, 1 refuted.
+There are 368: 12 open, 21 partly fixed, 334 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -318,6 +318,7 @@ There are 367: 12 open, 21 partly fixed, 333 fixed, 1 refuted.
 | [verify_excuses_old_head](verify_excuses_old_head.md) | fixed | lost service | `verify` found no damage in a head that had gone back |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
+| [abandoned_snapshot_delays_purge](abandoned_snapshot_delays_purge.md) | fixed | broken promise | An abandoned query across namespaces kept deleted rows on a cache disk past their deadline |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [backlogs_shut_other_keys_out](backlogs_shut_other_keys_out.md) | fixed | broken promise | One key's overfull backlogs shut every other key out of writing |
 | [backup_misses_spare](backup_misses_spare.md) | fixed | broken promise | A backup called a namespace damaged, though a spare key still held its entry |

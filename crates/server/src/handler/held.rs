@@ -15,8 +15,9 @@ use freshet_namespace::Part;
 use parking_lot::Mutex;
 
 /// A run's snapshots are kept for this long after its last step here. Other nodes may take much of that
-/// time to open their cold namespaces.
-const KEPT_FOR: Duration = Duration::from_secs(60);
+/// time to open their cold namespaces. But a snapshot keeps deleted rows in the caches, and the deadline for
+/// purging has only a minute to spare.
+const KEPT_FOR: Duration = Duration::from_secs(40);
 /// Fetched blocks only save time, so they are kept only while their key could have this much more.
 const SPARE_BYTES: u64 = 32 << 20;
 

@@ -496,3 +496,30 @@ fn a_node_that_is_deposed_while_it_opens_a_namespace_reports_no_damage() {
     let is_reported = counters.tally().contains_key("freshet_damaged_namespaces_total");
     assert!(!is_reported);
 }
+
+#[test]
+fn a_query_across_namespaces_whose_coordinator_dies_keeps_no_deleted_row_past_the_deadline() {
+    let adjust = |plan: &mut Plan| {
+        (plan.settings.purge_within, plan.settings.grace) = (ms(2_000), ms(0));
+        (plan.clock_rates, plan.has_disks) = (vec![0.9], true);
+    };
+    for lifetime in [1, 2, 4] {
+        tell(adjust, async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            client.perform("second", upsert(client, 0..3, 0)).await;
+            client.await_index(NAME).await;
+            for _ in 0..60 {
+                succeed(client, owner, READ).await;
+                sleep(ms(500)).await;
+            }
+            let query = json!({"namespaces": [NAME, "second"], "rank_by": ["id", "asc"], "top_k": 5, "include_attributes": true});
+            let ask = keys::send(client, other, http::Request::post("/v2/query"), query);
+            let mut ask = Box::pin(ask);
+            let _ = tokio::time::timeout(ms(lifetime), &mut ask).await;
+            fleet.kill(other);
+            succeed(client, owner, remove(1)).await;
+            sleep(freshet_simulation::purge_deadline(&fleet.plan.settings)).await;
+            assert_eq!(freshet_simulation::dead_cache_files(fleet, owner), []);
+        });
+    }
+}
