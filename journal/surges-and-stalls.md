@@ -65,8 +65,18 @@ Queries that a takeover has held kept a network thread busy, which left the lane
 In `freshet bench zones --only kill --query-rate 3600`, other namespaces' p99 went from 4-11 ms to 17 and 25 in the two seconds after the kill, and with this change from 4-7 to 9 and 11.
 The second run had 13% cheaper queries, so part of that is the machine. Nothing was refused, and writes were back in 1.7 s.
 
+At the same rate, with no 429 in any run:
+
+| Fault | Writes were back in | p99, ms |
+|---|--:|---|
+| A pause | 2.5 s | Others' went from 6 to 217 and 58, for two seconds |
+| A silent zone, at 70% of that rate | 2.3 s | 71 or less from the fourth second on |
+| A rolling restart | | Over 50 in 6 seconds of 72. One had 69. The first five had about 200, which began before any stop, and suggests a woken node that had no sponsors yet |
+
 That rate is three quarters of the scenario's. At its own, the loaded machine had no room for a lost node, and refused queries after the kill and in the rolling restart, of whose 90 seconds 41 were over 50 ms.
-So [the earlier figures](standby-copies.md#a-failure-at-70) stand for that rate, and for a pause, a zone, a rolling restart, standby copies, a spike and the bytes between zones.
+So [the earlier figures](standby-copies.md#a-failure-at-70) stand for that rate, and for standby copies, a spike and the bytes between zones.
+
+On twelve machines, a build without these changes missed the aim for a zone: the p99 was over 150 ms for 13 s, and writes were back in 7 s. Its nodes were evicted one by one, and the busiest namespace took 4.6 s to open among 330 others. Nothing was built for that.
 
 ## What failed, or was not built
 
