@@ -54,7 +54,53 @@ The scenario's own two nodes, at 500 a second, took 3.7 ms and 55 reads of 536 K
 
 At 1,000 a second, the 2.3 ms were: vector search 0.60, io_uring 0.39, the network threads 0.40, switching the other threads 0.14, allocating and finding records 0.19, the log and other tasks 0.14, and a long tail.
 
+## A second pass
+On a quiet machine, `matters --scale 0.25` took 2.83 ms a query. The profile was flat, and the two largest causes were not in the search at all.
+
+**The nodes had neither huge pages nor thread caches.** A node gave those up if its cache was under 2 GiB, however much memory it had. The profile showed it: mimalloc's functions took 5%, and the cache in front of them 0.1%.
+Now a node goes by its default cache, if that is larger. This gains nothing for a node whose cache was that large already.
+
+**Audits were charged 10 µs for a block of 256 KiB.** A query needs 155 KB, and the rest of the 270-430 KB was mostly theirs. They now also pay 1 ns a byte, which in the long run allows them about 30 MB a second.
+So namespaces on disk are audited less often. A node that has just started still overdraws.
+
+**One wave, and not two.** The first wave from disk is now the [likely one](refinements.md), as from the bucket, but with far less caution. These counts are exact means of the 17 filters, and the lowest recall stayed at 0.998.
+
+| Caution | Generated rows: rounds; reads | Real rows | Without refinements: generated | Real |
+|---|---|---|---|---|
+| Before: 15 rows, then 60 | 2.06; 32.6 | 1.77; 24.7 | 2.53; 100 | 2.16; 48.9 |
+| **0.05, or 0.1 unrefined** | 1.35; 33.6 | 1.30; 25.0 | 1.47; 101 | 1.39; 49.2 |
+| 0.15, or 0.2 unrefined | 1.15; 36.1 | 1.15; 26.1 | 1.21; 109 | 1.16; 52.8 |
+| 0.25 | 1.04; 39.8 | 1.04; 27.6 | | |
+
+Two small changes went with that. A batch's locations are prefetched, where waiting for them took 1%. And a block aligns itself within its allocation, so that the thread cache can serve it.
+
+Three builds ran side by side at a load average of 200, on 130,000 rows without text, at 600 queries a second. The cache's folder was in memory, since the shared drive stalled for seconds. The last build also has half an hour of other changes.
+
+| | CPU ms a query: no writes; 120 batches a second | Of the first, µs: scoring; allocating |
+|---|---|---|
+| `78d26876` | 1.79; 2.06 | 260; 108 |
+| Audits, one wave and the two small changes, which were not timed apart | 1.69; 1.88 | 269; 103 |
+| And huge pages and thread caches, for 110 MiB more at the peak | 1.49; 1.48 | 142; 44 |
+
+With huge pages the p99.9 was 76-160 ms there, and not 42-59. [Their first touch can stall](headline-gap.md#huge-pages-kept).
+
+On the real drive, one run each, at a load average of 100-180, with AVX2. The share of 0.125 leaves whole parts as many bytes a row as a tenth does in a large cache.
+
+    freshet bench matters --scale 0.0625 --nodes 1 --memory-share 0.125 --query-rate RATE --write-rate RATE
+
+| Build | Queries; batches a second | CPU ms | Reads; KB | p50; p99 ms |
+|---|---|--:|---|---|
+| `78d26876` | 500; 100 | 2.75 | 38; 429 | 5.0; 26 |
+| Now | 500; 100 | 2.02 | 37; 271 | 3.6; 19 |
+| Now | 1,200; 240 | 1.55 | 35; 164 | 5.0; 23 |
+| Now | 1,200; none | 1.15 | 32; 157 | 2.8; 12 |
+
+So a query alone meets 1.5 ms, and **with its share of ingestion, 0.4 ms, it just misses.** The aim of 0.8 is missed, and the floor is 0.65. The capacity could not be found on that drive.
+The 1.15 ms were: vector search 0.24, the kernel's reads 0.20, switching threads 0.18, the network threads' other work 0.19, finding, verifying and copying records 0.13, and a long tail.
+
+**Joining reads across wider gaps was not kept.** Gaps of 9 KiB save 3-5% of the reads for as many more bytes, and gaps of 32 KiB 8-13% for 26-36% more.
+
 ## What is left
-- A cache under 2 GiB gives whole parts only 65% of its size. At a tenth that is 290 bytes a row, which barely holds the first two parts. Scoring was 13% of that profile, which suggests that some namespace lacked its sieve.
-- When half of the search threads are waiting for the drive, further reads go through other threads and cost more. So a slow drive raises the CPU.
-- Each row is two allocations, whose alignment keeps them out of the allocator's thread cache.
+- A cache under 2 GiB gives whole parts only 65% of its size, and a large one 80%. A tenth of the vectors and text is then 266 bytes a row, and the first two parts take 278.
+  So in the scenario as it stands, some namespaces lack their sieve and refinements. Each of their queries makes 100 reads, and searches for 0.5 ms longer.
+- When half of the search threads are waiting for the drive, further reads go through other threads, and cost about 0.2 ms more. So a slow drive raises the CPU.

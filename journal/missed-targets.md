@@ -93,9 +93,9 @@ have newer ones.
   [do not carry](tail-latency.md#what-is-left) 30,000 queries a second.
 - A node with neither [sponsors](../docs/operating/failures.md#sponsors) nor a lease waits for the bucket in every
   query.
-- A 768-d query whose rows are on disk makes about 43 reads, of 215-290 KB in all.
-  [On an overloaded machine](beyond-memory.md#results) it took 2.3-2.9 ms of CPU against a target of 1.5, with a p99 of
-  21-62 ms. Through bursts of writes an earlier build took 2 ms, and single seconds had a p99 of 90 ms.
+- A 768-d query whose rows are on disk makes about 35 reads, of 160 KB in all.
+  [On an overloaded machine](beyond-memory.md#a-second-pass) it took 1.55-2.0 ms of CPU with ingestion, against a target of 1.5, with a p99 of
+  19-23 ms. Through bursts of writes an earlier build took 2 ms, and single seconds had a p99 of 90 ms.
 - A query on a ten-row namespace takes [about 290 µs of CPU](query-overhead.md) on four nodes with sponsors, on a busy
   machine, against a target of 100.
 - The first touch of a huge page can [stall a network thread](headline-gap.md#huge-pages-kept) for up to 38 ms, on a
