@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use freshet_local::{Counts, KeyKind, LocalCluster, Process, Stats, Usage};
+use freshet_local::{Client, Counts, KeyKind, LocalCluster, Process, Stats, Usage};
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -85,7 +85,12 @@ pub async fn read_counters<const N: usize>(
     node: usize,
     counters: [&str; N],
 ) -> Option<[f64; N]> {
-    let reply = cluster.client(node).with_timeout(SCRAPE_LIMIT).get("/metrics").await.ok()?;
+    scrape(&cluster.client(node).with_timeout(SCRAPE_LIMIT), counters).await
+}
+
+/// The same for a node of any cluster.
+pub async fn scrape<const N: usize>(node: &Client, counters: [&str; N]) -> Option<[f64; N]> {
+    let reply = node.get("/metrics").await.ok()?;
     let text = str::from_utf8(&reply.body).ok()?;
     let value = |line: &str, name| line.strip_prefix(name)?.rsplit(' ').next()?.parse::<f64>().ok();
     Some(counters.map(|name| text.lines().filter_map(|line| value(line, name)).sum()))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use freshet_local::{LocalCluster, Options};
+use freshet_local::{Client, LocalCluster, Options};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -139,6 +139,21 @@ impl Session {
         self.cluster.clone().context("this scenario needs a local cluster: leave out --urls")
     }
 
+    /// A client of each node, whether the cluster is local or not.
+    pub fn clients(&self) -> Vec<Client> {
+        let (urls, api_key) = self.urls_and_key();
+        let bearer = format!("Bearer {api_key}");
+        urls.iter().map(|url| Client::new(url).with_header("authorization", &bearer)).collect()
+    }
+
+    fn urls_and_key(&self) -> (Vec<String>, String) {
+        let given = &self.arguments.cluster;
+        match &self.cluster {
+            Some(cluster) => (cluster.urls(), cluster.api_key().to_owned()),
+            None => (given.urls.clone(), given.api_key.clone()),
+        }
+    }
+
     pub fn wants(&self, run: &str) -> bool {
         self.arguments.only.as_ref().is_none_or(|parts| parts.split(',').any(|it| run.contains(it)))
     }
@@ -206,11 +221,7 @@ impl Session {
     }
 
     fn aim(&self, corpus: &Corpus, seed: u32, ledgers: Vec<Ledger>) -> Result<Target> {
-        let given = &self.arguments.cluster;
-        let (urls, api_key) = match &self.cluster {
-            Some(cluster) => (cluster.urls(), cluster.api_key().to_owned()),
-            None => (given.urls.clone(), given.api_key.clone()),
-        };
+        let (urls, api_key) = self.urls_and_key();
         // Names decide placement, so they are the same each time unless they might be taken.
         let prefix = match self.scratch {
             Some(_) => format!("{}-", corpus.label),

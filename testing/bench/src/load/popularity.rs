@@ -1,6 +1,5 @@
 //! Which namespace each request of a stream goes to.
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::RngExt;
@@ -18,8 +17,8 @@ pub enum Popularity {
     Shifting { window: Box<Popularity>, namespaces: usize, shift_per_second: f64 },
     /// Each of these once, in order, and then nothing.
     OnceEach { namespaces: Vec<usize>, next: AtomicUsize },
-    /// Nothing outside these seconds of the load, which count from the start of its warm-up.
-    During { seconds: Range<f64>, inner: Box<Popularity> },
+    /// From each of these seconds on, only that share of the requests. They count from the start of the warm-up.
+    Stepped { shares: Vec<(f64, f64)>, inner: Box<Popularity> },
 }
 
 impl Popularity {
@@ -63,8 +62,9 @@ impl Popularity {
             Self::OnceEach { namespaces, next } => {
                 namespaces.get(next.fetch_add(1, Ordering::Relaxed)).copied()
             }
-            Self::During { seconds, inner } => {
-                seconds.contains(&elapsed_seconds).then(|| inner.choose(elapsed_seconds, rng))?
+            Self::Stepped { shares, inner } => {
+                let (_, share) = shares.iter().rfind(|(start, _)| *start <= elapsed_seconds)?;
+                (rng.random::<f64>() < *share).then(|| inner.choose(elapsed_seconds, rng))?
             }
         }
     }

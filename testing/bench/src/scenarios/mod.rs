@@ -14,6 +14,7 @@ mod limits;
 mod links;
 mod overload;
 mod peak;
+mod ramp;
 mod recall;
 mod replicas;
 pub mod scorecard;
@@ -71,6 +72,8 @@ pub enum Scenario {
     Surge,
     /// The highest rate of headline queries whose p99 stays under 150 ms.
     Sweep,
+    /// Headline queries rise to `--query-rate` in twelve steps, which several generators can offer together.
+    Ramp,
     /// Four nodes of one core get 1.3, 2 and 5 times the queries that they can serve, from clients that resend.
     Overload,
     /// A lawyer's searches and uploads in an idle matter of 130,000 768-d rows with text.
@@ -141,6 +144,7 @@ impl Scenario {
             Self::Space => limits::space_plan(),
             Self::Surge | Self::Handover => Plan { seconds: 30.0, ..headline },
             Self::Sweep => Plan { seconds: 10.0, ..headline },
+            Self::Ramp => ramp::PLAN,
             Self::Overload => overload::PLAN,
             Self::Visit => visit::PLAN,
             Self::ColdSmall => cold::released_plan(200, 10_000, 800_000, 20.0),
@@ -189,6 +193,7 @@ impl Scenario {
             Self::Space => limits::space(session).await,
             Self::Surge => ingestion::surge(session).await,
             Self::Sweep => capacity::sweep(session).await,
+            Self::Ramp => ramp::play(session).await,
             Self::Overload => overload::play(session).await,
             Self::Visit => visit::play(session).await,
             Self::ColdSmall => cold::released(session, 1).await,

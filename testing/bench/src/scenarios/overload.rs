@@ -60,7 +60,8 @@ pub async fn play(session: &mut Session) -> Result<()> {
     };
     let excess = |multiple: f64, popularity| {
         let seconds = plan.warm_up_seconds..plan.warm_up_seconds + plan.seconds;
-        let popularity = Popularity::During { seconds, inner: Box::new(popularity) };
+        let shares = vec![(seconds.start, 1.0), (seconds.end, 0.0)];
+        let popularity = Popularity::Stepped { shares, inner: Box::new(popularity) };
         plan.queries("excess queries", (multiple - ORDINARY_SHARE) * capacity, popularity)
     };
     let as_usual = || Popularity::zipf(0..plan.namespaces, plan.zipf);

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use freshet_local::LocalCluster;
+use freshet_local::Client;
+use futures::future::join_all;
 use serde_json::Value;
 
 use super::caches::stage::{Stage, await_steady};
 use crate::data::Source;
 use crate::data::filter::Filters;
 use crate::load::{Stream, Work};
-use crate::meter::segment_reads;
+use crate::meter::{scrape, segment_reads};
 use crate::plan::Plan;
 use crate::saved::Corpus;
 use crate::session::Session;
@@ -20,6 +21,8 @@ use crate::target::Target;
 /// Each node's two caches together are a quarter of the stored segments.
 const MEMORY_SHARE: f64 = 0.025;
 const DISK_SHARE: f64 = 0.225;
+
+const FETCHED_BYTES: &str = r#"freshet_cache_loaded_bytes_total{source="bucket"}"#;
 
 /// The parts have settled once the nodes have fetched nothing for this long.
 const FETCHES_ARE_OVER: Duration = Duration::from_secs(10);
@@ -61,7 +64,7 @@ pub async fn beyond_one_node(session: &mut Session) -> Result<()> {
     }
     let mut stage = Stage::load(session, "spread", session.plan.sizes()).await?;
     // The bucket may also hold segments that have been merged away.
-    stage.stored_bytes = part_sizes(&cluster).await?.iter().sum::<f64>() as u64;
+    stage.stored_bytes = part_sizes(&cluster.client(0)).await?.iter().sum::<f64>() as u64;
     session.report.note("live segments, MB", stage.stored_bytes as f64 / 1e6);
     stage.wipe().await?;
     let given = &session.arguments.cluster;
@@ -100,7 +103,7 @@ fn only_queries(mut streams: Vec<Stream>) -> Vec<Stream> {
 
 /// Offers a few queries until the segments have reached their holders, and notes where they are.
 async fn settle(session: &mut Session, target: &Arc<Target>) -> Result<()> {
-    let (plan, cluster) = (session.plan, session.cluster()?);
+    let (plan, nodes) = (session.plan, session.clients());
     session.plan = Plan {
         seconds: 0.0,
         warm_up_seconds: 0.0,
@@ -108,21 +111,21 @@ async fn settle(session: &mut Session, target: &Arc<Target>) -> Result<()> {
         query_rate: plan.query_rate / 20.0,
         ..plan
     };
-    let steady = await_steady(async || reads(&cluster).await, FETCHES_ARE_OVER, MAX_SETTLING);
+    let steady = await_steady(async || fetched_bytes(&nodes).await, FETCHES_ARE_OVER, MAX_SETTLING);
     let streams = only_queries(session.plan.traffic());
     let has_settled = session.measure_during("warming", target, streams, steady).await?.event;
     session.plan = plan;
     ensure!(has_settled, "the nodes keep reading the bucket: give them larger caches");
-    let sizes = part_sizes(&cluster).await?;
+    let sizes = part_sizes(&nodes[0]).await?;
     session.report.note("parts", sizes.len() as f64);
     session.report.note("largest part, MB", sizes.into_iter().reduce(f64::max).map(|it| it / 1e6));
     Ok(())
 }
 
 /// The bytes on each node. A namespace that is not spread has one part.
-async fn part_sizes(cluster: &LocalCluster) -> Result<Vec<f64>> {
+async fn part_sizes(node: &Client) -> Result<Vec<f64>> {
     let status: Value =
-        serde_json::from_slice(&cluster.client(0).get("/admin/status").await?.body)?;
+        serde_json::from_slice(&node.get("/admin/status").await?.body)?;
     let (namespace, bytes) =
         (&status["namespaces"][0], |it: &Value| it.as_f64().context("no size"));
     match namespace["parts"].as_array().filter(|parts| !parts.is_empty()) {
@@ -133,8 +136,17 @@ async fn part_sizes(cluster: &LocalCluster) -> Result<Vec<f64>> {
     }
 }
 
-async fn reads(cluster: &LocalCluster) -> Result<u64> {
-    Ok(segment_reads(cluster, &cluster.stats().await?).get)
+/// The bytes of segments that the nodes say they have read from the bucket.
+async fn fetched_bytes(nodes: &[Client]) -> Result<u64> {
+    let counts = join_all(nodes.iter().map(|node| scrape(node, [FETCHED_BYTES]))).await;
+    let sum: Option<f64> = counts.into_iter().map(|count| Some(count?[0])).sum();
+    Ok(sum.context("a node gives no metrics")? as u64)
+}
+
+/// Their requests for segments, as a local cluster's emulator counts them.
+async fn reads(session: &Session) -> Result<Option<u64>> {
+    let Ok(cluster) = session.cluster() else { return Ok(None) };
+    Ok(Some(segment_reads(&cluster, &cluster.stats().await?).get))
 }
 
 async fn measure(
@@ -144,10 +156,12 @@ async fn measure(
     streams: Vec<Stream>,
 ) -> Result<()> {
     if session.wants(name) {
-        let cluster = session.cluster()?;
-        let before = reads(&cluster).await?;
-        let run = session.measure(name, target, streams).await?;
-        run.note("reads of segments by nodes", (reads(&cluster).await? - before) as f64);
+        let before = reads(session).await?;
+        session.measure(name, target, streams).await?;
+        let after = reads(session).await?;
+        if let (Some(before), Some(after), [.., run]) = (before, after, &mut session.report.runs[..]) {
+            run.note("reads of segments by nodes", (after - before) as f64);
+        }
     }
     Ok(())
 }
