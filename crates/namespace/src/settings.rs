@@ -30,7 +30,7 @@ pub struct Settings {
     pub retention: Option<Duration>,
     /// An unused namespace is released after this time.
     pub idle_release: Duration,
-    /// Past this many, the least recently used namespaces are released early.
+    /// The most namespaces to have open. Near it, the least recently used are released early.
     pub max_open_namespaces: usize,
     /// A stopping node leaves after this time even if it still owns something, which is then taken over.
     pub drain_limit: Duration,

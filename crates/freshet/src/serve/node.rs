@@ -75,7 +75,7 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_DRAIN_LIMIT", value_name = "DURATION", value_parser = units::duration)]
     #[arg(default_value = units::duration_text(Settings::default().drain_limit))]
     drain_limit: Duration,
-    /// Past this many open namespaces, the least recently used are released early.
+    /// The most namespaces to have open. Past seven eighths of it, the least recently used are released.
     #[arg(long, env = "FRESHET_MAX_OPEN_NAMESPACES")]
     #[arg(default_value_t = Settings::default().max_open_namespaces)]
     #[arg(value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]

@@ -33,8 +33,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::peer::{self, Message};
+use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
-use crate::registry::{CONCURRENT_SWEEPS, Registry};
+use crate::registry::places::CONCURRENT_SWEEPS;
 
 /// How long a sweep waits for one namespace to open.
 const OPEN_LIMIT: Duration = Duration::from_secs(30);

@@ -89,6 +89,7 @@ pub(crate) async fn run(registry: Arc<Registry>) {
                 biased;
                 _ = host.timeout(TICK - TICK_WHILE_MOVING, roster.changed()) => {}
                 () = until_swamped(&registry), if !was_swamped => {}
+                () = registry.nearly_full.notified() => {}
             }
         }
         roster.mark_unchanged();

@@ -12,6 +12,7 @@ use freshet_host::Instant;
 use crate::placement::Recency;
 use crate::registry::Registry;
 use crate::registry::owned::{Owned, Record};
+use crate::registry::places::Places;
 
 /// A namespace unused for this long is not worth warming an heir for.
 const UNUSED_AFTER: Duration = Duration::from_secs(120);
@@ -25,20 +26,14 @@ const MIN_SWEEP_STAY: Duration = Duration::from_secs(1);
 /// A namespace that has been unused for this long may have to give its place to a sweep.
 const YIELD_AFTER: Duration = Duration::from_secs(10);
 
-/// One place in this many is kept free if that takes only such namespaces. A release takes a tick and a
-/// round trip, and openings would otherwise pass the limit meanwhile.
-const FREE_PLACE_ONE_IN: usize = 8;
-
 /// While memory is tight, a namespace that has been unused for this long may be released to make room.
 /// One tick releases at most one in so many.
 const SPARE_AFTER: Duration = Duration::from_secs(1);
 const SPARED_ONE_IN: usize = 8;
 
 /// A namespace that has lost its place this often with no fold keeps it for one, for at most so long.
-/// For so many places, one more namespace may stay on that ground.
 const MAX_UNFOLDED_EPOCHS: u32 = 3;
 const FOLD_STAY: Duration = Duration::from_secs(60);
-const PLACES_PER_FOLD_STAY: usize = 4;
 
 /// One namespace, as a tick found it.
 pub(super) struct Surveyed {
@@ -65,18 +60,17 @@ pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Sur
     let yielding = yielding.filter(|_| registry.is_sweep_waiting());
     let memory = &registry.context.memory;
     let spared = if memory.is_tight() { spare(&all, memory.is_short(), now) } else { Vec::new() };
-    let staying = stay_for_fold(&all, settings.max_open_namespaces, now);
+    let staying = stay_for_fold(&all, registry.places, now);
     let is_calm = !registry.is_stopping() && registry.context.cache.load().fullness() <= 1.0;
 
     let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
         let (places, mut idle_from) = match record.last_used {
-            Some(used) => (settings.max_open_namespaces, used + settings.idle_release),
-            None => (registry.places_with_sweeps(), record.first_seen.unwrap_or(now) + sweep_stay),
+            Some(used) => (registry.places.for_clients, used + settings.idle_release),
+            None => (registry.places.with_sweeps, record.first_seen.unwrap_or(now) + sweep_stay),
         };
         if yielding == Some(rank) {
             idle_from = idle_from.min(now);
         }
-        let places = places - if may_yield(&record) { places / FREE_PLACE_ONE_IN } else { 0 };
         let is_idle = now >= idle_from && !record.is_pinned;
         let is_finished =
             is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
@@ -111,9 +105,9 @@ pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Sur
     (all.into_iter().enumerate().filter_map(judge).collect(), open)
 }
 
-/// The ranks in `all` of those beyond the `places` that are not released yet. While more namespaces are in use
+/// The ranks in `all` of those beyond the clients' `places` that are not released yet. While more namespaces are in use
 /// than there are places, some would otherwise never be indexed, and take longer to open each time.
-fn stay_for_fold(all: &[(Record, Arc<Owned>)], places: usize, now: Instant) -> BTreeSet<usize> {
+fn stay_for_fold(all: &[(Record, Arc<Owned>)], places: Places, now: Instant) -> BTreeSet<usize> {
     let needs_fold = |rank: &usize| {
         let (record, owned) = &all[*rank];
         owned.owner.tenure().replayed_epochs >= MAX_UNFOLDED_EPOCHS
@@ -121,13 +115,13 @@ fn stay_for_fold(all: &[(Record, Arc<Owned>)], places: usize, now: Instant) -> B
             && !record.is_leaving
             && owned.owner.has_inherited_backlog()
     };
-    let mut ranks = Vec::from_iter((places..all.len()).filter(needs_fold));
+    let mut ranks = Vec::from_iter((places.for_clients..all.len()).filter(needs_fold));
     // Those that are folding already go first, or none might get to finish.
     ranks.sort_by_cached_key(|rank| {
         let owner = &all[*rank].1.owner;
         Reverse((owner.is_retiring(), owner.tenure().replayed_epochs))
     });
-    ranks.into_iter().take(places.div_ceil(PLACES_PER_FOLD_STAY)).collect()
+    ranks.into_iter().take(places.for_folds).collect()
 }
 
 /// The places in `all`, which has the least recently used last, of those to release for their memory.

@@ -8,6 +8,7 @@ pub(crate) mod incoming_copy;
 pub(crate) mod intent;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
+pub(crate) mod places;
 pub(crate) mod released_heads;
 pub(crate) mod successors;
 pub(crate) mod sweep_order;
@@ -16,7 +17,6 @@ mod unclaimed;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing};
 use freshet_host::Instant;
@@ -41,12 +41,13 @@ use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::placement::{Assignment, Followed};
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
 use crate::registry::passed_on::PassedOn;
+use crate::registry::places::{Places, Queue};
 use crate::registry::released_heads::ReleasedHeads;
 use crate::registry::successors::Successors;
 use crate::registry::sweep_order::SweepOrder;
@@ -55,12 +56,6 @@ use crate::transfer::prepared::Prepared;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
-
-/// Namespaces swept at once: few, so that clients' cold opens come first.
-pub(crate) const CONCURRENT_SWEEPS: usize = 8;
-
-/// How often the first of the visits that wait for a place looks for one.
-const ROOM_POLL: Duration = Duration::from_millis(100);
 
 type Opened = Result<Arc<Owned>, Failure>;
 
@@ -101,8 +96,11 @@ pub(crate) struct Registry {
     pub passed_on: PassedOn,
     released_heads: ReleasedHeads,
     pub sweep_order: Mutex<SweepOrder>,
-    /// Held by the first of the visits that wait for a place. The lock is fair, so it is their queue.
-    sweep_queue: tokio::sync::Mutex<()>,
+    pub places: Places,
+    /// Brings the controller's next releases forward.
+    pub nearly_full: Notify,
+    sweep_queue: Queue,
+    opening_queue: Queue,
 }
 
 impl Registry {
@@ -110,6 +108,7 @@ impl Registry {
         Arc::new_cyclic(|registry| Self {
             followers: Followers::new(&context, upstream(registry.clone())),
             released_heads: ReleasedHeads::new(&context),
+            places: Places::within(context.settings.max_open_namespaces),
             context: Arc::new(context),
             held: RwLock::default(),
             followed: RwLock::default(),
@@ -119,7 +118,9 @@ impl Registry {
             successors: Successors::default(),
             passed_on: PassedOn::default(),
             sweep_order: Mutex::default(),
-            sweep_queue: tokio::sync::Mutex::default(),
+            nearly_full: Notify::new(),
+            sweep_queue: Queue::default(),
+            opening_queue: Queue::default(),
         })
     }
 
@@ -148,30 +149,40 @@ impl Registry {
         self.is_stopping.store(true, Ordering::Relaxed);
     }
 
-    /// Sweeps have places beyond the setting, or on a busy node they would never finish.
-    pub fn places_with_sweeps(&self) -> usize {
-        let places = self.context.settings.max_open_namespaces;
-        places.saturating_add(places.div_ceil(2).max(CONCURRENT_SWEEPS))
-    }
-
     pub fn has_room_for_sweep(&self) -> bool {
-        self.held.read().len() < self.places_with_sweeps()
+        self.count() < self.places.with_sweeps
     }
 
     /// Waits until a sweep may open `name`. Places go to visits in the order of their arrival, or this
     /// node's own sweeps could keep a peer's visit waiting for ever.
     pub async fn wait_for_room_to_sweep(&self, name: &Name) {
-        if self.holds(name) {
-            return;
-        }
-        let _turn = self.sweep_queue.lock().await;
-        while !self.holds(name) && !self.has_room_for_sweep() {
-            self.context.host.sleep(ROOM_POLL).await;
+        if !self.holds(name) {
+            let has_room = || self.holds(name) || self.has_room_for_sweep();
+            drop(self.sweep_queue.wait_until(&self.context.host, has_room).await);
         }
     }
 
     pub fn is_sweep_waiting(&self) -> bool {
-        self.sweep_queue.try_lock().is_err()
+        !self.sweep_queue.is_empty()
+    }
+
+    /// As [`Self::find_or_start`], once there is a place for `name`.
+    async fn find_or_start_in_turn(
+        self: &Arc<Self>,
+        name: &Name,
+        intent: &Intent,
+    ) -> Result<(Held, bool), Failure> {
+        let has_room = || {
+            if !self.has_room_for_sweep() {
+                self.nearly_full.notify_one();
+            }
+            self.holds(name) || self.count() < self.places.all
+        };
+        if self.holds(name) {
+            return self.find_or_start(name, intent);
+        }
+        let _turn = self.opening_queue.wait_until(&self.context.host, has_room).await;
+        self.find_or_start(name, intent)
     }
 
     pub fn serving(&self, name: &Name) -> Option<Arc<Owned>> {
@@ -228,7 +239,7 @@ impl Registry {
 
     async fn wait_until_open(self: &Arc<Self>, name: &Name, mut intent: Intent) -> Opened {
         for waits in 0..MAX_WAITS {
-            let (held, is_new) = self.find_or_start(name, &intent)?;
+            let (held, is_new) = self.find_or_start_in_turn(name, &intent).await?;
             let opening = match held {
                 Held::Opening(opening) => opening,
                 Held::Owned(owned) if owned.is_serving() => return Ok(owned),
@@ -276,9 +287,7 @@ impl Registry {
         if let Some(larger) = self.passed_on.claimant(name, &view, now) {
             return Err(Failure::Elsewhere(Some(larger)));
         }
-        // Releases normally keep the count near the setting; this is the hard bound.
-        let spare_places = self.context.settings.max_open_namespaces / 2;
-        if held.len() >= self.places_with_sweeps().saturating_add(spare_places) {
+        if held.len() >= self.places.all {
             return Err(unavailable("this node has too many namespaces open").into());
         }
         // Nobody is charged for an open namespace. The controller is releasing some meanwhile.

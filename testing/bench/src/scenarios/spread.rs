@@ -124,8 +124,7 @@ async fn settle(session: &mut Session, target: &Arc<Target>) -> Result<()> {
 
 /// The bytes on each node. A namespace that is not spread has one part.
 async fn part_sizes(node: &Client) -> Result<Vec<f64>> {
-    let status: Value =
-        serde_json::from_slice(&node.get("/admin/status").await?.body)?;
+    let status: Value = serde_json::from_slice(&node.get("/admin/status").await?.body)?;
     let (namespace, bytes) =
         (&status["namespaces"][0], |it: &Value| it.as_f64().context("no size"));
     match namespace["parts"].as_array().filter(|parts| !parts.is_empty()) {
@@ -159,7 +158,9 @@ async fn measure(
         let before = reads(session).await?;
         session.measure(name, target, streams).await?;
         let after = reads(session).await?;
-        if let (Some(before), Some(after), [.., run]) = (before, after, &mut session.report.runs[..]) {
+        if let (Some(before), Some(after), [.., run]) =
+            (before, after, &mut session.report.runs[..])
+        {
             run.note("reads of segments by nodes", (after - before) as f64);
         }
     }

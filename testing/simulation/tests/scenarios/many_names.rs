@@ -1,5 +1,6 @@
 //! Clusters with more names than one page of a listing, or than a node has places for.
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::*;
@@ -96,6 +97,32 @@ fn steady_openings_never_take_a_node_past_its_limit() {
                 write(client, name).await;
                 let open = names.iter().filter(|it| !client.fleet.holders(it).is_empty()).count();
                 assert!(open <= 64, "{open} are open after {name}");
+            }
+        },
+    );
+}
+
+#[test]
+fn a_burst_of_openings_waits_for_places_and_is_served() {
+    tell(
+        |plan| (plan.nodes, plan.settings.max_open_namespaces) = (1, 80),
+        async |client| {
+            let names = Vec::from_iter((0..130).map(|number| format!("tenant-{number}")));
+            let watch = async {
+                loop {
+                    let open = names.iter().filter(|it| !client.fleet.holders(it).is_empty());
+                    assert!(open.count() <= 80);
+                    sleep(ms(50)).await;
+                }
+            };
+            let write_once = async |name| {
+                let body = json!({"upsert_rows": [{"id": 1}]});
+                client.manage("POST", path(String::as_str(name)), body).await
+            };
+            tokio::select! {
+                biased;
+                _ = join_all(names.iter().map(write_once)) => {}
+                () = watch => {}
             }
         },
     );
