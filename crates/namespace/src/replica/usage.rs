@@ -42,6 +42,11 @@ impl Usage {
         self.requests.fetch_add(1, Ordering::Relaxed);
     }
 
+    /// Whether there has been no request and no search since the activity was last taken.
+    pub fn is_quiet(&self) -> bool {
+        [&self.requests, &self.running].iter().all(|count| count.load(Ordering::Relaxed) == 0)
+    }
+
     pub(crate) fn begin_search(&self) -> Running<'_> {
         self.running.fetch_add(1, Ordering::Relaxed);
         Running(self)

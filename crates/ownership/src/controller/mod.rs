@@ -284,7 +284,8 @@ impl Tick {
             && self.view.preferred(owned.name()).map(|it| it.incarnation) == self.view.me
             && replica.lowest_recall().is_none_or(|recall| recall >= 1.0)
             && replica.read(|it| it.tail.is_empty() && it.documents.existing().is_ok()) == Ok(true);
-        let until = self.now + MAX_REST.min(unused / 2);
+        let until_idle = self.registry.context.settings.idle_release.saturating_sub(unused);
+        let until = self.now + MAX_REST.min(unused / 2).min(until_idle);
         needs_nothing.then_some(Rest { until, roster: self.view.roster.version })
     }
 

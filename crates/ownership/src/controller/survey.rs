@@ -47,9 +47,17 @@ pub(super) struct Surveyed {
 /// Brings every namespace's record up to date, and judges how recently it was used. It leaves out
 /// those that are at rest, and also says how many are open.
 pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Surveyed>, usize) {
-    let settings = &registry.context.settings;
-    let mut all =
-        Vec::from_iter(registry.all_serving().into_iter().map(|it| (it.update_record(now), it)));
+    let (settings, memory) = (&registry.context.settings, &registry.context.memory);
+    let is_calm = !registry.is_stopping() && registry.context.cache.load().fullness() <= 1.0;
+    // Only then does it matter which were used least recently.
+    let lacks_room = registry.count() > registry.places.for_clients || memory.is_tight();
+    let mut unranked = 0;
+    let ranked = registry.all_serving_but(|owned| {
+        let rests = is_calm && !lacks_room && owned.goes_on_resting(view.roster.version, now);
+        unranked += usize::from(rests);
+        rests
+    });
+    let mut all = Vec::from_iter(ranked.into_iter().map(|it| (it.update_record(now), it)));
     all.sort_by_cached_key(|(record, _)| (Reverse(record.last_used), record.first_seen));
     let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { MIN_SWEEP_STAY };
     // For a sweep that waits for a place, the least recently used counts as idle early. A purge has a
@@ -57,11 +65,9 @@ pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Sur
     let may_yield =
         |record: &Record| !record.is_pinned && record.is_unused_for(YIELD_AFTER, now) == Some(true);
     let yielding = all.iter().rposition(|(record, _)| may_yield(record));
-    let yielding = yielding.filter(|_| registry.is_sweep_waiting());
-    let memory = &registry.context.memory;
+    let yielding = yielding.filter(|_| lacks_room && registry.is_sweep_waiting());
     let spared = if memory.is_tight() { spare(&all, memory.is_short(), now) } else { Vec::new() };
     let staying = stay_for_fold(&all, registry.places, now);
-    let is_calm = !registry.is_stopping() && registry.context.cache.load().fullness() <= 1.0;
 
     let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
         let (places, mut idle_from) = match record.last_used {
@@ -82,8 +88,7 @@ pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Sur
         } else {
             Recency::Unused
         };
-        let is_at_rest =
-            record.rest.is_some_and(|it| now < it.until && it.roster == view.roster.version);
+        let is_at_rest = record.is_at_rest(view.roster.version, now);
         if is_at_rest && is_calm && !is_idle && !stays && recency != Recency::Finished {
             return None;
         }
@@ -101,7 +106,7 @@ pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Sur
             is_moving,
         })
     };
-    let open = all.len();
+    let open = all.len() + unranked;
     (all.into_iter().enumerate().filter_map(judge).collect(), open)
 }
 

@@ -208,9 +208,13 @@ impl Registry {
     }
 
     pub fn all_serving(&self) -> Vec<Arc<Owned>> {
+        self.all_serving_but(|_| false)
+    }
+
+    pub fn all_serving_but(&self, mut is_left_out: impl FnMut(&Owned) -> bool) -> Vec<Arc<Owned>> {
         let held = self.held.read();
         let serving = held.values().filter_map(|held| match held {
-            Held::Owned(owned) if owned.is_serving() => Some(owned.clone()),
+            Held::Owned(owned) if !is_left_out(owned) && owned.is_serving() => Some(owned.clone()),
             _ => None,
         });
         serving.collect()

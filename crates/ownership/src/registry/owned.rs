@@ -132,6 +132,16 @@ impl Owned {
         Visiting(self)
     }
 
+    /// Whether it is still at [`Rest`]. If so, its record needs no other update.
+    pub fn goes_on_resting(&self, roster: RosterVersion, now: Instant) -> bool {
+        let mut record = self.record.lock();
+        let rests = record.is_at_rest(roster, now) && self.owner.replica().usage().is_quiet();
+        if rests {
+            record.add(Activity::default(), now);
+        }
+        rests
+    }
+
     /// Brings the record up to date, and gives a copy.
     pub fn update_record(&self, now: Instant) -> Record {
         let activity = self.owner.replica().take_activity();
@@ -162,6 +172,10 @@ impl Record {
             self.time_in_use += elapsed.min(Duration::from_secs(1));
         }
         self.usage.add(activity, elapsed);
+    }
+
+    pub fn is_at_rest(&self, roster: RosterVersion, now: Instant) -> bool {
+        self.rest.is_some_and(|it| now < it.until && it.roster == roster)
     }
 
     /// `None` if it has never been used here.
