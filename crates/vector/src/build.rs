@@ -26,7 +26,7 @@ const BLOCKS_AT_ONCE: usize = 128;
 const SLIVER_DIVISOR: usize = 50;
 /// Fewer codes are scored about as fast without a sieve, and the signs of shorter vectors tell too little.
 const MIN_SIEVE_ROWS: u32 = 4097;
-const MIN_SIEVE_DIMENSIONS: usize = 65;
+const MIN_SIEVE_DIMENSIONS: usize = 33;
 
 /// The rows to aim for in each cluster. A query pays for every centroid that it ranks and for the
 /// rows of the clusters that it visits, and these balance near a multiple of the square root. Once

@@ -96,6 +96,19 @@ fn a_row_on_the_edge_rarely_fails_however_tight_its_cluster_and_near_the_query()
 }
 
 #[test]
+fn a_row_on_the_edge_rarely_fails_among_the_shortest_vectors_that_have_a_sieve() {
+    for (dimensions, spread, way) in [(33, 0.35, 1.5), (48, 0.02, 50.0), (64, 0.56, 0.6)] {
+        let axis = |axis| Vec::from_iter((0..dimensions).map(|it| f32::from(it == axis)));
+        let rate = worst_failure_rate(&[0, dimensions - 1].map(axis), &[1, 12, 24, 36, 48, 60]);
+        assert!(rate < 0.006, "{rate} at {dimensions} dimensions");
+        let before = RowCounts::of_this_thread();
+        let failures = failures_on_the_edge(dimensions, spread, way, 4000);
+        assert!(RowCounts::of_this_thread().since(before).signs > 0);
+        assert!(failures <= 20, "{failures} at {dimensions} dimensions");
+    }
+}
+
+#[test]
 fn a_bundles_bound_holds_for_each_of_its_rows_at_every_gap() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     let space = SignSpace::new(Rotation::DrawnTwice(1), CodeLayout::new(Width::Two, 128)).unwrap();
