@@ -27,8 +27,10 @@ use crate::usage;
 
 /// The pause between passes, unless somebody is waiting for one.
 const PASS_INTERVAL: Duration = Duration::from_millis(250);
-/// A pass costs a microsecond or two for each namespace, so this keeps it to a small part of a core.
+/// A pass costs a few microseconds for each namespace, so this keeps it to a small part of a core.
 const MIN_PAUSE_PER_NAMESPACE: Duration = Duration::from_micros(100);
+/// While no namespace is used, the pause is half of the time since one was, up to this.
+const MAX_PAUSE_PER_NAMESPACE: Duration = Duration::from_millis(4);
 /// A process starts, or stops, after this long even if its disk is still busy.
 const MAX_LISTING_WAIT: Duration = Duration::from_secs(2);
 const MAX_CLOSING_TIME: Duration = Duration::from_secs(10);
@@ -83,6 +85,7 @@ impl Cache {
 
     /// One namespace's share of the cache.
     pub fn namespace(&self, name: &Name) -> NamespaceCache {
+        self.0.tiers.note_use();
         if let Some(entry) = self.0.entries.read().get(name) {
             return NamespaceCache(entry.clone());
         }
@@ -162,6 +165,7 @@ impl Cache {
     async fn next_pass(&self) -> Result<(), FetchError> {
         let (sender, passed) = oneshot::channel();
         self.0.waiting.lock().push(sender);
+        self.0.tiers.note_use();
         self.0.wake.notify_one();
         passed.await.map_err(|_| FetchError::stopping())
     }
@@ -261,12 +265,20 @@ impl Shared {
 
 /// Makes passes for as long as the cache exists.
 async fn keep(cache: Weak<Shared>, mut keeper: Keeper) {
+    let (mut last_use, mut next_pass) = <(Instant, Instant)>::default();
     while let Some(shared) = cache.upgrade() {
         let (host, wake) = (shared.tiers.host.clone(), shared.wake.clone());
-        let count;
-        (count, keeper) =
-            host.compute(Lane::Write, move || (shared.pass(&mut keeper), keeper)).await;
-        host.sleep(MIN_PAUSE_PER_NAMESPACE * count as u32).await;
+        let now = host.now();
+        if shared.tiers.was_used.swap(false, Ordering::Relaxed) {
+            (last_use, next_pass) = (now, now);
+        }
+        if let Some(shared) = (now >= next_pass).then_some(shared) {
+            let count;
+            (count, keeper) =
+                host.compute(Lane::Write, move || (shared.pass(&mut keeper) as u32, keeper)).await;
+            next_pass = now + ((now - last_use) / 2).min(MAX_PAUSE_PER_NAMESPACE * count);
+            host.sleep(MIN_PAUSE_PER_NAMESPACE * count).await;
+        }
         let _ = host.timeout(PASS_INTERVAL, wake.notified()).await;
     }
 }

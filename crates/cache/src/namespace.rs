@@ -42,12 +42,14 @@ impl NamespaceCache {
     /// Counts a query towards the namespace's place in the cache.
     pub fn note_query(&self) {
         if self.0.new_queries.fetch_add(1, Ordering::Relaxed) == 0 {
+            self.0.tiers.note_use();
             self.0.tenant.store(Share::current().tenant.0, Ordering::Relaxed);
         }
     }
 
     /// Says which segments the namespace now has. Any others leave the cache once nothing holds them.
     pub fn set_segments(&self, segments: &[SegmentRef]) {
+        self.0.tiers.note_use();
         let mut holdings = self.0.holdings_mut();
         holdings.list(segments);
         holdings.confirmed_at = Some(self.0.tiers.host.now());
@@ -138,6 +140,15 @@ impl NamespaceCache {
     /// Brings a new segment, which is [held](Self::hold), into the tiers where its namespace is, so
     /// that publishing it slows no query down.
     pub async fn prepare(&self, segment: &SegmentRef) -> Result<(), FetchError> {
+        self.prepare_with(segment, Duration::ZERO).await
+    }
+
+    /// The same, for a caller that has `spare_time` to wait for a slow download.
+    pub async fn prepare_with(
+        &self,
+        segment: &SegmentRef,
+        spare_time: Duration,
+    ) -> Result<(), FetchError> {
         let host = &self.0.tiers.host;
         {
             let mut holdings = self.0.holdings_mut();

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
@@ -42,6 +43,8 @@ pub(crate) struct Tiers {
     pub bucket_queue: Queue,
     pub lines: Lines,
     pub standby_pace: Pace,
+    /// Some namespace has been opened, queried or changed since the keeper last looked.
+    pub was_used: AtomicBool,
 }
 
 /// The parts of a memory limit, in bytes.
@@ -99,6 +102,12 @@ impl Shares {
 }
 
 impl Tiers {
+    pub(crate) fn note_use(&self) {
+        if !self.was_used.load(Ordering::Relaxed) {
+            self.was_used.store(true, Ordering::Relaxed);
+        }
+    }
+
     pub(crate) fn new(
         host: Host,
         bucket: Bucket,
@@ -115,6 +124,7 @@ impl Tiers {
             bucket_queue: bucket.queue().clone(),
             lines: Lines::default(),
             standby_pace: Pace::default(),
+            was_used: AtomicBool::default(),
             bucket,
         }
     }
