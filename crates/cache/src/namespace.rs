@@ -166,7 +166,7 @@ impl NamespaceCache {
             Part::ALL.iter().map(|&it| length(&segment.range(it))).fold(0, u64::saturating_add);
         let limit =
             MIN_PREPARING_TIME + Duration::from_secs(bytes / MIN_PREPARING_BYTES_PER_SECOND);
-        host.timeout(limit, filled).await.map_or(Ok(()), |filled| filled.map(drop))
+        host.timeout(limit + spare_time, filled).await.map_or(Ok(()), |filled| filled.map(drop))
     }
 
     /// Says that queries are expected: counts as just enough of them to pay for all the segments.

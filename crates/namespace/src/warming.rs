@@ -4,6 +4,7 @@
 //! the [`Loader`], it is all that a namespace knows of the cache.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_cache::{NamespaceCache, Residency};
 use freshet_model::{Error, Name};
@@ -19,6 +20,7 @@ use crate::settings::audit_interval;
 /// How late an audit may start, as a fraction of its interval.
 const AUDIT_DELAY_FRACTION: u32 = 8;
 const MAX_CONCURRENT_AUDITS: usize = 16;
+const MAX_FOLLOWER_SPARE_TIME: Duration = Duration::from_secs(30);
 
 /// Says that `segments` are now the namespace's.
 pub(crate) fn adopt(cache: &NamespaceCache, name: &Name, segments: &[Arc<Segment>]) {
@@ -55,10 +57,30 @@ pub(crate) async fn load_built(
     name: &Name,
     info: SegmentInfo,
 ) -> Result<Arc<Segment>, Error> {
+    load_new(context, name, info, Duration::ZERO).await
+}
+
+/// The same on a follower. No indexing waits for it, and it has the old segments to search meanwhile. If dozens
+/// of followers went on with one that is not cached, their queries' reads would swamp the bucket.
+pub(crate) async fn load_announced(
+    context: &Context,
+    name: &Name,
+    info: SegmentInfo,
+) -> Result<Arc<Segment>, Error> {
+    let spare_time = MAX_FOLLOWER_SPARE_TIME.min(audit_interval(&context.settings) / 4);
+    load_new(context, name, info, spare_time).await
+}
+
+async fn load_new(
+    context: &Context,
+    name: &Name,
+    info: SegmentInfo,
+    spare_time: Duration,
+) -> Result<Arc<Segment>, Error> {
     let (cache, segment, loading) =
         (context.cache.namespace(name), segment_ref(name, &info), Arc::new(()));
     cache.hold(&segment, Arc::<()>::downgrade(&loading));
-    cache.prepare(&segment).await.map_err(fetch_failed)?;
+    cache.prepare_with(&segment, spare_time).await.map_err(fetch_failed)?;
     // Of one that another node searches, only the ids are needed here.
     let holder = context.spreads.layout(name).and_then(|layout| layout.holder(info.contents));
     let is_elsewhere = holder.is_some_and(|holder| Some(holder) != context.cluster.view().me);

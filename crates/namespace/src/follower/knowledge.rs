@@ -26,7 +26,7 @@ use crate::feed::{Applied, Confirmation};
 use crate::replica::{Committed, Replica};
 use crate::settings::audit_interval;
 use crate::state::schema_backlog_bytes;
-use crate::warming::load_built;
+use crate::warming::load_announced;
 
 /// Entries that wait to be confirmed. Beyond either bound the oldest are left to the bucket.
 const MAX_WAITING_BYTES: u64 = 64 << 20;
@@ -220,7 +220,7 @@ impl Knowledge {
     /// Starts fetching a segment. It is searched only once a head names it.
     pub fn fetch_announced(&self, info: SegmentInfo) {
         let (replica, object) = (self.replica.clone(), info.object);
-        let fetch = async move { load_built(replica.context(), replica.name(), info).await };
+        let fetch = async move { load_announced(replica.context(), replica.name(), info).await };
         let host = &self.replica.context().host;
         let fetching = host.spawn(fetch);
         let mut announced = self.announced.lock();
