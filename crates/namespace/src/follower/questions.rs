@@ -25,7 +25,12 @@ use crate::feed::{Applied, Confirmation};
 /// A question to an owner that is paused gives its place up after this long.
 const QUESTION_LIMIT: Duration = Duration::from_secs(1);
 /// Questions overlap only when they are slow, as they all are if the owner must read the bucket.
-const PACE: Pace = Pace { spacing: Duration::from_millis(10), max_in_flight: 32 };
+/// It may also be slow because dozens of followers are asking, so they then ask less often.
+const PACE: Pace = Pace {
+    spacing: Duration::from_millis(10),
+    back_off: Duration::from_millis(10),
+    max_in_flight: 32,
+};
 
 /// In order of name.
 type Answers = Arc<[(Name, Option<Confirmation>)]>;

@@ -55,6 +55,8 @@ impl<T: Clone> Future for Outcome<T> {
 pub(super) struct Pace {
     /// The least time after the start of a round that is still under way, or that failed.
     pub spacing: Duration,
+    /// Added to that for each earlier round that is still under way too.
+    pub back_off: Duration,
     pub max_in_flight: usize,
 }
 
@@ -114,7 +116,7 @@ impl<T: Clone, B: Default> Rounds<T, B> {
                     }
                 }
                 () = next, if running.len() < pace.max_in_flight => {
-                    next_start = host.now() + pace.spacing;
+                    next_start = host.now() + pace.spacing + pace.back_off * running.len() as u32;
                     let (sender, batch) = self.begin();
                     running.push(async move { self.finish(sender, work(batch).await) });
                 }

@@ -25,6 +25,8 @@ const OVERLOADED_DELAY: Duration = Duration::from_millis(10);
 const MAX_SAVED_HEDGES: f64 = 512.0;
 /// A node that has just refused a query, or whose link is bad, counts as this slow.
 const TROUBLED_COST: Duration = Duration::from_millis(500);
+/// Each follower costs the owner its feed and its questions. With this many replicas, those are its share of the work.
+const SPARES_OWNER_FROM: usize = 8;
 /// Beyond this many nodes all are forgotten, departed ones included.
 const MAX_NODES: usize = 4096;
 
@@ -81,7 +83,16 @@ impl Peers {
         if let Some(node) = members.iter().copied().find(|node| self.take_trial(*node, here.now)) {
             return Some(Choice { node, is_trial: true });
         }
-        let preferred = here.preferred.iter().copied().filter(|node| self.is_free(*node, here));
+        let members = match members {
+            [owner, followers @ ..]
+                if *owner == set.owner && members.len() >= SPARES_OWNER_FROM =>
+            {
+                followers
+            }
+            all => all,
+        };
+        let is_usable = |node: &Incarnation| members.contains(node) && self.is_free(*node, here);
+        let preferred = here.preferred.iter().copied().filter(is_usable);
         let preferred = Vec::from_iter(preferred);
         let members = if preferred.is_empty() { members } else { &preferred };
         // A follower has to ask the owner anyway, so one that is there for failures saves no hop.
@@ -243,6 +254,11 @@ mod tests {
         let peers = &mut Peers::default();
         assert_eq!(chosen(peers, 4, here(2, 0)), [2]);
         assert_eq!(chosen(peers, 4, Here { search_delay: BUSY, ..here(2, 0) }), [0, 1, 3]);
+    }
+
+    #[test]
+    fn an_owner_with_many_followers_is_left_to_serve_those() {
+        assert_eq!(chosen(&mut Peers::default(), 8, here(0, 0)), [1, 2, 3, 4, 5, 6, 7]);
     }
 
     #[test]
