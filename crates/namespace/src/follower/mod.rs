@@ -58,8 +58,6 @@ use crate::state::State;
 const PROBE_AFTER: Duration = Duration::from_millis(40);
 /// The same for an owner that may be reading the bucket first, as one with no lease and no sponsors does.
 const MAX_PATIENCE: Duration = Duration::from_millis(300);
-/// It also holds for this long after a silent owner has turned out to be only late.
-const PATIENT_FOR: Duration = Duration::from_secs(10);
 /// A query that waits for a probe repeats a failed question this often, in case there is a new owner.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// If the owner has answered and we cannot catch up in this time, it had better answer the query.
@@ -90,7 +88,6 @@ pub struct Follower {
     questions: Questions,
     probes: Arc<Rounds<Arc<Probe>>>,
     last_probed: Mutex<Instant>,
-    patient_until: Mutex<Instant>,
     /// The owner's latest answer, with a time before its question was sent.
     last_answer: Mutex<Option<(Instant, Applied)>>,
     /// The usual outcome of a query, whose labels are not worth looking up each time.
@@ -138,7 +135,6 @@ impl Follower {
             questions,
             probes,
             last_probed: Mutex::default(),
-            patient_until: Mutex::default(),
             last_answer: Mutex::default(),
             confirmed_answers: queries("owner", "answered"),
             _tasks: tasks,
@@ -272,9 +268,6 @@ impl Follower {
         cluster.check_no_outage()?;
         let keep_asking = async {
             let mut answer = if has_failed { None } else { question.await.ok() };
-            if answer.is_some() {
-                *self.patient_until.lock() = host.now() + PATIENT_FOR;
-            }
             loop {
                 if let Some(applied) = answer {
                     return applied;
@@ -301,9 +294,8 @@ impl Follower {
             cluster.view().roster.sponsorship(owner).is_some_and(|it| !it.sponsors.is_empty())
         };
         let is_proof_quick = cluster.has_lease() || self.owner().is_some_and(has_sponsors);
+        let patience = if is_proof_quick { PROBE_AFTER } else { MAX_PATIENCE };
         let arrived = host.now();
-        let is_prompt = is_proof_quick && arrived >= *self.patient_until.lock();
-        let patience = if is_prompt { PROBE_AFTER } else { MAX_PATIENCE };
         loop {
             // An owner that answers our other calls is only late, unless that goes on for too long.
             let silent_since = self.questions.silent_since(arrived);
