@@ -251,9 +251,10 @@ impl Namespaces {
 
     async fn open_part(&self, call: &Call, request: &QueryRequest) -> Result<Part, Failure> {
         self.registry.context.cluster.check_no_outage()?;
-        match self.registry.open_unclaimed(call, request, Purpose::Part).await {
+        let purpose = if request.ranks_by_score() { Purpose::KeywordPart } else { Purpose::Part };
+        match self.registry.open_unclaimed(call, request, purpose).await {
             Some(released) => Ok(released.into_part(call)),
-            None => self.open_for(Purpose::Part, call).await?.for_request().part(call).await,
+            None => self.open_for(purpose, call).await?.for_request().part(call).await,
         }
     }
 

@@ -29,6 +29,8 @@ pub enum Purpose {
     Write,
     /// A query across namespaces, which opens many at once and returns rows of only a few.
     Part,
+    /// The same with keywords.
+    KeywordPart,
     /// A query, or a write with patches, conditions or a filter.
     Query,
     /// A query with keywords, whose lists may be anywhere in the index.
@@ -66,11 +68,13 @@ pub fn ranges_to_open(
     let depths: &[_] = match purpose {
         Purpose::Write => &[Depth::Ids],
         Purpose::Part | Purpose::Query => &[Depth::Whole, Depth::Codes, Depth::Front, Depth::Ids],
-        Purpose::Keywords => &[Depth::Whole, Depth::Index, Depth::Codes, Depth::Front, Depth::Ids],
+        Purpose::KeywordPart | Purpose::Keywords => {
+            &[Depth::Whole, Depth::Index, Depth::Codes, Depth::Front, Depth::Ids]
+        }
     };
     let affordable = depths.iter().find_map(|&depth| {
         let limit = match (depth, purpose) {
-            (Depth::Whole, Purpose::Part) => MAX_WHOLE_PART_BYTES,
+            (Depth::Whole, Purpose::Part | Purpose::KeywordPart) => MAX_WHOLE_PART_BYTES,
             (Depth::Whole, _) => MAX_WHOLE_BYTES,
             _ => MAX_INDEX_BYTES,
         };
