@@ -160,4 +160,5 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Benchmarks: the main job, in the first two versions](benchmarks-headline.md)
 - [The index: recall, backpressure, memory and space](benchmarks-index.md)
 - [Benchmarks: cold namespaces, failures and scale](benchmarks-scale.md)
+- [Growth and zones on separate machines](separate-machines.md)
 - [Freshet and LanceDB on the same bucket](benchmarks-lancedb.md)

@@ -29,10 +29,12 @@ At first a listing asked whether the keys were complete only once it wanted them
 ## Open namespaces
 
 Releases began only past the limit, and shared the budget for moves: 128 in each tick of a second. They now have 256 of their own, and ticks come faster while more wait.
-An eighth of the places is kept free, but only by releasing namespaces that have been unused for ten seconds, or a working set just under the limit would be opened again and again.
-A burst can still pass the limit, up to the old hard bound of twice as many.
+At first an eighth of the places was kept free only by releasing namespaces that had been unused for ten seconds. Sweeps and folds had places beyond the limit, and a burst could take a node to twice as many.
+Now [all of them share that eighth](../crates/ownership/src/registry/places.rs), and an opening that finds no place waits its turn. The price is that a working set of over seven eighths of the limit is opened again and again.
 
-The controller now judges an unused namespace that needs nothing once a minute at most. It still reads each one's record in every tick, to rank it. The cache's keeper still walks them all.
+The controller judges an unused namespace that needs nothing once a minute at most, and ranks it only while the node lacks room. A profile then showed that the cache's keeper cost five times as much: 4% of a core on each node.
+It now backs off while no namespace is used. One node with 6,000 idle namespaces took 0.073 of a core before these two changes, and 0.036 after. With ten it takes 0.018.
+**That is still not nothing.** And while any namespace is in use, the keeper walks them all, as often as keeps it to that 4%. To skip the idle ones, its plan would have to be incremental.
 
 ## The census
 
@@ -49,3 +51,12 @@ By arithmetic it is then bound by the listing of heads, at 670 a second, or 15 m
 | A census | 15 s, in a period of 60 |
 | 2,996 open and idle | 0.16 of a core on both nodes together, while they were also listing the bucket. So it does not show that idle ones cost nothing |
 | The list call | 472 names a second in pages of 1,000, and 726 with `limit`. So few names still take three rounds of listings |
+
+The largest run since had 30,000, on four nodes of a machine with a load of 150-300. Creating and indexing them took 158 s, so **600,000 would take about an hour, and have not been run.**
+
+| `--namespaces 30000 --rows 300000` | |
+|---|---|
+| 200 first queries a second, with a limit of 6,000 | none missed, and a p99 of 213 ms. The 500 others had one of 12 ms. At most 5,256 were open on a node |
+| The list call with `limit=20000` | **2,190 names a second**, against a target of 2,000. None had been deleted |
+| In pages of 1,000 | 538, where one listing of 1.5 s for each page allows 667 |
+| A census, under `--purge-within 120s` | 57 s. At that rate 600,000 take 19 minutes, in a period of 30 |

@@ -61,6 +61,21 @@ By `prefix`, the same warm queries took 3.5 s. Nearly all of that is the listing
 
 Under a load average of 100, and with no priority over it, the warm vector query took 25-50 ms. All 16 threads took part, so we had wrongly suspected the dispatch.
 
+### At 768 dimensions
+
+A part is now read whole only up to 4 MiB. These are 50 namespaces of 130,000 rows, or 12 GB, on the same four nodes and a machine with a load of 150.
+
+| ms | Vector | Keywords | Hybrid | Count by groups |
+|---|--:|--:|--:|--:|
+| Warm: p50; p90 | **7.9**; 12 | 11; 15 | 12; 15 | 5.9; 8.0 |
+| Released, with empty caches: each query | 980, 530, 660 | 740, 950 | 990 | |
+| The same with a bucket of exactly 300 ms, in round trips | 3.6 | **6.7** | **7.4** | |
+
+The warm target of 30 ms is met. A cold query moves 0.9-1.7 GB, and meets its four round trips only without keywords. On nodes that had just started, the first vector query took as long as 11.
+Those remember no head, and their windows for reads are still small.
+
+Parts were opened as for a vector search whatever the query. Those of a query with keywords now read their indexes beside the claim, as one namespace does. That change came after these figures.
+
 ## How a spread namespace should use this
 
 This was the plan. [What was built](spread-namespaces.md) differs: holders follow no log, and keep nothing for a query.

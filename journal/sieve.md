@@ -117,5 +117,18 @@ The least time is the lines of memory at 4.5 ns, plus the waits that cannot over
 
 So the kernels are near the limit, and the whole is within about twice it. Of the rest, no function has over 6%. Sharing a scan among waiting queries was not tried. The prototype gained a quarter from it, but here each query reads other planes.
 
+## Short vectors
+We had assumed that the signs of 64 dimensions tell too little. But their codes are as large as those of 128, so a search of them was the dearest of all. They now have a sieve from 33 dimensions up, for 16 bytes a row.
+Readers never depended on that threshold, so no format changed.
+
+    search --dimensions 64 --segments 1500000 --no-drift --samples 40
+
+| µs, under AVX2 on a busy machine | No filter | 50% | 10% | 1% | Away 50% |
+|---|--:|--:|--:|--:|--:|
+| Without a sieve | 10,831 | 6,078 | 1,776 | 446 | 6,689 |
+| With one | 697 | 682 | 548 | 289 | 1,263 |
+
+Recall stayed at 1.000, but for 0.997 in the last. Rows on the edge of an answer fail within the usual bounds at 33, 48 and 64 dimensions, which a test checks. Only generated rows of 64 were timed, and fewer than 33 were not tried.
+
 ## Arm
 The kernels' tests pass under `qemu-aarch64 -cpu max`, which ran the NEON kernel. They were built apart from the crate with Rust 1.94, the newest at hand for that target. Nothing was timed, and CI does not run them.

@@ -44,7 +44,31 @@ An earlier run without the bound offered 100 a second. The one drive that all no
 Six million rows took 60 filtered queries a second with a median of 7 ms and a p99 of 21 ms. One node's p99 was 32 ms. The lowest recall of any kind of filter was 0.997.
 With 4,000 batches a second offered beside them, 200 queries a second had a p99 of 14 ms.
 
-**A hundred million rows have not been run.** A search tests every matching row, at 2.3 ms of CPU for each million in these runs. At that cost 200 queries a second need about 45 cores, however they are spread.
+A later run had `--rows 300000`: 1,058 MB on nodes with 264 MB of caches each. It took all 100 queries a second with **no read of the bucket**, a median of 11 ms and a p99 of 33.
+Beside the writes, p99 was 455 ms, and the nodes made 152 reads of segments in 15 s. We did not find out why it rose.
+
+## A hundred million rows
+
+At 2.3 ms of CPU for each million rows, 200 queries a second would have needed 45 cores. A profile of 8 million showed why: half of the searching was the scoring of codes, and none was sifting.
+Vectors of up to 64 dimensions had no sieve. [Now they have](sieve.md#short-vectors).
+
+    freshet node --cache-memory 14GiB --backlog-limit 2GiB ...
+    freshet indexer --memory 2560MiB --threads 4 ...
+    freshet bench hundred-million --only all --urls URLS
+
+This ran once, on [separate machines](separate-machines.md) of 8 cores with AVX2: six for the nodes, three for nine indexers, and one each for the emulator and the generator. The rows have 64 dimensions.
+
+| 200 queries a second for 60 s, over all 17 kinds of filter, beside 4,000 batches | |
+|---|---|
+| Query p50; p99; slowest | **32; 75; 205 ms**, against a p99 of 150. None was refused or wrong |
+| Lowest recall of any kind | 0.995 |
+| Write p50; p99 | 252; 1,163 ms |
+| The nodes' cores | 18 in all, of which 16 searched. That is 0.8 ms for each million rows |
+| Parts | 5.4-6.3 GB, in 128 segments |
+| Loading | 26 minutes, at 64,000 rows a second |
+
+One segment alone takes 0.5 ms for a million. What the 128 segments and the lack of a shared bound each add was not measured.
+The first 13 million rows came at 45,000 a second, with every machine mostly idle: the default backlog holds 210,000 such rows. The nodes were then restarted with the larger one.
 
 ## Left to do
 
