@@ -10,6 +10,7 @@ The testers and reviewers that these pages mention were language models.
 - [From the baseline to the headline](query-path.md)
 - [The headline with sponsors and the sieve](headline-with-sponsors.md)
 - [The headline with a commit in one trip, and a cheaper path](headline-in-one-trip.md)
+- [Timings against earlier builds](timings.md)
 - [The headline's slowest queries and writes](tail-latency.md)
 - [The headline's last tenth: cold caches](cold-caches.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
