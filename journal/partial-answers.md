@@ -71,10 +71,19 @@ A part is now read whole only up to 4 MiB. These are 50 namespaces of 130,000 ro
 | Released, with empty caches: each query | 980, 530, 660 | 740, 950 | 990 | |
 | The same with a bucket of exactly 300 ms, in round trips | 3.6 | **6.7** | **7.4** | |
 
-The warm target of 30 ms is met. A cold query moves 0.9-1.7 GB, and meets its four round trips only without keywords. On nodes that had just started, the first vector query took as long as 11.
+The warm target of 30 ms is met. A cold query moves 0.9-1.7 GB, and comes near its four round trips only without keywords. On nodes that had just started, the first vector query took as long as 11.
 Those remember no head, and their windows for reads are still small.
 
-Parts were opened as for a vector search whatever the query. Those of a query with keywords now read their indexes beside the claim, as one namespace does. That change came after these figures.
+Parts were opened as for a vector search whatever the query. Those of a query with keywords now read their indexes beside the claim, as one namespace does. We expected that to meet the target, and it did not.
+
+| Each query's time, in round trips of 300 ms | Before | After, in a debug build |
+|---|---|---|
+| Five namespaces: keywords; hybrid | 3.2; 4.3 | 2.9; 3.3 |
+| Fifty: keywords | 4.6, 6.7, 11 | 5.0, 7.1, 8.4, 13 |
+| Fifty: hybrid | 5.1, 7.4, 10 | 5.7, 6.1, 6.2, 9.7 |
+| Fifty: vector, which the change leaves alone | 3.6 | 4.3, 4.8 |
+
+So the chain of requests is short enough, and fifty are bound by their 1-2 GB and 2-8 s of CPU. A query of keywords alone still reads every part's codes, which is the next thing to save.
 
 ## How a spread namespace should use this
 

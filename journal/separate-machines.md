@@ -45,7 +45,7 @@ The busiest namespace needs 25-31 followers on such nodes.
 | A follower asked a late owner every 10 ms | Each unanswered question adds 10 ms to the spacing. By arithmetic that costs a follower's query about 15 ms where owners have no sponsors | Not measured apart |
 | An owner that was silent for 40 ms set off 30-130 probes a second in the cluster, of 70 reads each. They answered under one query a second | After a false alarm, wait 300 ms for the next 10 s | 4-35 probes a second, up to 21,000 queries |
 
-The four were measured only together. **The last was then taken out again**, in the commit "Probe after 40 ms of silence again, even after a false alarm", since the guarantees promise 40 ms. So today's build may do worse than the table's last row.
+The four were measured only together. **The last was then taken out again**, since the guarantees promise 40 ms. It is in `ec5dd3e2`. So today's build may do worse than the table's last row.
 
 ### The collapse
 
