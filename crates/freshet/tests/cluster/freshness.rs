@@ -4,7 +4,7 @@ use freshet_local::{Faults, KeyKind, Profile, Stats};
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::fixture::{Cluster, owner_of, pause, settled, until_true};
+use crate::fixture::{Cluster, pause, settled, until_true};
 use crate::table::Table;
 
 async fn each_change_is_seen_at_once_through_every_node(flags: &[&str]) {
@@ -78,7 +78,13 @@ async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
     })
     .await;
     table.check(&clients[0]).await;
-    let owner = owner_of("warm", &clients[0]).await;
+    // On a slow machine, the queries below would last long enough to prompt that.
+    until_true("the other node has fetched its standby copy", async || {
+        table.query(&clients[0], &json!({"rank_by": ["id", "asc"], "top_k": 1})).await;
+        let stats = cluster.stats().await.unwrap();
+        cluster.nodes().iter().all(|it| stats.by_client[it.name()].of(KeyKind::Segments).get > 0)
+    })
+    .await;
     let requests = async || {
         let stats = cluster.stats().await.unwrap();
         cluster.traffic("warm").await.unwrap().total.requests()
@@ -98,13 +104,7 @@ async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
         table.query(&clients[index as usize % 2], &query).await;
     }
     let after = cluster.stats().await.unwrap();
-    // On a slow machine the other node has time to fetch its standby copy.
-    let standby = cluster.nodes().into_iter().find(|node| owner != node.name()).unwrap();
-    let [early, late] =
-        [&before, &after].map(|it| it.by_client[standby.name()].of(KeyKind::Segments));
-    assert!(late.get_bytes <= after.all.of(KeyKind::Segments).put_bytes, "{after:?}");
-    let for_queries = namespace_requests(&after) - (late.get - early.get);
-    assert_eq!(for_queries, namespace_requests(&before), "{before:?}\n{after:?}");
+    assert_eq!(namespace_requests(&after), namespace_requests(&before), "{before:?}\n{after:?}");
     let roster_reads = after.all.total.get - before.all.total.get;
     assert!(roster_reads <= 15 * (1 + start.elapsed().as_secs()), "{roster_reads} roster reads");
 }
