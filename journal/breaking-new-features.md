@@ -45,3 +45,5 @@ One set showed 0.02, which was the test's own rounding: it centred rows of 1e-17
 - `import` reads a Parquet duration as a plain integer, and with `--flatten --first-id` takes the JSON that pandas writes by column for one row.
 - An emptied namespace that is exported and imported shows `awaits_first_upsert`.
 - By reading: after [a rollback](bugs/quiet_owner_forgives_rollback.md), the floor's keeper says that the floor went back only once its repair has been answered. A write that reads the repaired floor in between could still get a 200. The next claim reports the loss either way.
+- `undelete` twice gave a 404 for a namespace that had just been restored and deleted, in a run that also purged at random. That happens every time if the backup was taken during a purge, which is then overdue. Whether those two were is only inferred.
+- Since the limit on open namespaces became strict, a query over 200 of them on three nodes with 24 places each takes about twice as long: 10 s against 5, and 41 s against 18 on a badly overloaded machine. Each pair is one run with its own faults.
