@@ -141,8 +141,8 @@ async fn a_name_reused_never_shows_its_old_rows_from_warm_or_old_caches() {
 /// Huge pages hold on to more memory than a small node can spare.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn a_node_with_a_small_cache_does_without_huge_pages() {
-    let cluster = Cluster::start(1, &["--cache-memory", "1GiB"]).await;
+async fn a_node_with_little_memory_does_without_huge_pages() {
+    let cluster = Cluster::start(1, &["--memory", "4GiB", "--cache-memory", "1GiB"]).await;
     let status = format!("/proc/{}/status", cluster.node(0).pid().unwrap());
     assert!(std::fs::read_to_string(status).unwrap().contains("THP_enabled:\t0"));
 }
