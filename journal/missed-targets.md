@@ -2,7 +2,7 @@
 
 These are the figures behind [the known issues](../docs/known-issues.md), as they stood at that commit. Most were
 measured on [earlier builds](scorecard.md) with a lease, unless they concern sponsors. Later pages of the journal may
-have newer ones.
+have newer ones, as [the later timings](timings.md) do for the main job.
 
 ## Recall
 

@@ -73,6 +73,55 @@ The target of 30,000 with a p99 under 50 ms was reached once, with nothing to sp
 
 `matters --scale 0.25 --write-rate 0` ran once, while 2.3 cores were stolen. It had a p50 of 10.4 and a p99 of 76, and a query took 2.8 ms of CPU, and 62 reads of 371 KB in all.
 
+## Against `e61725e3`
+
+`8e3cf7b9` is the last build timed. The rows marked * are from an earlier pair of runs, on another machine.
+
+| `headline` | Refused | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | Recall | Stolen |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `e61725e3` | 26% | 344; missed | missed | 770; 1,196 | 21.2; 5.0 | 0.999 | 1.37 |
+| | 20% | 319; missed | missed | 1,720; 2,556 | 23.2; 3.3 | 1.000 | 0.43 |
+| | 21% | 287; missed | missed | 778; 1,622 | 22.3; 5.1 | 1.000 | 0.33 |
+| * | 24% | 303; missed | missed | 688; 1,212 | 21.5; 5.6 | 1.000 | 0.40 |
+| `33ba3ca1` * | 0 | 2.5; 11.3 | 19.5 | 225; 266 | 16.7; 1.0 | 0.999 | 0.19 |
+| `8e3cf7b9` | 0 | 2.7; 8.6 | 10.5 | 223; 266 | 14.7; 0.7 | 0.999 | 0.04 |
+| | 0 | 2.7; 6.9 | 8.7 | 223; 258 | 14.6; 0.8 | 0.999 | 0.04 |
+| | 0 | 2.9; 10.1 | 12.9 | 223; 266 | 15.9; 0.7 | 0.998 | 0.09 |
+
+**Its median run took 5% more cores than the new build above,** and 2% more than the first version did there. Either the machine differs, or what was merged in between costs that, such as keys taking turns on the network threads. Those builds never ran side by side with this one.
+
+| `matters --scale 0.25` | Refused | p50; p99 | Write p50; p99 | A query's CPU; reads; KB | Recall | Stolen |
+|---|--:|--:|--:|--:|--:|--:|
+| `e61725e3` | 31% | 1,294; missed | 422; 573 | 10.6; 220; 1,540 | 1.000 | 0.00 |
+| | 24% | 1,147; missed | 410; 573 | 10.1; 209; 1,371 | 1.000 | 0.00 |
+| * | 26% | 1,294; missed | 414; 557 | 11.0 | 1.000 | 0.22 |
+| `33ba3ca1` * | 0 | 3.8; 21.0 | 215; 248 | 2.83 | 0.998 | 0.00 |
+| `8e3cf7b9` | 0 | 2.8; 13.3 | 215; 248 | 2.10; 60; 292 | 0.998 | 0.00 |
+| | 0 | 3.1; 13.8 | 215; 250 | 2.28; 55; 268 | 0.995 | 0.00 |
+| | 0 | 2.6; 12.2 | 215; 250 | 1.99; 59; 363 | 0.998 | 0.00 |
+| With `--nodes 1 --query-rate 1000` | 0 | 2.5; 11.5 | 213; 248 | 1.40; 42; 224 | 0.998 | 0.00 |
+
+CPU is the nodes' own, with their ingestion. The last row spreads that over twice the queries, and has all the memory in one cache. The target of 1.5 ms is for 70% of capacity, which was not sought.
+While the caches were warming, the last build's p99 was 463-582.
+
+Each `visit --rounds 1 --seed 1` gives one figure of a cell. A round trip to the bucket is 100-200 ms.
+
+| `visit` | `e61725e3` | `e61725e3` * | `33ba3ca1` * | `8e3cf7b9` |
+|---|--:|--:|--:|--:|
+| First query, on a node that remembers nothing | 1,352; 1,375; 1,352 | 1,394 | 634 | 615; 640; 624 |
+| On one that remembers the head | 1,164; 1,349; 1,377 | 1,098 | 450 | 574; 563; 597 |
+| The median of the next ten | 551; 558; 558 | 544 | 203 | 200; 199; 202 |
+| Upload to an open namespace | 611; 707; 704 | 711 | 196 | 174; 203; 212 |
+| To an idle one | 1,137; 1,136; 1,106 | 1,080 | 595 | 571; 580; 549 |
+| To a new one | 1,271; 1,254; 1,422 | 1,279 | 548 | 592; 574; 595 |
+| A query just after that | 132; 144; 159 | 126 | 1.2 | 1.0; 2.0; 1.1 |
+| Deleting an idle namespace | 1,410; 1,495; 1,236 | 1,387 | 906 | 879; 830; 857 |
+| Requests for the visit | 1,974; 2,377; 1,874 | 2,294 | 967 | 495; 519; 524 |
+| Bytes read, in namespaces | 1.17; 1.16; 1.16 | 1.16 | 2.01 | 1.01; 1.01; 1.00 |
+| GETs for a query on uncached rows | 370; 122; 59 | 136 | 69 | 39; 30; 39 |
+
+**A remembered head now saves little.** That query misses its target of two round trips, and took over 100 ms longer than in the one run of `33ba3ca1`. The cause is not known. The GETs miss their target of 20.
+
 ## Writes
 
 One run each of `33ba3ca1`. Only `writes` was shortened to 15 s.
