@@ -26,6 +26,7 @@ import uuid
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -45,7 +46,7 @@ SAMPLE_INTERVAL = 15
 WARM_UP = 360
 MAX_GROWTH = 1.15
 # Growth of less than this is noise. The key is the last word of a sample's name.
-SLACK = {"bytes": 16 << 20, "descriptors": 24, "threads": 8, "objects": 100}
+SLACK = {"bytes": 16 << 20, "descriptors": 8, "connections": 16, "threads": 8, "objects": 100}
 # Each lasting namespace's number of ids, and the longest rest between its writes. The quiet ones get released.
 LASTING = {"large": (20_000, 0.2), "pinned": (3000, 0.2)} | {f"quiet-{number}": (200, 40.0) for number in range(12)}
 CHURNING_CLIENTS = 6
@@ -211,6 +212,19 @@ def strike(cluster: Cluster) -> None:
         cluster.start(name)
 
 
+def count_descriptors(cluster: Cluster, process: Path) -> tuple[int, int]:
+    """Those of connections to the bucket, and all others."""
+    port = cluster.reservations["emulator"].getsockname()[1]
+    targets = []
+    for link in (process / "fd").iterdir():
+        with suppress(FileNotFoundError):
+            targets.append(os.readlink(link))
+    sockets = map(str.split, (process / "net/tcp").read_text().splitlines())
+    to_bucket = {f"socket:[{fields[9]}]" for fields in sockets if fields[2].endswith(f":{port:04X}")}
+    connections = sum(target in to_bucket for target in targets)
+    return connections, len(targets) - connections
+
+
 def take_sample(cluster: Cluster, samples: list[Sample]) -> None:
     sample: Counter[str] = Counter(time=int(time.monotonic()))
     for name in NEVER_RESTARTED:
@@ -218,7 +232,7 @@ def take_sample(cluster: Cluster, samples: list[Sample]) -> None:
         status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
         sample[f"{name} memory bytes"] = int(status["RssAnon"].split()[0]) << 10
         sample[f"{name} threads"] = int(status["Threads"])
-        sample[f"{name} descriptors"] = len(os.listdir(process / "fd"))
+        sample[f"{name} bucket connections"], sample[f"{name} other descriptors"] = count_descriptors(cluster, process)
     for key, size in cluster.objects():
         kind = kind_of(key, size)
         sample.update({f"{kind} objects": 1, f"{kind} bytes": size})
@@ -245,7 +259,9 @@ def find_growth(samples: list[Sample]) -> Iterator[str]:
         return
     for name in sorted({name for sample in warm for name in sample} - {"time"}):
         parts = (warm[:third], warm[third:-third], warm[-third:])
-        first, middle, last = (statistics.median_low(sample.get(name, 0) for sample in part) for part in parts)
+        series = [[sample.get(name, 0) for sample in part] for part in parts]
+        # Each fault fills the pool of connections for a while. A leak would raise its lowest level.
+        first, middle, last = (min(it) if name.endswith("connections") else statistics.median_low(it) for it in series)
         print(f"{name:28}{first:15,}{middle:15,}{last:15,}")
         if not name.startswith("permanent") and last > max(first * MAX_GROWTH, first + SLACK[name.split()[-1]]):
             yield f"{name} grew from {first:,} to {last:,}"
