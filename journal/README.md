@@ -146,6 +146,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Black-box fault runs](fault-runs.md)
 - [Checking the promises from outside](promise-checks.md)
 - [Trying to break the newest features](breaking-new-features.md)
+- [An hour's search for leaks](soak.md)
 - [Following the manual as a newcomer](reading-the-manual.md)
 - [Trying to break sponsors and the sieve](breaking-sponsors-and-sieve.md)
 - [Counting costs instead of timing them](counted-costs.md)

@@ -221,3 +221,35 @@ Five names of Rust tests are gone, in `249637e1` and `9692e4bd`.
 | `332668ba`, `1e6bbde6` (not marked) | Followers come a step sooner | Stricter |
 | `e890d1a8`, `9692e4bd`, `3aa5ae78`, `c9452f5d` (not marked), `042c4952`, `c950dd68` | New yardsticks, sizes, orders and messages | As strict: each keeps its limit, or allows one answer |
 | Several that record counted costs | A wide keyword query allocates 182 kB for 68, and a steady write makes 0.98 GETs for 0.87 | Only the figures changed. Up to `d6314afd`, no other rose by a tenth |
+
+## Since `78d26876`
+
+Someone who wrote none of the product read every commit up to `bf50c44b` that removes or alters a line of a test, a model, a planted bug or the scripts that run them. The verdicts are by reading.
+No promise in [the list](../testing/promises.md) was reworded or removed when the manual was rewritten, and every test that it names exists.
+
+### Tests of faults
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `ede8ce0a` keep the planted bugs in a patch | They are hunted in a patched copy | As strict. With the patch applied, the code was the former code token for token, but for imports, braces and one comment |
+| `efb442d2` count a planted bug as caught only by a seed that passes without it | A control for each catch | Stricter. Without it, a badly mended patch would have seemed to catch everything |
+| `1b092dc6` plant bugs in backups again; `d48c3221` drop one | One of the two that `27a75b68` removed is back, with a new one. `backup-stops-at-a-seal` came back and went again | Stricter than `78d26876`, and **partly restored.** The second commit is **weaker** than its parent: the bug was dropped because no seed catches it |
+| `72d383fb` keep every change that was sent after a backup out of it | The backup's read ends once every write that was sent before its end is answered | Stricter, so `5e7aa739` is **partly restored.** After any write of unknown outcome in that namespace, the read still has no end |
+| `804d9c3b` give a paused process its weight back | Two steps of a fault can no longer swap | As strict: the fault had never ended, and the check assumes that it does. It draws the same dice |
+| `d06a11c1` Let a backup wait for a half-stored entry (not marked) | A new expected failure shares its setup with two new stories | Stricter. It keeps its steps and its assertion |
+| `45f8c6da` keep a bucket of `format-6` with its last additions | One more stored bucket, with one more namespace | It only adds checks. It is the reviewer's own |
+| Count a soak's connections to the bucket by themselves | [A new test's rule,](soak.md#the-rule-for-descriptors-was-wrong) after it failed | It is the reviewer's own, and someone else judged it: as strict about leaks. It no longer fails on a pool that peaks higher but drains |
+| `c80e1bc8`, `f88f0de7`, `23ab4756`, `d3945167` | Paths of pages, names and comments | As strict. No filter of a script names a renamed test |
+| `b87f7801`, `2a0dfa12` and the story that is left out with sponsors, from the last list | Nothing | **Not restored** |
+
+### Other tests
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `6b4856d4` pile up searches to the new threshold for a helper | Nine searches for four | As strict about the new threshold, on both sides |
+| `dda7f416` tell a standby copy from a query's reads; `81099ee2` wait for that copy | A test of warm queries let one node read segments, and now waits for its copy first | The first was looser, and the second is as strict as before it |
+| `6f270565` give the node that is to do without huge pages little memory | 4 GiB, where it had the machine's | As strict about the new rule. The old case now has the opposite answer, which this test does not assert |
+| `234d8e98`, `1918de38` (not marked) | Indexers start beside nodes, and a helper gains an argument | As strict |
+| `1c9f05ac`, `1e056866` (not marked) | Tests move, and one expects a longer message | As strict |
+| Several that record counted costs | None rose by 1% | Only the figures changed |
+| `e49c4186`, `90bf5885`, `249637e1`, from the last list | Nothing | **Not restored** |

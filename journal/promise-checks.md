@@ -207,6 +207,25 @@ The third was lost, and the *fourth* was [rebuilt from its description](#the-fou
 | `5a98444e` | undoing | tight --sponsors 0 | 212716 | 33 | 45,363 | 17,991 | 6,670 | 7,074 | 61 | B11, W7, L9, L10, L11, D2 | none |
 | `5a98444e` | fourth | tight --lease 1s | 108333 | 31 | 43,289 | 16,431 | 8,735 | 6,614 | 58 | B14, W7, D2 | none |
 | `5a98444e` | undoing | storm --sponsors 3 | 855694 | 49 | 49,866 | 21,808 | 9,531 | 9,411 | 60 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `78d26876` | undoing | long --sponsors 3 | 266181 | 9 | 63,473 | 18,926 | 59,040 | 14,728 | 61 | B11, B14, W7, L7, L9, D2 | none |
+| `78d26876` | undoing | starved --sponsors 3 | 28677 | 30 | 58,093 | 16,158 | 13,562 | 25,686 | 63 | W7, L7, L10, D2 | none |
+| `78d26876` | undoing | long --sponsors 0 | 487656 | 9 | 52,977 | 14,375 | 109,260 | 12,647 | 61 | B11, B14, W7, L7, L9, D2 | none |
+| `78d26876` | undoing | starved --sponsors 0 | 986433 | 29 | 62,430 | 18,075 | 20,334 | 17,888 | 63 | B14, W7, L11, D2 | none |
+| `78d26876` | restoring | tight --sponsors 3 --spread --seconds 60 | 802265 | 3 | 24,655 | 10,047 | 2,251 | 1,848 | 64 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `78d26876` | restoring | tight --sponsors 3 --spread | 182061 | 31 | 76,457 | 29,243 | 16,852 | 13,901 | 68 | W7, L10, D2 | none |
+| `78d26876` | restoring | storm --sponsors 3 --spread | 661583 | 53 | 67,997 | 25,023 | 23,668 | 17,458 | 64 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `78d26876` | restoring | default --lease 1s | 756249 | 28 | 73,531 | 24,350 | 15,322 | 11,422 | 67 | B14, D1, D3, D4 | none |
+| `78d26876` | restoring | detours --sponsors 0 --spread | 571861 | 25 | 85,668 | 27,984 | 1,637 | 5,048 | 63 | B11, B14, W7, L7, L8, L9, L10, D2 | none |
+| `78d26876` | restoring | keys --sponsors 3 | 470327 | 5 | 0 | 4 | 0 | 0 | 12 | 59 others | none |
+| `f3a8175f` | restoring | tight --sponsors 0 --spread | 713846 | 36 | 70,758 | 22,947 | 21,713 | 13,386 | 68 | B14, W7, D2 | none |
+| `f3a8175f` | restoring | starved --lease 1s | 336949 | 32 | 67,938 | 20,809 | 12,788 | 20,227 | 67 | B14, W7, L11, D2 | none |
+| `3a857c92` | restoring | tight --sponsors 3 | 686825 | 46 | 76,206 | 24,975 | 9,746 | 15,785 | 69 | W7, D2 | none |
+| `3a857c92` | restoring | default --sponsors 3 | 351324 | 47 | 87,507 | 30,459 | 10,220 | 16,901 | 68 | D1, D3, D4 | none |
+| `3a857c92` | restoring | storm --sponsors 0 --spread | 382294 | 64 | 65,508 | 17,549 | 6,162 | 24,021 | 64 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `3a857c92` | restoring | long --lease 1s | 485597 | 9 | 57,017 | 15,444 | 81,353 | 16,885 | 65 | B11, B14, W7, L7, L9, D2 | none |
+| `3a857c92` | restoring | starved --sponsors 3 | 31245 | 42 | 72,154 | 22,951 | 12,695 | 27,641 | 69 | W7, D2 | none |
+| `3a857c92` | restoring | detours --sponsors 3 --spread | 237774 | 26 | 92,248 | 34,933 | 1,423 | 4,788 | 63 | B11, B14, W7, L7, L8, L9, L10, D2 | none |
+| `3a857c92` | restoring | keys --sponsors 0 | 300145 | 6 | 0 | 4 | 0 | 0 | 12 | 59 others | none |
 
 <!-- end of runs -->
 
@@ -297,6 +316,54 @@ After everything was killed and wiped, every row was there, and `verify` passed.
 - **The first run failed.** Two branches got a 404 from `undelete` about a second after their deletion, 20 and 40 s after `format-6` was turned on. Under its `--purge-within 30s` they had 7.5 s, unless their purge was overdue.
   That is likely, since they held overwritten rows and the machine was starved, and N17 allows it. But nothing recorded shows it.
 - Earlier upgrades had no refusal. Many of these came beside orderly stops, which L7 excuses only for want of spare capacity. The load was heavier, but no run of an older build under that load shows that this is the reason.
+
+## Backups, spreading and every profile
+
+From `78d26876` on, the runs are of optimised builds, side by side at a load of 100 to 250, but at a raised priority. Whoever started them had written none of the product.
+The *restoring* version is the undoing one with two additions, and no other limit, rate or fault:
+
+- Three more clients each race four `$add`s on one row (W31), and back its namespace up once or twice while writing to it. They delete it, and restore it under that name or another.
+  It must be as it was after one write, no earlier than the last that was acknowledged before the backup (BK1). Half have a customer's key, which must come back (CK1, in part).
+  A command that fails is run again, and must succeed within 200 s (BK3, in part). No doctored record shows that these verdicts can fail.
+- `--spread` gives nodes `--part-limit 1MiB`.
+
+The check still sends nothing for the audit log or `erase`, revokes no key, and kills no backup. [An hour's search for leaks](soak.md) has its own page.
+
+**No promise broke in these 19 runs.** The last seven are one of each profile, on `3a857c92`. Run 713846 counted at least 6,829 tasks sent to holders, so its namespaces did spread.
+The `storm` of `3a857c92` gave up 83 harmless requests as deadly, where that of `78d26876`, with sponsors, gave up 16. Each followed the failures that the rule asks for, and the difference was not traced.
+
+### The last upgrades
+
+Every attempt is listed. They have the load and the steps [of the last time](#reads-without-a-claim-and-quicker-creations). A *control* restarts `e61725e3` into itself.
+
+| From | To | CPU | Seed | Answers | Wrong | Refused | Lost to kills | 404s from `undelete` |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| Control | | raised priority | 150475 | 17,668 | | 0 | 2 | |
+| `e61725e3` | `78d26876` | raised priority | 8915 | 37,498 | 0 | 0 | 1 | 0 |
+| `49a829ce` | `78d26876` | raised priority | 518981 | 39,302 | **not judged** | 0 | 2 | 0 |
+| `49a829ce` | `78d26876` | raised priority | 640265 | 44,014 | 0 | 0 | 0 | 0 |
+| Control | | one core | 335057 | 18,354 | | 0 | 1 | |
+| `e61725e3` | `78d26876` | one core | 144066 | 35,570 | 0 | 0 | 0 | **1** |
+| `78d26876` | `e076ce0f` | one core | 144438 | 70,318 | 0 | 0 | 2 | **17 of 98** |
+| Control | | lowered priority | 33822 | 14,629 | | 8 | 9 | |
+| `e61725e3` | `78d26876` | lowered priority | 611606 | 30,638 | 0 | 4 | 9 | 0 |
+| `e61725e3` | `3a857c92` | raised priority | 619785 | 27,432 | 0 | 0 | 2 | 0 |
+| `49a829ce` | `3a857c92` | raised priority | 41479 | 43,216 | 0 | 0 | 4 | 0 |
+| `78d26876` | `3a857c92` | raised priority | 855098 | 65,557 | 0 | 0 | 0 | 0 |
+
+The judge of run 518981 divided by zero, since a row was equal to a query. It now requires a distance of exactly 0 there. The controls fail the judge's test of `59½`, which only the newer tokenizer finds.
+
+**The 404 from `undelete` is N17's exception.** The time to undelete ends once a deleted row is three quarters of `--purge-within` old, which is 22.5 s here. Run 144438 read each head just before its deletion.
+Every 404 had such a row of 21.8 s or more, and no 200 had one of over 20.8 s. Indexers lower their own priority, so they starve first. With frozen indexers the 404 came from the same age on,
+and with sound ones no row grew much older than half of the deadline. With the default of a day, that age is 18 hours.
+
+**The refusals go with a starved machine, and not with the upgrade.** The control refuses too when its processes must wait for the CPU, and neither does otherwise. That is one pair of runs, with 12 refusals where there had been 114.
+
+`78d26876` and `3a857c92` opened what `2dae3d4`, `e61725e3` and `49a829ce` had stored. Of 126 answers, 36, 41 and none changed, as before. None changed from `78d26876` to `3a857c92`.
+The stored bucket `format-6-complete` was written by `78d26876`. It has a sieve, trigrams and the keys of live names, but no refinements, which need 4 MB of vectors, and no customer's key.
+
+[The move from the first format](../docs/operating/upgrading.md#from-the-first-format) was followed from a build of `db8f05e` to `78d26876`, with seven namespaces: nine types of attribute, a copy, `f16`, three kinds of id, and two with no rows.
+All 25,501 rows were the same, and so were the schemas, but for defaults. `word_v2` was refused until `--schema` overrode it, and the new build refused the old bucket with the documented words.
 
 ## What broke since the corrections
 
@@ -523,81 +590,91 @@ Three were reworded along with the product: W13 let a first schema be thrown awa
 
 | Id | Verdict |
 |---|---|
-| B1 | Held at `98ac9fbb`: 238 |
-| B2 | Held at `98ac9fbb`: 10,750. **Open:** [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [lost_last_entry](bugs/lost_last_entry.md) |
-| B3 | Held at `98ac9fbb`: 273,603 |
-| B4 | Held at `98ac9fbb`: 70,536 |
-| B5 | Held at `98ac9fbb`: 43,145. **Open:** [transport_copies_deletion](bugs/transport_copies_deletion.md), [upload_outlasts_receipts](bugs/upload_outlasts_receipts.md) |
-| B6 | Held at `98ac9fbb`: 43,419. **Open:** [frozen_router](bugs/frozen_router.md), [plain_resend](bugs/plain_resend.md) |
-| B7 | Held at `98ac9fbb`: 40 |
-| B8 | Held at `98ac9fbb`: 424 |
-| B9 | Held at `98ac9fbb`: 10 |
-| B10 | Held at `98ac9fbb`: 34,804. **Open:** [old_roster](bugs/old_roster.md), [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
-| B11 | Held at `98ac9fbb`: 2 |
-| B12 | Held at `98ac9fbb`: 29,010 |
-| B13 | Held at `98ac9fbb`: 394 |
-| B14 | Held at `98ac9fbb`: 551. **Open:** [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
-| W1 | Held at `98ac9fbb`: 234,986 |
-| W2 | Held at `98ac9fbb`: 27,310 |
-| W3 | Held at `98ac9fbb`: 16,509 |
-| W4 | **Open:** [witness_misses_acquittal](bugs/witness_misses_acquittal.md) |
-| W5 | Held at `98ac9fbb`: 497. **Open:** [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
-| W6 | Held at `98ac9fbb`: 365 |
-| W7 | Held at `b2ad7e0c`: 6. |
-| W8 | Held at `98ac9fbb`: 284,880. |
+| B1 | Held at `3a857c92`: 8,308 |
+| B2 | Held at `3a857c92`: 77,954. **Open:** [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [lost_last_entry](bugs/lost_last_entry.md) |
+| B3 | Held at `3a857c92`: 1,625,820 |
+| B4 | Held at `3a857c92`: 423,337 |
+| B5 | Held at `3a857c92`: 259,763. **Open:** [transport_copies_deletion](bugs/transport_copies_deletion.md), [upload_outlasts_receipts](bugs/upload_outlasts_receipts.md) |
+| B6 | Held at `3a857c92`: 259,509. **Open:** [frozen_router](bugs/frozen_router.md), [plain_resend](bugs/plain_resend.md) |
+| B7 | Held at `3a857c92`: 259 |
+| B8 | Held at `3a857c92`: 2,783 |
+| B9 | Held at `3a857c92`: 60 |
+| B10 | Held at `3a857c92`: 606,970. **Open:** [old_roster](bugs/old_roster.md), [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
+| B11 | Held at `3a857c92`: 6 |
+| B12 | Held at `3a857c92`: 175,243 |
+| B13 | Held at `3a857c92`: 2,489 |
+| B14 | Held at `3a857c92`: 1,721. **Open:** [stale_query_during_inquiry](bugs/stale_query_during_inquiry.md) |
+| W1 | Held at `3a857c92`: 1,405,473 |
+| W2 | Held at `3a857c92`: 174,067 |
+| W3 | Held at `3a857c92`: 101,965 |
+| W4 | Held at `3a857c92`: 117,434. **Open:** [witness_misses_acquittal](bugs/witness_misses_acquittal.md) |
+| W5 | Held at `3a857c92`: 3,256. **Open:** [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
+| W6 | Held at `3a857c92`: 2,461 |
+| W7 | Held at `3a857c92`: 57. |
+| W8 | Held at `3a857c92`: 1,703,751. |
 | W9 | **Open:** [frozen_router](bugs/frozen_router.md) |
 | W11 | **Open:** [repeat_told_unknown](bugs/repeat_told_unknown.md), [second_deletion_told_unknown](bugs/second_deletion_told_unknown.md) |
 | W19 | **Open:** [transport_copies_deletion](bugs/transport_copies_deletion.md) |
 | W24 | **Open:** [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
-| Q1 | Held at `98ac9fbb`: 10,398 |
-| Q2 | Held at `98ac9fbb`: 24,228 |
-| Q3 | Held at `98ac9fbb`: 7,451 |
-| Q4 | Held at `98ac9fbb`: 1,884 |
-| Q5 | Held at `98ac9fbb`: 3,178 |
-| Q6 | Held at `98ac9fbb`: 2,308 |
-| Q7 | Held at `98ac9fbb`: 2,279 |
-| Q8 | Held at `98ac9fbb`: 2,296 |
-| Q9 | Held at `98ac9fbb`: 2,312 |
-| Q10 | Held at `98ac9fbb`: 3,638 |
-| Q11 | Held at `98ac9fbb`: 9,800 |
-| Q12 | Held at `98ac9fbb`: 3,753 |
-| Q13 | Held at `98ac9fbb`: 14 |
-| Q14 | Held at `98ac9fbb`: 673 |
-| N1 | Held at `98ac9fbb`: 882 |
-| N2 | Held at `98ac9fbb`: 29 |
-| N3 | Held at `98ac9fbb`: 112 |
-| N4 | Held at `98ac9fbb`: 196 |
-| N5 | Held at `98ac9fbb`: 56. **Open:** [unlisted_head](bugs/unlisted_head.md) |
-| N6 | Held at `98ac9fbb`: 54 |
+| Q1 | Held at `3a857c92`: 62,344 |
+| Q2 | Held at `3a857c92`: 131,998 |
+| Q3 | Held at `3a857c92`: 44,469 |
+| Q4 | Held at `3a857c92`: 11,365 |
+| Q5 | Held at `3a857c92`: 19,288 |
+| Q6 | Held at `3a857c92`: 13,407 |
+| Q7 | Held at `3a857c92`: 13,517 |
+| Q8 | Held at `3a857c92`: 13,583 |
+| Q9 | Held at `3a857c92`: 13,323 |
+| Q10 | Held at `3a857c92`: 22,156 |
+| Q11 | Held at `3a857c92`: 58,890 |
+| Q12 | Held at `3a857c92`: 22,676 |
+| Q13 | Held at `3a857c92`: 71 |
+| Q14 | Held at `3a857c92`: 3,647 |
+| N1 | Held at `3a857c92`: 6,425 |
+| N2 | Held at `3a857c92`: 156 |
+| N3 | Held at `3a857c92`: 572 |
+| N4 | Held at `3a857c92`: 1,272 |
+| N5 | Held at `3a857c92`: 286. **Open:** [unlisted_head](bugs/unlisted_head.md) |
+| N6 | Held at `3a857c92`: 336 |
 | N10 | **Open:** [small_promises_given_up](bugs/small_promises_given_up.md) |
-| N11 | Held at `98ac9fbb`: 11,697 |
-| F1 | Held at `98ac9fbb`: 27,800 |
+| N11 | Held at `3a857c92`: 69,297 |
+| F1 | Held at `3a857c92`: 203,117 |
 | F3 | **Open** in its former words: [followers_need_the_owner](bugs/followers_need_the_owner.md) |
 | F6 | **Open:** [small_promises_given_up](bugs/small_promises_given_up.md), and in its former words [followers_need_the_owner](bugs/followers_need_the_owner.md) |
-| L1 | Held at `98ac9fbb`: 50 |
-| L2 | Held at `98ac9fbb`: 107,467. |
-| L3 | Held at `98ac9fbb`: 11,326 |
-| L4 | Held at `98ac9fbb`: 673. **Open:** [lost_pulses_stop_the_cluster](bugs/lost_pulses_stop_the_cluster.md) |
-| L5 | Held at `98ac9fbb`: 11. **Open:** [slow_crash_loop_pauses_jobs](bugs/slow_crash_loop_pauses_jobs.md) |
-| L6 | Held at `98ac9fbb`: 8,772. **Open:** [long_queries_are_held](bugs/long_queries_are_held.md) |
-| L7 | Held at `98ac9fbb`: 14,474. **Open:** [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md), [innocent_resend_refused](bugs/innocent_resend_refused.md), and in its former words [stop_needs_spare_capacity](bugs/stop_needs_spare_capacity.md) |
-| L8 | Held at `98ac9fbb`: 17 |
-| L9 | Held at `98ac9fbb`: 8. Broken by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`, and since fixed: [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md) |
-| L10 | Held at `98ac9fbb`: 966 |
-| L11 | Held at `98ac9fbb`: 1. Broken by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`, and since fixed: [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md), [indexer_witness_blocks_failover](bugs/indexer_witness_blocks_failover.md), [cut_link_stops_copies](bugs/cut_link_stops_copies.md), [cut_link_stops_indexing](bugs/cut_link_stops_indexing.md). Later staged faults showed two more, and one is fixed: [refused_witness_evicts_node](bugs/refused_witness_evicts_node.md). **Open:** [survivor_waits_out_back_off](bugs/survivor_waits_out_back_off.md) |
+| L1 | Held at `3a857c92`: 290 |
+| L2 | Held at `3a857c92`: 780,483. |
+| L3 | Held at `3a857c92`: 169,333 |
+| L4 | Held at `3a857c92`: 3,171. **Open:** [lost_pulses_stop_the_cluster](bugs/lost_pulses_stop_the_cluster.md) |
+| L5 | Held at `3a857c92`: 67. **Open:** [slow_crash_loop_pauses_jobs](bugs/slow_crash_loop_pauses_jobs.md) |
+| L6 | Held at `3a857c92`: 55,880. **Open:** [long_queries_are_held](bugs/long_queries_are_held.md) |
+| L7 | Held at `3a857c92`: 112,130. **Open:** [slow_query_beside_a_stop](bugs/slow_query_beside_a_stop.md), [innocent_resend_refused](bugs/innocent_resend_refused.md), and in its former words [stop_needs_spare_capacity](bugs/stop_needs_spare_capacity.md) |
+| L8 | Held at `3a857c92`: 92 |
+| L9 | Held at `3a857c92`: 24. Broken by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`, and since fixed: [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md) |
+| L10 | Held at `3a857c92`: 44,565 |
+| L11 | Held at `3a857c92`: 13. Broken by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`, and since fixed: [indexers_evict_all_nodes](bugs/indexers_evict_all_nodes.md), [indexer_witness_blocks_failover](bugs/indexer_witness_blocks_failover.md), [cut_link_stops_copies](bugs/cut_link_stops_copies.md), [cut_link_stops_indexing](bugs/cut_link_stops_indexing.md). Later staged faults showed two more, and one is fixed: [refused_witness_evicts_node](bugs/refused_witness_evicts_node.md). **Open:** [survivor_waits_out_back_off](bugs/survivor_waits_out_back_off.md) |
 | L12 | **Broken** by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`. Since fixed: [pulse_hides_failing_log](bugs/pulse_hides_failing_log.md) |
 | L13 | **Open:** [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md) |
 | L14 | **Open:** [missing_head](bugs/missing_head.md), [wrong_head](bugs/wrong_head.md), [older_objects_name_no_owner](bugs/older_objects_name_no_owner.md) |
 | L22 | **Open** for a [query across namespaces](../docs/known-issues.md#failures-and-restarts), which goes to all its owners at once, and for one to a spread namespace, which goes to all its holders |
-| D1 | Held at `98ac9fbb`: 3,030. **Open:** [purges_take_longer](bugs/purges_take_longer.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
-| D2 | Held at `b2ad7e0c`: 2,208 |
-| D3 | Held at `98ac9fbb`: 1,841. **Open:** [small_promises_given_up](bugs/small_promises_given_up.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
-| D4 | Held at `98ac9fbb`: 156 |
+| D1 | Held at `3a857c92`: 24,375. **Open:** [purges_take_longer](bugs/purges_take_longer.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
+| D2 | Held at `3a857c92`: 9,656 |
+| D3 | Held at `3a857c92`: 17,161. **Open:** [small_promises_given_up](bugs/small_promises_given_up.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
+| D4 | Held at `3a857c92`: 1,060 |
 | K8 | **Open:** [pins_move_together](bugs/pins_move_together.md) |
 | S3 | **Open:** [old_roster](bugs/old_roster.md) |
 | S4 | **Open:** [misled_pair_stops_sound_node](bugs/misled_pair_stops_sound_node.md) |
 | S9 | A [deferred change](../docs/api/errors.md#deferred-changes) is refused if its node fails before the fetch, and clocks differ by four minutes |
 | S11 | **Open:** [ruled_out_cannot_be_deleted](bugs/ruled_out_cannot_be_deleted.md), [deletion_misses_foreign_entry](bugs/deletion_misses_foreign_entry.md). Fixed: [foreign_entry_outlives_deletion](bugs/foreign_entry_outlives_deletion.md) |
-| T1 | Held at `98ac9fbb`: 28 |
-| T2 | Held at `98ac9fbb`: 1 |
+| T1 | Held at `3a857c92`: 142 |
+| T2 | Held at `3a857c92`: 7 |
 | T3 | Fixed: [verify_skips_spares](bugs/verify_skips_spares.md), [verify_passes_lost_floor](bugs/verify_passes_lost_floor.md) |
+| N15 | Held at `3a857c92`: 813 |
+| N17 | Held at `3a857c92`: 542 |
+| N18 | Held at `3a857c92`: 813 |
+| X3 | Held at `3a857c92`: 1,355 |
+| X4 | Held at `3a857c92`: 271 |
+| D12 | Held at `3a857c92`: 271 |
+| BK1 | Held at `3a857c92`: 543 |
+| BK3 | Held at `3a857c92`: 460 |
+| W31 | Held at `3a857c92`: 905 |
+| CK1 | Held at `3a857c92`: 181 |
