@@ -99,8 +99,24 @@ impl Strike {
         drop(seal);
         let key = sealed.other().key(&self.name(), slot);
         if self.await_successor(slot).await && !self.world().storage.is_sealed(&key) {
-            self.spoil(slot, sealed.other());
+            if self.spoil(slot, sealed.other()) {
+                self.check_spare(slot, sealed);
+            }
             self.replace_successor().await;
+        }
+    }
+
+    /// Few runs go on to replay the slot, so this does not wait for a request to fail.
+    fn check_spare(&self, slot: Position, sealed: Side) {
+        let counts =
+            |head: Head| head.position <= slot && head.recorded_ends().of(slot.epoch) > Some(slot);
+        if self.head().is_some_and(counts)
+            && self.world().storage.is_sealed(&sealed.key(&self.name(), slot))
+        {
+            assert!(
+                self.is_filled(slot, Side::Spare),
+                "the entry at {slot:?} counts, and had one copy"
+            );
         }
     }
 
@@ -132,16 +148,18 @@ impl Strike {
         sleep(LANDING_TIME).await;
     }
 
-    /// Loses or damages one key, unless the slot has been harmed before.
-    fn spoil(&self, slot: Position, side: Side) {
+    /// Loses or damages one key, unless the slot has been harmed before. Says whether it did.
+    fn spoil(&self, slot: Position, side: Side) -> bool {
         let (world, name) = (self.world(), self.name());
-        if self.is_filled(slot, side) && world.storage.may_spoil(&name, slot) {
+        let is_first_harm = self.is_filled(slot, side) && world.storage.may_spoil(&name, slot);
+        if is_first_harm {
             let bytes = world.dice.pick(&[None, None, Some(7), Some(300)]);
             tracing::info!(?slot, ?side, ?bytes, "a key is spoilt");
             world.storage.spoil(&side.key(&name, slot), bytes);
             let how = if bytes.is_some() { "damaged" } else { "lost" };
             metrics::counter!("log keys", "how" => how).increment(1);
         }
+        is_first_harm
     }
 
     async fn start_write(&self) {
