@@ -9,6 +9,7 @@ import os
 import hypothesis
 import schemathesis
 from schemathesis.checks import not_a_server_error
+from schemathesis.core.errors import UnsupportedSchema
 from schemathesis.specs.openapi import checks
 from wire import COSINE, KEY, URLS, Namespace
 
@@ -27,6 +28,17 @@ description = schemathesis.openapi.from_url(f"{URLS[0]}/openapi.json", headers=H
 shard, shards = map(int, os.environ.get("FRESHET_FUZZ_SHARD", "0/1").split("/"))
 description = description.include(name=[it.ok().label for it in description.get_all_operations()][shard::shards])
 existing = Namespace()
+unsupported = UnsupportedSchema.from_reason
+
+
+def draw_again_after_a_negation(reason):
+    """Schemathesis sometimes negates a schema in a way that it then cannot draw from. Ours has no `not`."""
+    if reason.startswith("a `not`") and hypothesis.currently_in_test_context():
+        hypothesis.reject()
+    return unsupported(reason)
+
+
+UnsupportedSchema.from_reason = staticmethod(draw_again_after_a_negation)
 
 
 @description.parametrize()
