@@ -80,7 +80,7 @@ impl Strike {
 
     /// The entry gets one key, after a seal has got the other. It loses that key once it has been shown.
     async fn land_beside_seal(&self, slot: Position, sealed: Side) {
-        let _loser = self.hold_key(Step::Append, slot, sealed);
+        let loser = self.hold_key(Step::Append, slot, sealed);
         let [entry, seal] =
             [Step::Append, Step::Seal].map(|it| self.hold_key(it, slot, sealed.other()));
         self.start_write().await;
@@ -96,7 +96,8 @@ impl Strike {
         {
             metrics::counter!("entries beside a seal").increment(1);
         }
-        drop(seal);
+        // The successor's repair goes to the sealed key too.
+        drop((seal, loser));
         let key = sealed.other().key(&self.name(), slot);
         if self.await_successor(slot).await && !self.world().storage.is_sealed(&key) {
             if self.spoil(slot, sealed.other()) {
