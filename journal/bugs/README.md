@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 368: 12 open, 21 partly fixed, 334 fixed, 1 refuted.
+There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -371,6 +371,7 @@ There are 368: 12 open, 21 partly fixed, 334 fixed, 1 refuted.
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
+| [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |
 | [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |

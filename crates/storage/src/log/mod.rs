@@ -19,7 +19,7 @@ pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, ends_too_soon};
 pub use room::{Room, short_of_memory};
 pub use slot::{
-    Lineage, holds_entry, is_filled, lost_entry, read_entries, read_record, read_record_within,
-    seal,
+    Lineage, holds_entry, is_filled, lost_entry, read_entries, read_entry_within, read_record,
+    read_record_within, seal,
 };
 pub(crate) use slot::{Reading, Slots};

@@ -265,6 +265,17 @@ pub async fn read_record_within(
     Slots { host, bucket, name, room, lineage: None }.read(position).await
 }
 
+/// Reads an entry that is known to be committed, once there is `room` for it.
+pub async fn read_entry_within(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    room: &Room,
+) -> Result<Entry, Error> {
+    Slots { host, bucket, name, room, lineage: None }.read_committed(position).await
+}
+
 /// Reads entries that are known to be committed.
 pub async fn read_entries(
     host: &Host,

@@ -1,4 +1,4 @@
-//! Backups that are taken while a write is under way.
+//! Backing up and bringing back a log whose entry lacks one of its keys.
 
 use std::sync::Arc;
 
@@ -73,18 +73,35 @@ fn a_backup_holds_no_write_that_the_cluster_never_shows() {
     });
 }
 
+/// Has that deletion count beside a seal, and then replaces its key by `rubbish`. Gives a node that is running.
+async fn leave_only_the_spare_key(client: &Client, rubbish: Option<usize>) -> usize {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    let (owner, other, _mirror) = store_one_key(client).await;
+    let bucket = world.bucket(other, &fleet.computer(other).unwrap().host());
+    fleet.kill(owner);
+    seal(&bucket, &Name::new(NAME).unwrap(), Epoch(1).start().next(), true).await.unwrap();
+    client.perform(NAME, upsert(client, [9], 0)).await;
+    world.storage.spoil(SLOT, rubbish);
+    other
+}
+
 #[test]
 fn a_backup_has_an_entry_beside_a_seal_that_only_its_spare_key_still_holds() {
     for rubbish in [None, Some(7), Some(3_000)] {
         tell(without_indexers, async |client| {
-            let (fleet, world) = (&client.fleet, &client.fleet.world);
-            let (owner, other, _mirror) = store_one_key(client).await;
-            let bucket = world.bucket(other, &fleet.computer(other).unwrap().host());
-            fleet.kill(owner);
-            seal(&bucket, &Name::new(NAME).unwrap(), Epoch(1).start().next(), true).await.unwrap();
-            client.perform(NAME, upsert(client, [9], 0)).await;
-            world.storage.spoil(SLOT, rubbish);
-            assert_eq!(back_up_and_restore(client, other).await, client.perform(NAME, READ).await);
+            let node = leave_only_the_spare_key(client, rubbish).await;
+            assert_eq!(back_up_and_restore(client, node).await, client.perform(NAME, READ).await);
         });
     }
+}
+
+#[test]
+fn undelete_reads_an_entry_beside_a_seal_that_only_its_spare_key_still_holds() {
+    tell(without_indexers, async |client| {
+        leave_only_the_spare_key(client, None).await;
+        let rows = client.perform(NAME, READ).await;
+        client.perform(NAME, Operation::Delete).await;
+        assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Yes);
+        assert_eq!(client.perform(NAME, READ).await, rows);
+    });
 }

@@ -6,7 +6,7 @@ use freshet_model::{Error, Name, Size};
 use freshet_search::Checkpoint;
 use freshet_storage::head::claims::Claims;
 use freshet_storage::head::past::Past;
-use freshet_storage::log::{Record, Room, lost_entry, read_record_within};
+use freshet_storage::log::{Room, read_entry_within};
 use freshet_storage::retention::purging::AT_ONCE;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -48,13 +48,9 @@ impl Rewind {
         let room = &Room::new(&context.host, &context.memory);
         let bucket = &context.bucket.replaying();
         let read_once = move |at| async move {
-            match read_record_within(&context.host, bucket, source, at, room).await? {
-                Some(Record::Entry(entry)) => {
-                    entry.check_claim(source, claims, &past.old_entries)?;
-                    Ok((TailEntry::of(&entry, context.host.now()), entry.written_at, entry.schema))
-                }
-                other => Err(lost_entry(source, at, other.is_some())),
-            }
+            let entry = read_entry_within(&context.host, bucket, source, at, room).await?;
+            entry.check_claim(source, claims, &past.old_entries)?;
+            Ok((TailEntry::of(&entry, context.host.now()), entry.written_at, entry.schema))
         };
         let read = move |at| context.persist(move || read_once(at));
         let positions = Vec::from_iter(past.log.iter());
