@@ -237,7 +237,7 @@ No promise in [the list](../testing/promises.md) was reworded or removed when th
 | `72d383fb` keep every change that was sent after a backup out of it | The backup's read ends once every write that was sent before its end is answered | Stricter, so `5e7aa739` is **partly restored.** After any write of unknown outcome in that namespace, the read still has no end |
 | `804d9c3b` give a paused process its weight back | Two steps of a fault can no longer swap | As strict: the fault had never ended, and the check assumes that it does. It draws the same dice |
 | `d06a11c1` Let a backup wait for a half-stored entry (not marked) | A new expected failure shares its setup with two new stories | Stricter. It keeps its steps and its assertion |
-| `45f8c6da` keep a bucket of `format-6` with its last additions | One more stored bucket, with one more namespace | It only adds checks. It is the reviewer's own |
+| `45f8c6da` keep a bucket of `format-6` with its last additions | One more stored bucket, with one more namespace | It is the reviewer's own. Someone other than its author read it, and found that it only adds checks |
 | Count a soak's connections to the bucket by themselves | [A new test's rule,](soak.md#the-rule-for-descriptors-was-wrong) after it failed | It is the reviewer's own, and someone else judged it: as strict about leaks. It no longer fails on a pool that peaks higher but drains |
 | `c80e1bc8`, `f88f0de7`, `23ab4756`, `d3945167` | Paths of pages, names and comments | As strict. No filter of a script names a renamed test |
 | `b87f7801`, `2a0dfa12` and the story that is left out with sponsors, from the last list | Nothing | **Not restored** |
@@ -253,3 +253,8 @@ No promise in [the list](../testing/promises.md) was reworded or removed when th
 | `1c9f05ac`, `1e056866` (not marked) | Tests move, and one expects a longer message | As strict |
 | Several that record counted costs | None rose by 1% | Only the figures changed |
 | `e49c4186`, `90bf5885`, `249637e1`, from the last list | Nothing | **Not restored** |
+| `09db40b6` require a spare key | One more assertion in a fault | Stricter. It draws the same dice |
+| `19cc9b32` let a successor finish repairing an entry beside a seal | The fault releases PUTs to the sealed key before it waits for the successor | Stricter about losing the entry's key: no check changed, and the repair is no longer blocked. The old owner's PUT to that key is now released earlier too |
+| `b37a663f` draw again when the fuzzer cannot use a schema that it has negated | The generator's error about a `not` discards that draw | As strict about answers, since no request was sent. It assumes that our description has no `not`, and would hide the same error about one |
+| `19cc9b32`, `30e9b892` refresh `caught.toml` | The seeds that a hunt tries first | As strict. No planted bug was dropped. The review did not run the new seeds |
+| `30e9b892` Read an entry's spare key when bringing back a past state (not marked) | A story in `backups.rs` shares its setup with a new one about undeleting | Stricter. The old one keeps its steps, three cases and assertion. The fix reads correctly, but `read_unloaded_receipts` **still misses the spare key,** and treats such an entry's receipts as lost |
