@@ -142,7 +142,10 @@ async fn upgrade(cluster: &Cluster, load: &Load, older: &str) {
     const EVERY_MEMBER: [usize; 4] = [0, 1, 2, NODES];
     load.until_all_are_served().await;
     load.roll(cluster, &[0, 1], BINARY).await;
-    tool(cluster, ENABLE).await.failed("upgrade them first: node-2, indexer-0");
+    // They are named in the order in which they joined, and they started together.
+    let refusal = tool(cluster, ENABLE).await.failed("upgrade them first: ").stderr;
+    let orders = ["first: node-2, indexer-0", "first: indexer-0, node-2"];
+    assert!(orders.iter().any(|names| refusal.contains(names)), "{refusal}");
     load.roll(cluster, &[2, NODES], BINARY).await;
     assert!(tool(cluster, "features").await.ok().stdout.contains("off, and every member has it"));
     assert!(matches!(compressed_entries(cluster).await, (0, 1..)));
