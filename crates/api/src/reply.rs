@@ -172,8 +172,17 @@ pub fn render_ids<'a>(ids: impl Iterator<Item = RowId<'a>>) -> String {
 
 /// The reply to a request for metadata.
 pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
-    let Metadata { schema, size, up_to_date, created_at, updated_at, pinning, recall, properties } =
-        metadata;
+    let Metadata {
+        schema,
+        size,
+        up_to_date,
+        created_at,
+        updated_at,
+        pinning,
+        recall,
+        properties,
+        ..
+    } = metadata;
     let index = if *up_to_date {
         json!({"status": "up-to-date"})
     } else {
@@ -194,6 +203,9 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
         "encryption": describe_encryption(&schema.encryption),
         "index": index,
     });
+    if let Some(life) = metadata.life {
+        reply["life_id"] = life.to_string().into();
+    }
     if !recall.is_empty() {
         reply["recall"] = describe_recall(recall);
     }

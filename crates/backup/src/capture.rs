@@ -91,8 +91,7 @@ async fn find_creation(
     for (position, _) in log {
         let entry = read_entries(host, bucket, name, vec![*position], None).await?.pop();
         if let Some(Entry { schema: Some(schema), written_at: created_at, .. }) = entry {
-            let (segments, updated_at) = (Vec::new(), created_at);
-            return Ok(Some(Contents { schema, segments, created_at, updated_at }));
+            return Ok(Some(Contents::created(schema, created_at)));
         }
     }
     Ok(None)

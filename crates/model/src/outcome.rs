@@ -149,6 +149,9 @@ pub struct Metadata {
     pub size: Size,
     /// Whether the index covers the whole log.
     pub up_to_date: bool,
+    /// `None` only in a description that an earlier build stored.
+    #[serde(default)]
+    pub life: Option<crate::LifeId>,
     /// When it was created.
     pub created_at: i64,
     /// When its documents or schema last changed.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_format::{Damaged, ObjectId};
 use freshet_governor::StepCost;
 use freshet_host::{Instant, Lane};
-use freshet_model::{Document, Encryption, Error, Id, Name, Properties, Schema};
+use freshet_model::{Document, Encryption, Error, Id, LifeId, Name, Properties, Schema};
 use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
 use freshet_storage::errors::{damaged, not_found};
 use freshet_storage::head::checkpoint::read_checkpoint;
@@ -84,6 +84,8 @@ pub struct Live {
     pub created_at: i64,
     /// The commit stamp of its last change, likewise.
     pub updated_at: i64,
+    /// See [`Contents::given_life`].
+    pub(crate) given_life: Option<LifeId>,
 }
 
 /// A committed entry that no segment covers yet.
@@ -215,14 +217,14 @@ impl Live {
         contents: &Contents,
         purpose: Purpose,
     ) -> Result<Self, Error> {
-        let Contents { schema, segments, created_at, updated_at } = contents.clone();
+        let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
         context.keys.check_readable(name, &schema.encryption).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
             Snapshot::open(&Checkpoint::default(), schema.clone(), &opened, &mut lookups, reader)
         });
-        Ok(Self { snapshot: opened.await?, created_at, updated_at })
+        Ok(Self { snapshot: opened.await?, created_at, updated_at, given_life })
     }
 
     /// The same, with the help of a `checkpoint`, which is fetched beside the segments.
@@ -233,7 +235,7 @@ impl Live {
         contents: &Contents,
         purpose: Purpose,
     ) -> Result<Self, Error> {
-        let Contents { schema, segments, created_at, updated_at } = contents.clone();
+        let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
         context.keys.check_readable(name, &schema.encryption).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
@@ -243,7 +245,12 @@ impl Live {
         let snapshot = loader.run(Some(Lane::Write), move |reader| {
             Snapshot::open(&checkpoint, schema.clone(), &opened, &mut lookups, reader)
         });
-        Ok(Self { snapshot: snapshot.await?, created_at, updated_at })
+        Ok(Self { snapshot: snapshot.await?, created_at, updated_at, given_life })
+    }
+
+    /// The life that they belong to.
+    pub fn life(&self) -> LifeId {
+        LifeId::of(self.given_life, self.created_at)
     }
 
     /// What a head says of these documents, once it covers the segments of `self`.
@@ -253,6 +260,7 @@ impl Live {
             segments: self.snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
             created_at: self.created_at,
             updated_at: self.updated_at,
+            given_life: self.given_life,
         }
     }
 
@@ -269,6 +277,7 @@ impl Live {
             context.keys.note(name, &schema.encryption);
         }
         let created_at = before.as_ref().map_or(*stamps.start(), |live| live.created_at);
+        let given_life = before.as_ref().and_then(|live| live.given_life);
         let before = before.map_or_else(|| Snapshot::empty(schema.clone()), |live| live.snapshot);
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let appended = loader.run(Some(Lane::Write), move |reader| {
@@ -278,6 +287,7 @@ impl Live {
             snapshot: appended.await?,
             created_at,
             updated_at: created_at.max(*stamps.end()),
+            given_life,
         })
     }
 }

@@ -32,7 +32,7 @@ fn schema() -> Arc<Schema> {
 }
 
 fn head() -> Head {
-    let contents = Contents { schema: schema(), segments: vec![], created_at: 1, updated_at: 2 };
+    let contents = Contents { updated_at: 2, ..Contents::created(schema(), 1) };
     let head = Head::unwritten().claimed_by(OWNER).claimed_by(OWNER).revised(7);
     let receipts = vec![ReceiptsInfo {
         object: Epoch(1).object_id(3),

@@ -11,11 +11,12 @@ use crate::Plan;
 use crate::fleet::Fleet;
 use crate::world::World;
 
-const NEWEST_AND_OLDER: (&Feature, &[Feature]) = features::ALL.split_last().unwrap();
+/// The newest are `format-6` and `format-7`, which one command turns on.
+const OLDER_AND_NEWEST: (&[Feature], &[Feature; 2]) = features::ALL.split_last_chunk().unwrap();
 
 /// Has a process that lacks the feature create the cluster, and stop.
 pub(crate) async fn found_without_newest_feature(world: &Arc<World>, plan: &Plan) {
-    let plan = Plan { nodes: 1, indexers: 0, features: NEWEST_AND_OLDER.1, ..plan.clone() };
+    let plan = Plan { nodes: 1, indexers: 0, features: OLDER_AND_NEWEST.0, ..plan.clone() };
     let fleet = Fleet::launch(world, plan);
     fleet.settle().await;
     fleet.stop(0).await;
@@ -24,6 +25,8 @@ pub(crate) async fn found_without_newest_feature(world: &Arc<World>, plan: &Plan
 /// Turns it on at some moment `within` that time.
 pub(crate) async fn turn_newest_feature_on(world: &World, within: Duration) {
     sleep(world.dice.millis(0..=within.as_millis() as u64)).await;
-    world.change_roster(|roster| _ = roster.features.insert(NEWEST_AND_OLDER.0.name.into()));
+    world.change_roster(|roster| {
+        roster.features.extend(OLDER_AND_NEWEST.1.map(|it| it.name.into()))
+    });
     metrics::counter!("features turned on under load").increment(1);
 }

@@ -140,6 +140,7 @@ fn metadata() -> Value {
         ("schema", map(named("Declaration")), "Every attribute."),
         ("approx_row_count", unsigned(), "Live documents."),
         ("approx_logical_bytes", unsigned(), "Their size."),
+        ("life_id", string(), "Changes when the name is created again, filled by a copy or restored, but not when it is undeleted."),
         ("created_at", time(), "When it was created."),
         ("updated_at", time(), "When its documents or schema last changed."),
         ("last_write_at", time(), "The same as `updated_at`."),

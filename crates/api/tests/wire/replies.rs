@@ -85,6 +85,7 @@ fn metadata_shows_the_schema_without_its_nulls() {
         schema,
         size,
         up_to_date: false,
+        life: None,
         created_at: 0,
         updated_at: 1500,
         pinning: None,

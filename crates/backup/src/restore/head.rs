@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use freshet_cluster::{Incarnation, RosterVersion};
 use freshet_format::ObjectId;
-use freshet_model::{Name, ScalarType, Schema};
+use freshet_model::{LifeId, Name, ScalarType, Schema};
+use freshet_storage::head::life::Filling;
 use freshet_storage::head::past::Past;
 use freshet_storage::head::restore_points::{RestorePoint, Retained};
 use freshet_storage::head::{Contents, Head};
@@ -46,7 +47,7 @@ pub(super) fn reserve(head: &mut Head, now: i64) {
     let epoch = reserved_epoch(head).unwrap_or(head.epoch);
     end_reservation(head);
     let schema = Arc::new(Schema::new(ScalarType::Uint, Vec::new(), Vec::new()));
-    let contents = Contents { schema, segments: Vec::new(), created_at: 0, updated_at: 0 };
+    let contents = Contents::created(schema, 0);
     let (log, properties, purging, old_entries) = Default::default();
     let nothing = Past { contents: Arc::new(contents), log, properties, purging, old_entries };
     let retained = Retained {
@@ -71,16 +72,32 @@ fn end_reservation(head: &mut Head) {
 }
 
 /// Gives the head the `restored` namespace, whose segments are in place and cover its whole log.
-pub(super) fn fill(head: &mut Head, restored: &Image, image: ObjectId, now: i64) {
+///
+/// It begins a new `life`. A cluster without `format-7` cannot store that, so there it gets a new `created_at` instead.
+pub(super) fn fill(
+    head: &mut Head,
+    restored: &Image,
+    image: ObjectId,
+    life: Option<LifeId>,
+    now: i64,
+) {
     end_reservation(head);
     // Commit stamps go on from those of the name in this cluster, and from those of the backup.
     let updated_at = now.max(head.stamp().max(restored.contents.updated_at).saturating_add(1));
-    head.restore_points.end_absence(updated_at);
-    head.replace_contents(Some(Contents { updated_at, ..restored.contents.clone() }));
-    let request = head.purging.request.take();
-    head.purging = restored.purging.clone();
-    head.purging.request = request;
-    head.properties = restored.properties.clone();
-    head.pinned_replicas = restored.pinned_replicas;
-    head.restored_from = Some(image);
+    let created_at = if life.is_some() { restored.contents.created_at } else { updated_at };
+    head.fill(Filling {
+        contents: Contents {
+            created_at,
+            updated_at,
+            given_life: life,
+            ..restored.contents.clone()
+        },
+        properties: restored.properties.clone(),
+        pinned_replicas: restored.pinned_replicas,
+        purge_within: restored.purging.within,
+        hidden_since: restored.purging.hidden_since.clone(),
+        tombstones_since: restored.purging.tombstones_since.clone(),
+        size: None,
+        restored_from: Some(image),
+    });
 }

@@ -12,14 +12,15 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Swapped};
 use freshet_cluster::{Transport, read_roster};
 use freshet_format::ObjectId;
-use freshet_model::{Error, Name, refuse};
+use freshet_model::{Error, LifeId, Name, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary;
 use freshet_storage::errors::unavailable;
-use freshet_storage::features::{FORMAT_5, FORMAT_6};
+use freshet_storage::features::{FORMAT_5, FORMAT_6, FORMAT_7};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
+use freshet_storage::list::live_keys;
 use freshet_storage::paths;
 use freshet_storage::retention::marker::put_reminder;
 
@@ -109,11 +110,13 @@ impl Restorer<'_> {
             let upload =
                 Upload { archive, transfers, bucket: encrypting, name, epoch, claims, is_resumed };
             let restored = upload.run(image).await?;
+            let (roster, _) = read_roster(bucket).await.map_err(unavailable)?;
+            let life = roster.is_on(FORMAT_7).then(|| LifeId(host.random()));
             let fill = |head: &mut Head| {
                 if head::reserved_epoch(head) != Some(epoch) {
                     return Err(unavailable("its upload was purged, or took too long"));
                 }
-                head::fill(head, &restored, id, host.wall_time());
+                head::fill(head, &restored, id, life, host.wall_time());
                 Ok(())
             };
             (head, outcome) = (self.change_if_free(name, fill).await?, Restored::Now);
@@ -144,6 +147,9 @@ impl Restorer<'_> {
             }
             let mut head = head::claimed_and_released(&found, name, self.archive.host.random());
             change(&mut head)?;
+            if let Some(life) = live_keys::life_of(&head) {
+                live_keys::store(self.bucket, name, life).await?;
+            }
             let swapped = self.bucket.swap(&paths::head(name), tag.as_ref(), head.encode()).await;
             if let Swapped::Saved(_) = swapped {
                 return Ok(head);

@@ -37,6 +37,12 @@ pub const FORMAT_6: Feature = Feature {
     summary: "Allows commits in one round trip, and the newer forms of heads and messages.",
 };
 
+/// The same for a build whose newest feature is [`FORMAT_6`].
+pub const FORMAT_7: Feature = Feature {
+    name: "format-7",
+    summary: "Allows the newer records of copies, restores and kept pasts.",
+};
+
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
 
@@ -188,7 +194,7 @@ pub struct Roster {
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5, FORMAT_6];
+    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7];
 
     /// That keeps an older build's tools from rewriting the roster, and not only its members.
     fn required_features(&self) -> Vec<Feature> {

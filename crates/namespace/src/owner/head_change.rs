@@ -14,6 +14,7 @@
 //! If the head is saved and the replica cannot follow, the two would disagree, so the tenure ends.
 
 use freshet_model::Error;
+use freshet_storage::head::life::Filling;
 use freshet_storage::head::{Contents, Head, SavedHead};
 use tokio::sync::MutexGuard;
 
@@ -63,7 +64,7 @@ pub(crate) async fn record_creation(
     {
         let mut head = tenure.revise(&saved);
         // Nothing is indexed yet, so the log can still give every state since the first.
-        head.replace_contents(Some(Contents { updated_at: live.created_at, ..live.contents() }));
+        head.fill(Filling::by_write(Contents { updated_at: live.created_at, ..live.contents() }));
         change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await?;
     }
     Ok(())

@@ -21,7 +21,9 @@ pub(crate) type Summarised = Result<Option<Summary>, Error>;
 
 impl Summary {
     pub fn of(state: &State) -> Summarised {
-        let Some(Live { snapshot, created_at, updated_at }) = state.documents.existing()? else {
+        let Some(live @ Live { snapshot, created_at, updated_at, .. }) =
+            state.documents.existing()?
+        else {
             return Ok(None);
         };
         let (schema, replicas) = (snapshot.schema(), state.pinned_replicas.into());
@@ -34,6 +36,7 @@ impl Summary {
                         || it.needs_text_index(schema)
                         || it.has_outdated_text_index(schema)
                 }),
+            life: Some(live.life()),
             created_at: *created_at,
             updated_at: *updated_at,
             pinning: (replicas > 0).then_some(Pinning { replicas, status: Default::default() }),

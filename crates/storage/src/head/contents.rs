@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_model::Schema;
+use freshet_model::{LifeId, Schema};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
@@ -17,4 +17,20 @@ pub struct Contents {
     pub created_at: i64,
     /// That of the last change that had been applied when this was saved.
     pub updated_at: i64,
+    /// Drawn by a restore, which keeps another life's `created_at`. It needs `format-7`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given_life: Option<LifeId>,
+}
+
+impl Contents {
+    /// Those of a namespace whose first write has this `schema` and commit `stamp`.
+    pub fn created(schema: Arc<Schema>, stamp: i64) -> Self {
+        let (created_at, updated_at) = (stamp, stamp);
+        Self { schema, segments: Vec::new(), created_at, updated_at, given_life: None }
+    }
+
+    /// The life that they belong to.
+    pub fn life(&self) -> LifeId {
+        LifeId::of(self.given_life, self.created_at)
+    }
 }

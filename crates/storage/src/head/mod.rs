@@ -8,6 +8,7 @@ pub mod claims;
 pub mod contents;
 pub mod failed_opens;
 pub mod hints;
+pub mod life;
 pub mod mirroring;
 pub mod needs;
 pub mod old_entries;
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
-use crate::features::{CORRECTIONS, FORMAT_6};
+use crate::features::{CORRECTIONS, FORMAT_6, FORMAT_7};
 use crate::head::checkpoint::CheckpointInfo;
 use crate::head::claims::{Claims, LogEnds};
 pub use crate::head::contents::Contents;
@@ -239,13 +240,17 @@ impl HeadSummary {
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_6];
+    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_6, FORMAT_7];
 
     /// An older build's tools do not read the roster, and would misread what this head names.
     fn required_features(&self) -> Vec<Feature> {
         let borrows = self.segments().iter().any(|info| info.lender.is_some());
-        let needs =
-            [(CORRECTIONS, self.name.is_some()), (FORMAT_6, self.mirroring.is_some() || borrows)];
+        let kept = self.restore_points.all().iter().map(|point| &*point.past.contents);
+        let needs = [
+            (CORRECTIONS, self.name.is_some()),
+            (FORMAT_6, self.mirroring.is_some() || borrows),
+            (FORMAT_7, kept.chain(&self.contents).any(|it| it.given_life.is_some())),
+        ];
         needs.into_iter().filter_map(|(feature, is_needed)| is_needed.then_some(feature)).collect()
     }
 }
@@ -298,26 +303,6 @@ impl Head {
     /// The next revision, so far unchanged.
     pub fn revised(&self, token: u64) -> Self {
         Self { revision: self.revision.wrapping_add(1), token, ..self.clone() }
-    }
-
-    /// Creates, replaces or deletes the namespace, and so starts the next generation.
-    pub fn replace_contents(&mut self, contents: Option<Contents>) {
-        if let Some(Contents { created_at, updated_at, .. }) = contents {
-            // One that is brought back keeps the stamp of its creation.
-            let is_new = Some(created_at) > self.deleted_at;
-            self.restore_points.end_absence(if is_new { created_at } else { updated_at });
-        }
-        self.contents = contents;
-        (self.checkpoint, self.erasure, self.size) = (None, None, None);
-        // A purge that was asked for is not done until the old contents have been collected.
-        self.purging = Purging { request: self.purging.request.take(), ..Purging::default() };
-        self.pinned_replicas = 0;
-        self.effort_hint = None;
-        self.properties = Properties::default();
-        self.failed_opens = FailedOpens::default();
-        self.unloaded = None;
-        self.restored_from = None;
-        self.raise_generation();
     }
 
     /// Says whether that changed anything.

@@ -35,7 +35,7 @@ pub(crate) fn convert(copies: &mut Copies, points: &mut RestorePoints, revision:
     for (Spare { copies: waiting, parts, description }, id) in spares.into_iter().zip(ids) {
         let Ok(description) = envelope::decode(&description) else { continue };
         let Description { schema, properties, segments, kept_since } = description;
-        let contents = Arc::new(Contents { schema, segments, created_at: 0, updated_at: 0 });
+        let contents = Arc::new(Contents { segments, ..Contents::created(schema, 0) });
         let entry = |part| if let Part::Log(position) = part { Some(position) } else { None };
         let log = parts.into_iter().filter_map(entry).collect();
         let (purging, old_entries) = Default::default();

@@ -137,7 +137,7 @@ impl StagedCopy {
             Arc::make_mut(&mut schema).shards = request.shards;
         }
         // It gets its commit stamp when it is swapped in.
-        let contents = Contents { schema, segments, created_at: 0, updated_at: 0 };
+        let contents = Contents { segments, ..Contents::created(schema, 0) };
         let hidden = ready(hidden.renamed(|object| Some(rename(object))));
         let live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
         let size = size.unwrap_or(live.snapshot.size());

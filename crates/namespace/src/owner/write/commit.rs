@@ -17,6 +17,7 @@ use freshet_host::{Lane, Task};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
 use freshet_storage::errors::damaged;
+use freshet_storage::head::life::Filling;
 use freshet_storage::head::{Contents, SavedHead};
 use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
 use freshet_storage::paths::Part;
@@ -173,12 +174,7 @@ async fn apply<'a>(
     // first entry, so that a first write which fails never leaves an empty namespace behind.
     let (schema, now) = (committed.schema.clone(), committed.written_at);
     let mut head = tenure.revise(&saved);
-    head.replace_contents(Some(Contents {
-        schema,
-        segments: vec![],
-        created_at: now,
-        updated_at: now,
-    }));
+    head.fill(Filling::by_write(Contents::created(schema, now)));
     head.applied = Some(committed.entry.position.next());
     let creation = HeadChange { head, outputs: vec![], update: Update::Append(committed) };
     change_head(tenure, collector, &mut saved, creation).await?;

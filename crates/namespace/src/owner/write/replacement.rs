@@ -4,11 +4,10 @@ use freshet_format::ObjectId;
 use freshet_model::{Error, Properties, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
-use freshet_storage::head::hints::SizeHint;
+use freshet_storage::head::life::Filling;
 use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::copies::FinishedCopy;
 use freshet_storage::retention::loan::Loan;
-use freshet_storage::retention::purging::PurgeRequest;
 
 use crate::owner::collect::Output;
 use crate::receipts::identity::Identity;
@@ -49,12 +48,7 @@ impl Replacement {
             return Err(unavailable("the source's segments were not borrowed in time"));
         }
         let Documents::Live(live) = &mut self.documents else {
-            head.replace_contents(None);
-            head.deleted_at = Some(stamp);
-            // A purge that is running may have looked for garbage already, so it begins again.
-            if let Some(request) = &mut head.purging.request {
-                *request = PurgeRequest::Index(head.position);
-            }
+            head.delete(stamp);
             return Ok(());
         };
         if head.encryption().is_some_and(|own| Some(own) != live.snapshot.schema().encryption) {
@@ -70,14 +64,20 @@ impl Replacement {
             // Only the restore point has kept its segments from being collected.
             let point = head.undeletable(now).filter(|_| head.deleted_at == Some(deletion));
             let past = &point.ok_or_else(|| unavailable("the deletion has been overtaken"))?.past;
-            (live.created_at, within) = (past.contents.created_at, past.purging.within);
+            (live.created_at, live.given_life) =
+                (past.contents.created_at, past.contents.given_life);
+            within = past.purging.within;
         }
-        head.replace_contents(Some(live.contents()));
-        head.size = Some(SizeHint::new(live.snapshot.size(), stamp));
-        (head.pinned_replicas, head.purging.within) = (pinned_replicas, within);
-        head.properties = Properties { retention, ..self.properties.clone() };
-        head.purging.tombstones_since.clone_from(&self.hidden_since);
-        head.purging.hidden_since.clone_from(&self.hidden_since);
+        head.fill(Filling {
+            contents: live.contents(),
+            properties: Properties { retention, ..self.properties.clone() },
+            pinned_replicas,
+            purge_within: within,
+            hidden_since: self.hidden_since.clone(),
+            tombstones_since: self.hidden_since.clone(),
+            size: Some(live.snapshot.size()),
+            restored_from: None,
+        });
         Ok(())
     }
 

@@ -132,7 +132,7 @@ impl RestorePoint {
         let (first, second) = self.retained.zip(next.retained)?;
         let span = Duration::from_millis(second.grown_at.abs_diff(first.taken_at));
         let may_join = first.until_stamp == next.past.first_stamp()
-            && self.past.contents.created_at == next.past.contents.created_at
+            && self.past.contents.life() == next.past.contents.life()
             && self.deleted.or(next.deleted).is_none()
             && span <= second.period / SPANS_PER_RETENTION;
         let log_bytes = first.log_bytes.saturating_add(second.log_bytes);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_model::Schema;
+use freshet_model::{LifeId, Schema};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +24,15 @@ struct SharedContents {
     segments: Vec<usize>,
     created_at: i64,
     updated_at: i64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    given_life: Option<LifeId>,
 }
 
 impl StoredPoints {
     pub fn new(points: Vec<RestorePoint>) -> Self {
         let (mut stored, mut places) = (Self::default(), BTreeMap::new());
         for point in points {
-            let Contents { ref schema, ref segments, created_at, updated_at } =
+            let Contents { ref schema, ref segments, created_at, updated_at, given_life } =
                 *point.past.contents;
             if stored.schemas.last() != Some(schema) {
                 stored.schemas.push(schema.clone());
@@ -43,7 +45,7 @@ impl StoredPoints {
             };
             let segments = segments.iter().map(place_of).collect();
             let schema = stored.schemas.len() - 1;
-            let contents = SharedContents { schema, segments, created_at, updated_at };
+            let contents = SharedContents { schema, segments, created_at, updated_at, given_life };
             stored.points.push(point.with_contents(contents));
         }
         stored
@@ -52,12 +54,12 @@ impl StoredPoints {
     /// `None` if a place is out of range.
     pub fn into_points(self) -> Option<Vec<RestorePoint>> {
         let expand = |point: RestorePoint<SharedContents>| {
-            let SharedContents { schema, ref segments, created_at, updated_at } =
+            let SharedContents { schema, ref segments, created_at, updated_at, given_life } =
                 point.past.contents;
             let schema = self.schemas.get(schema)?.clone();
             let segments = segments.iter().map(|place| self.segments.get(*place).cloned());
             let segments = segments.collect::<Option<_>>()?;
-            let contents = Contents { schema, segments, created_at, updated_at };
+            let contents = Contents { schema, segments, created_at, updated_at, given_life };
             Some(point.with_contents(Arc::new(contents)))
         };
         self.points.into_iter().map(expand).collect()

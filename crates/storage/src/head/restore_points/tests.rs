@@ -18,7 +18,7 @@ fn entry(stamp: i64) -> Part {
 /// What is taken at the time `now`, when the entry with that stamp is folded.
 fn folded(now: i64, log_bytes: u64) -> RestorePoint {
     let schema = Arc::new(Schema::new(ScalarType::Uint, vec![], vec![]));
-    let contents = Contents { schema, segments: vec![], created_at: 0, updated_at: now - 1 };
+    let contents = Contents { updated_at: now - 1, ..Contents::created(schema, 0) };
     let (properties, purging, old_entries) = Default::default();
     let log = [Epoch(1).start().advance(now as u64)].into_iter().collect();
     let past = Past { contents: Arc::new(contents), log, properties, purging, old_entries };

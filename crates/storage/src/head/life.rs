@@ -1,0 +1,90 @@
+//! The one way in which a name gets contents, and the one way in which it loses them.
+
+use std::time::Duration;
+
+use freshet_format::ObjectId;
+use freshet_model::{Properties, Size};
+
+use crate::head::failed_opens::FailedOpens;
+use crate::head::hints::SizeHint;
+use crate::head::{Contents, Head};
+use crate::retention::purging::{PurgeRequest, Purging};
+
+/// All that a head says of a namespace when a first write, a copy, an undeletion or a restore brings it into being.
+///
+/// It has no default, so that each of those must choose a value for any field that is added.
+pub struct Filling {
+    /// Their `updated_at` is the commit stamp of this change.
+    pub contents: Contents,
+    /// See [`Head::properties`].
+    pub properties: Properties,
+    /// See [`Head::pinned_replicas`].
+    pub pinned_replicas: u16,
+    /// See [`Purging::within`].
+    pub purge_within: Option<Duration>,
+    /// See [`Purging::hidden_since`].
+    pub hidden_since: Vec<(ObjectId, i64)>,
+    /// See [`Purging::tombstones_since`].
+    pub tombstones_since: Vec<(ObjectId, i64)>,
+    /// `None` leaves the list call to estimate it from the segments.
+    pub size: Option<Size>,
+    /// See [`Head::restored_from`].
+    pub restored_from: Option<ObjectId>,
+}
+
+impl Filling {
+    /// By a first write, which chooses no settings.
+    pub fn by_write(contents: Contents) -> Self {
+        Self {
+            contents,
+            properties: Properties::default(),
+            pinned_replicas: 0,
+            purge_within: None,
+            hidden_since: Vec::new(),
+            tombstones_since: Vec::new(),
+            size: None,
+            restored_from: None,
+        }
+    }
+}
+
+impl Head {
+    /// Gives the name contents, in the place of any that it has. The [live keys](crate::list::live_keys) of the
+    /// result must be stored before it is.
+    pub fn fill(&mut self, filling: Filling) {
+        let Filling { contents, purge_within, hidden_since, tombstones_since, .. } = filling;
+        self.clear();
+        self.restore_points.end_absence(contents.updated_at);
+        self.size = filling.size.map(|size| SizeHint::new(size, contents.updated_at));
+        self.contents = Some(contents);
+        self.properties = filling.properties;
+        self.pinned_replicas = filling.pinned_replicas;
+        self.restored_from = filling.restored_from;
+        let request = self.purging.request.take();
+        self.purging = Purging { within: purge_within, hidden_since, tombstones_since, request };
+    }
+
+    /// Deletes the namespace, as the change with this commit `stamp`. The position must be past its log.
+    pub fn delete(&mut self, stamp: i64) {
+        self.clear();
+        self.deleted_at = Some(stamp);
+        // A purge that is running may have looked for garbage already, so it begins again.
+        if let Some(request) = &mut self.purging.request {
+            *request = PurgeRequest::Index(self.position);
+        }
+    }
+
+    /// Starts the next generation, with nothing of the namespace that was there.
+    fn clear(&mut self) {
+        (self.contents, self.checkpoint, self.erasure, self.size) = (None, None, None, None);
+        // A purge that was asked for is not done until the old contents have been collected.
+        self.purging = Purging { request: self.purging.request.take(), ..Purging::default() };
+        self.pinned_replicas = 0;
+        self.effort_hint = None;
+        self.properties = Properties::default();
+        self.failed_opens = FailedOpens::default();
+        self.unloaded = None;
+        self.restored_from = None;
+        self.raise_generation();
+    }
+}
