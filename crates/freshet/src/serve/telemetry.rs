@@ -8,6 +8,8 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
+use super::log_queue::LogQueue;
+
 const SECONDS_BUCKETS: [f64; 17] = [
     0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.0, 5.0, 10.0,
     30.0,
@@ -52,7 +54,7 @@ pub struct Logging {
 }
 
 impl Logging {
-    pub fn start(&self) -> Result<()> {
+    pub fn start(&self) -> Result<LogQueue> {
         // The library takes any bare word for a module's name, and then logs nothing else.
         for word in self.log.split(',').filter(|directive| !directive.contains(['=', '['])) {
             let is_known =
@@ -63,12 +65,15 @@ impl Logging {
             );
         }
         let filter = EnvFilter::try_new(&self.log).context("--log is not a valid filter")?;
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        let queue = LogQueue::start(std::io::stderr())?;
+        let writer = queue.clone();
+        let logger =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || writer.clone());
         match self.log_format {
             Format::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
             Format::Json => logger.json().flatten_event(true).init(),
         }
-        Ok(())
+        Ok(queue)
     }
 }
 

@@ -1,0 +1,25 @@
+# A log that failed ended vital loops, and one that stalled hung the node
+
+- **Status:** fixed
+- **Harm:** security
+- **Test:** `logging_goes_on_while_the_reader_stalls_and_after_it_has_gone` in `crates/freshet/src/serve/log_queue.rs`
+
+## How it showed
+
+An independent tester of faults found it. After one line that could not be written, a node never again revoked a key
+(lost_log_line_keeps_revoked_key), took over (lost_log_line_ends_failover) or rejoined (lost_log_line_strands_node).
+A reader that stalled hung the node (unread_log_hangs_node, stalled_log_hangs_node).
+
+## Cause
+
+Each line was written to standard error on the caller's thread. The library reports a failed write with `eprintln!`,
+which panics.
+
+## Fix
+
+Lines go through a bounded queue to one thread, which drops and counts what it cannot write. The test is of that queue,
+so it was not seen to fail first. A vital loop that panics for another reason still does not end the process.
+
+## Cost
+
+A crash loses the lines that are still queued. A stop waits up to a second for them.
