@@ -27,7 +27,7 @@ const EXPECTED: &str = "expected [[key]] tables of `name`, `sha256`, `access` (r
 const BLOCK_COMMENTS: [(&str, &str); 4] =
     [("/*", "*/"), ("<!--", "-->"), ("'''", "'''"), ("\"\"\"", "\"\"\"")];
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct File {
     key: Vec<Entry>,
 }
@@ -110,6 +110,11 @@ impl Entry {
         let grant = grant.until(expires).forbidding_deletes(self.no_delete);
         Ok((digest, grant.limited_to(quotas).allowing_overlap(self.allow_overlap)))
     }
+}
+
+/// The checksum that suits the first entry of `text`.
+pub(super) fn checksum_for(text: &str) -> Option<String> {
+    Some(toml::from_str::<File>(text).ok()?.key.first()?.expected_checksum())
 }
 
 type ParsedEntry = Result<(KeyDigest, Grant), KeyError>;

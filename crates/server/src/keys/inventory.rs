@@ -50,7 +50,10 @@ pub fn revoke_key(key_file: &str, id: &str) -> Result<String, KeyError> {
         let mut document = piece.parse::<DocumentMut>().ok()?;
         let entry = document.get_mut("key").and_then(Item::as_array_of_tables_mut)?.get_mut(0)?;
         entry["access"] = "none".into();
-        entry.remove("checksum");
+        let checksum = file::checksum_for(&format!("[[key]]\n{entry}"))?;
+        entry["checksum"] = checksum.into();
+        // It must come first, even in an entry that had none, to outlast a gap after the key's hash.
+        entry.sort_values_by(|a, _, b, _| (a != "checksum").cmp(&(b != "checksum")));
         Some(document.to_string())
     };
     let pieces = file::pieces(key_file).into_iter();

@@ -104,9 +104,8 @@ impl Keys {
             table.values().for_each(|(_, grant)| prefixes.forget(grant));
         }
         table.values().for_each(|(_, grant)| prefixes.add(grant));
-        let current = Prefixes::of(table.values().map(|(_, grant)| &**grant));
         for (_, grant) in table.values_mut() {
-            Arc::make_mut(grant).exceptions = prefixes.exceptions_to(grant, &current);
+            Arc::make_mut(grant).exceptions = prefixes.exceptions_to(grant);
         }
         self.table.store(Arc::new(table));
         problems

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use super::file;
-use super::grant::{Grant, KeyError, beginnings};
+use super::grant::{Access, Grant, KeyError, beginnings};
 
 /// The prefixes of some grants, each with the keys that have it.
 #[derive(Default)]
@@ -42,15 +42,14 @@ impl Prefixes {
         }
     }
 
-    /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`. Only those that
-    /// are `current` can open names.
-    pub fn exceptions_to(&self, outer: &Grant, current: &Self) -> BTreeMap<String, bool> {
+    /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`. Only its own
+    /// entry can open names: another key of its tenant may have less access, or none.
+    pub fn exceptions_to(&self, outer: &Grant) -> BTreeMap<String, bool> {
         let mut exceptions = BTreeMap::new();
         for short in outer.prefixes.iter().filter(|it| !it.is_empty() && !outer.allow_overlap) {
             let later = self.0.range::<String, _>((Bound::Excluded(short), Bound::Unbounded));
             for (long, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
-                let is_own =
-                    current.0.get(long).into_iter().flatten().any(|it| it.name == outer.name);
+                let is_own = outer.inner_prefixes.contains(long);
                 if is_own || holders.iter().any(|it| it.name != outer.name && !it.allow_overlap) {
                     exceptions.insert(long.clone(), is_own);
                 }
@@ -74,11 +73,22 @@ impl Prefixes {
 }
 
 impl Grant {
-    /// Fails if one of its prefixes lies within one of another tenant's in `key_file`, or around one.
+    /// Fails if one of its prefixes lies within one of another tenant's in `key_file`, or around one,
+    /// or would pass to its tenant from another whose key is revoked.
     pub fn check_apart_from(&self, key_file: &str) -> Result<(), KeyError> {
         let others = Vec::from_iter(file::parse(key_file).into_iter().flatten().map(|it| it.1));
         let own = Prefixes::of([self]);
         let reached = || others.iter().find_map(|other| own.around(other));
-        Prefixes::of(&others).around(self).or_else(reached).map_or(Ok(()), Err)
+        let overlap = Prefixes::of(&others).around(self).or_else(reached);
+        overlap.or_else(|| self.inherited_from(&others)).map_or(Ok(()), Err)
+    }
+
+    fn inherited_from(&self, others: &[Self]) -> Option<KeyError> {
+        self.prefixes.iter().filter(|it| !it.is_empty()).find_map(|prefix| {
+            let holders = || others.iter().filter(|it| it.prefixes.contains(prefix));
+            let last = &holders().find(|it| it.access == Access::None)?.name;
+            let message = format!("the prefix `{prefix}` belongs to the revoked key `{last}`");
+            holders().all(|it| it.name != self.name).then_some(KeyError(message))
+        })
     }
 }

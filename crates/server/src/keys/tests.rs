@@ -246,3 +246,47 @@ fn a_gap_or_a_wrong_bit_anywhere_in_a_key_file_widens_no_key() {
         }
     }
 }
+
+fn revoked(key_file: &str, key: &str) -> String {
+    revoke_key(key_file, &KeyId::of(&digest(key.as_bytes())).to_string()).unwrap()
+}
+
+#[test]
+fn no_gap_in_a_key_file_revives_a_revoked_key() {
+    for sample in [Sample::new(), Sample::new().without_checksums()] {
+        let text = revoked(&sample.text, "acme");
+        let lines = Vec::from_iter(text.split_inclusive('\n'));
+        for start in 0..lines.len() {
+            for end in start..=lines.len() {
+                let damaged = [&lines[..start], &lines[end..]].concat().concat();
+                assert_eq!(working(&damaged, ["acme"]), [false], "{damaged}");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_key_opens_another_tenants_prefix_to_the_other_keys_of_its_name() {
+    let entry = |name, access, prefix, key| {
+        Grant::new(name, access, prefixes(&[prefix])).unwrap().entry_for(key)
+    };
+    let text = entry("a", Access::Write, "a-", "writer")
+        + &entry("b", Access::Write, "a-b-", "b")
+        + &entry("a", Access::Read, "a-b-", "reader");
+    for text in [revoked(&text, "reader"), text] {
+        let keys = Keys::new(None, None).unwrap();
+        assert!(keys.load(&text).is_empty());
+        assert!(!grant(&keys, "Bearer writer").unwrap().covers(&Name::new("a-b-1").unwrap()));
+    }
+}
+
+#[test]
+fn a_revoked_tenants_prefix_is_refused_to_another_tenant() {
+    let writer = |name| Grant::new(name, Access::Write, prefixes(&["smith."])).unwrap();
+    let text = revoked(&writer("old").entry_for("old"), "old");
+    assert!(writer("new").check_apart_from(&text).is_err());
+    assert!(writer("old").check_apart_from(&text).is_ok());
+    assert!(
+        writer("partner").check_apart_from(&(text + &writer("partner").entry_for("p"))).is_ok()
+    );
+}
