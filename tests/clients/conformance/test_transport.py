@@ -53,8 +53,9 @@ def test_an_endpoint_that_is_not_built_is_400(plain, method, path, body):
 
 
 def test_unknown_paths_and_methods(plain):
-    for path in ["/v3/namespaces", f"{plain.v2}/nothing", f"{plain.v2}/query/more"]:
-        send("POST", path, {}).refused(404)
+    send("POST", "/v3/namespaces", {}).refused(404)
+    for path in [f"{plain.v2}/nothing", f"{plain.v2}/query/more"]:
+        send("POST", path, {}).refused(400)
     for method, path in [("GET", f"{plain.v2}/query"), ("PUT", plain.v2), ("DELETE", "/v1/namespaces")]:
         send(method, path).refused(405)
 

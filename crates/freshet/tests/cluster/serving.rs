@@ -82,7 +82,7 @@ async fn bad_paths_and_slow_or_huge_requests_are_turned_away() {
         ("POST", "/v2/namespaces/a%2Fb/query", 400),
         ("POST", "/v2/namespaces/%2E%2E", 400),
         ("POST", "/v2/namespaces/a/explain_query", 400),
-        ("POST", "/v3/namespaces/a/query", 404),
+        ("POST", "/v3/namespaces/a/query", 400),
         ("GET", "/v1/namespaces/%61/schema?stainless_overload=x", 404),
     ] {
         let reply = settled(async || client.send(method, path, "").await).await;
