@@ -108,7 +108,9 @@ impl Endpoint {
                 ("/v1/namespaces" | "/v2/query" | "/admin/status" | "/admin/backups", _) => {
                     Err(wrong_method())
                 }
-                _ => Err(no_such_path()),
+                // The first SDKs had this word for a namespace.
+                _ if path.contains("/vectors/") || path.ends_with("/query") => Err(no_such_call()),
+                _ => Err(Reply::refusal(StatusCode::NOT_FOUND, "no such path")),
             };
         };
         let (name, action) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
@@ -169,13 +171,15 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v2", "/async", _) => (Method::POST, Operation::StartCopy),
         ("/v1", "/undelete", _) => (Method::POST, Operation::Undelete),
         ("/v1", _, _) if action.starts_with(OPERATIONS) => return Err(wrong_method()),
-        _ => return Err(no_such_path()),
+        _ => return Err(no_such_call()),
     };
     if *method == allowed { Ok(operation) } else { Err(wrong_method()) }
 }
 
-pub(crate) fn no_such_path() -> Reply {
-    Reply::refusal(StatusCode::NOT_FOUND, "no such path")
+/// Not a 404, which every SDK takes to mean that the namespace does not exist.
+fn no_such_call() -> Reply {
+    let problem = "this path is not supported: check the base URL, and use a current SDK";
+    Reply::refusal(StatusCode::BAD_REQUEST, problem)
 }
 
 fn wrong_method() -> Reply {

@@ -238,3 +238,21 @@ async fn a_node_can_be_told_to_refuse_changes_without_an_idempotency_key() {
     let query = json!({"rank_by": ["id", "asc"], "limit": 1});
     assert_eq!(settled(async || plain.query("keyed", &query).await).await.status, 404);
 }
+
+#[tokio::test]
+async fn no_call_about_a_namespace_that_exists_gets_a_404() {
+    let cluster = Cluster::start(1, &[]).await;
+    let client = cluster.client(0);
+    Table::new("a", 2).upsert(&client, 0..1, 1).await;
+    for (method, path) in [
+        ("HEAD", "/v1/namespaces/a"),
+        ("DELETE", "/v1/namespaces/a"),
+        ("POST", "/v1/namespaces/a/query"),
+        ("GET", "/v1/vectors/a"),
+        ("GET", "/base/v1/namespaces/a/metadata"),
+    ] {
+        assert_eq!(client.send(method, path, "").await.unwrap().status, 400, "{method} {path}");
+    }
+    let indexer = freshet_local::Client::new(&cluster.indexer(0).url());
+    assert_eq!(indexer.metadata("a").await.unwrap().status, 503);
+}

@@ -20,7 +20,6 @@ use super::tls::Tls;
 use super::{NetworkThreads, body, peer};
 use crate::authorized::Authorized;
 use crate::console;
-use crate::endpoint::no_such_path;
 use crate::keys::{Access, Keys, Tenant};
 use crate::node::{Node, refuse};
 use crate::reply::Reply;
@@ -221,7 +220,7 @@ impl Site {
             return Err(not_ready());
         }
         let process = self.joined().await.ok_or_else(not_ready)?;
-        let node = process.node.as_ref().ok_or_else(no_such_path)?;
+        let node = process.node.as_ref().ok_or_else(not_a_node)?;
         let authorized = node.authorize(head)?;
         if let Err(error) = self
             .admit(node, &authorized, (head, body.size_hint().exact()), connection, is_early)
@@ -289,6 +288,11 @@ async fn turn_away(
         return node.changes().turn_away(authorized, head, body, refusal);
     }
     refusal
+}
+
+/// An indexer may have taken over a node's address, so the client is to try again.
+fn not_a_node() -> Reply {
+    Error::Unavailable("this process is an indexer: send requests to a node".into()).into()
 }
 
 fn not_ready() -> Reply {
