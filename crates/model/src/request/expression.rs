@@ -3,10 +3,10 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use super::Literal;
-use super::binder::{Binder, filterable_field, find_field, in_key};
+use super::binder::{Binder, Purpose, filterable_field, find_field, in_key};
 use super::pattern::PatternRequest;
 use super::text::{TextField, TokenRequest};
+use super::{Literal, Table};
 use crate::operator::Expects;
 use crate::{
     Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Value,
@@ -57,6 +57,15 @@ impl Expression {
             {
                 operator.filter(Field::Attribute(presence), Vec::new())
             }
+            Self::Compare(
+                name,
+                Operator::Lt | Operator::Lte | Operator::Gt | Operator::Gte,
+                Operand::Literal(Literal::Null),
+            ) if binder.purpose == Purpose::Write => {
+                let problem = "a write cannot order against null, which is also how SDKs send an \
+                               infinity: give a finite bound, or use `Eq` or `NotEq`";
+                return Err(in_key(name, problem));
+            }
             Self::Compare(name, operator, Operand::Literal(literal)) => {
                 Comparison::new(binder.schema, name, *operator)?.with_literal(literal)?
             }
@@ -70,20 +79,26 @@ impl Expression {
         })
     }
 
-    pub(super) fn bind_condition(&self, binder: &Binder) -> Result<Condition, Error> {
+    /// Binds it as the condition of the `incoming` rows.
+    pub(super) fn bind_condition(
+        &self,
+        binder: &Binder,
+        incoming: Option<&Table>,
+    ) -> Result<Condition, Error> {
         let schema = binder.schema;
         let all = |parts: &[Self]| -> Result<_, Error> {
-            parts.iter().map(|part| part.bind_condition(binder)).collect()
+            parts.iter().map(|part| part.bind_condition(binder, incoming)).collect()
         };
         Ok(match self {
             Self::And(parts) => Condition::And(all(parts)?),
             Self::Or(parts) => Condition::Or(all(parts)?),
-            Self::Not(part) => Condition::Not(Box::new(part.bind_condition(binder)?)),
+            Self::Not(part) => Condition::Not(Box::new(part.bind_condition(binder, incoming)?)),
             Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) | Self::Pattern(..) => {
                 Condition::Stored(self.bind(binder)?)
             }
             Self::Compare(name, operator, Operand::New(source)) => {
-                Comparison::new(schema, name, *operator)?.with_reference(schema, source)?
+                Comparison::new(schema, name, *operator)?
+                    .with_reference(schema, source, incoming)?
             }
         })
     }
@@ -139,6 +154,14 @@ impl<'a> Comparison<'a> {
 
     fn with_literal_as(&self, literal: &Literal, element: ScalarType) -> Result<Filter, Error> {
         let mismatch = || self.mismatch(format!("{literal}{}", literal.hint(element)));
+        let is_cut = element == ScalarType::Datetime && literal.has_fine_time();
+        let operator = match is_cut {
+            true => self
+                .operator
+                .for_operand_rounded_down()
+                .ok_or_else(|| too_fine(self.name, literal))?,
+            false => self.operator,
+        };
         let one = || literal.to_scalar(element).map(|scalar| vec![scalar]);
         let operand: Option<Vec<Scalar>> = match self.expects() {
             Expects::ScalarOrNull | Expects::ArrayOrNull if matches!(literal, Literal::Null) => {
@@ -153,7 +176,7 @@ impl<'a> Comparison<'a> {
             Expects::ListOrScalar => literal.to_elements(element).or_else(one),
         };
         let operand = operand.ok_or_else(mismatch)?;
-        Ok(self.operator.filter(self.field, operand))
+        Ok(operator.filter(self.field, operand))
     }
 
     fn with_whole_array(&self, elements: Vec<Scalar>) -> Filter {
@@ -164,7 +187,12 @@ impl<'a> Comparison<'a> {
         if self.operator == Operator::Eq { filter } else { Filter::Not(Box::new(filter)) }
     }
 
-    fn with_reference(&self, schema: &Schema, name: &str) -> Result<Condition, Error> {
+    fn with_reference(
+        &self,
+        schema: &Schema,
+        name: &str,
+        incoming: Option<&Table>,
+    ) -> Result<Condition, Error> {
         let (source, source_type) = find_field(schema, name).map_err(|it| in_key(name, it))?;
         let shape_fits = match self.expects() {
             Expects::ArrayOrNull => false,
@@ -175,6 +203,12 @@ impl<'a> Comparison<'a> {
         let has_no_element = self.is_untyped || schema.is_untyped(source);
         if !shape_fits || source_type.element != self.field_type.element && !has_no_element {
             return Err(self.mismatch(format!("`{name}`, which is {source_type}")));
+        }
+        let column = incoming.and_then(|table| table.find(name));
+        if source_type.element == ScalarType::Datetime
+            && let Some(time) = column.and_then(|it| it.values().find(|it| it.has_fine_time()))
+        {
+            return Err(too_fine(name, time));
         }
         Ok(Condition::Incoming { field: self.field, operator: self.operator, source })
     }
@@ -192,4 +226,10 @@ impl<'a> Comparison<'a> {
         };
         in_key(name, format!("type mismatch, {operator} expects {expected}, but got {got}"))
     }
+}
+
+fn too_fine(name: &str, time: &Literal) -> Error {
+    let problem =
+        "is finer than a millisecond, which no stored time is: cut it before you compare it";
+    in_key(name, format!("{time} {problem}"))
 }

@@ -81,6 +81,16 @@ impl Literal {
         }
     }
 
+    /// Whether this, or an element of it, would be cut as a `datetime`.
+    pub(super) fn has_fine_time(&self) -> bool {
+        match self {
+            Self::String(text) => is_fine_time(text),
+            Self::List(elements) => elements.iter().any(Self::has_fine_time),
+            Self::Edit(arrays) => arrays.iter().any(Self::has_fine_time),
+            _ => false,
+        }
+    }
+
     /// The type that this value suggests for a new attribute. Null and `[]` suggest none.
     pub(super) fn inferred_type(&self) -> Option<ValueType> {
         let (element, array) = match self {
@@ -226,18 +236,28 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     plain.then(|| uuid::Uuid::try_parse(text).ok())?.map(uuid::Uuid::into_bytes)
 }
 
-/// Milliseconds since 1970. It goes through civil time, since the library's instants end a day before
-/// `9999-12-31`, which clients use for "never".
+/// Whole milliseconds since 1970.
 pub fn parse_datetime(text: &str) -> Option<i64> {
+    cut_datetime(text).map(|(milliseconds, _)| milliseconds)
+}
+
+/// Whether `text` is a time between two milliseconds, which a `datetime` cannot hold.
+fn is_fine_time(text: &str) -> bool {
+    cut_datetime(text).is_some_and(|(_, is_cut)| is_cut)
+}
+
+/// Milliseconds since 1970, and whether that leaves out a rest. It goes through civil time, since the
+/// library's instants end a day before `9999-12-31`, which clients use for "never".
+fn cut_datetime(text: &str) -> Option<(i64, bool)> {
     let pieces = Pieces::parse(text).ok()?;
     if pieces.time_zone_annotation().is_some() {
         return None;
     }
     let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
     let offset_ms = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds()) * 1000;
-    let local_ms = local.duration_since(UNIX_EPOCH).as_nanos().div_euclid(1_000_000);
-    let milliseconds = i64::try_from(local_ms).ok()? - i64::from(offset_ms);
-    DATETIME_RANGE_MS.contains(&milliseconds).then_some(milliseconds)
+    let local_ns = local.duration_since(UNIX_EPOCH).as_nanos();
+    let milliseconds = i64::try_from(local_ns.div_euclid(1_000_000)).ok()? - i64::from(offset_ms);
+    DATETIME_RANGE_MS.contains(&milliseconds).then_some((milliseconds, local_ns % 1_000_000 != 0))
 }
 
 /// Milliseconds since 1970 as the API writes them: `2024-03-02T00:00:00.000000000Z`.

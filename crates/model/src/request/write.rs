@@ -272,12 +272,12 @@ impl Operations {
             let patch = bind_patches(table, 1, schema)?.pop().unwrap_or_default();
             batch.patch_by_filter = Some((selection, patch));
         }
-        let condition = |expression: &Option<Expression>| {
-            expression.as_ref().map(|expression| expression.bind_condition(binder)).transpose()
+        let condition = |expression: &Option<Expression>, rows: &Option<Table>| {
+            expression.as_ref().map(|it| it.bind_condition(binder, rows.as_ref())).transpose()
         };
-        batch.upsert_condition = condition(&self.upsert_condition)?;
-        batch.patch_condition = condition(&self.patch_condition)?;
-        batch.delete_condition = condition(&self.delete_condition)?;
+        batch.upsert_condition = condition(&self.upsert_condition, &self.upserts)?;
+        batch.patch_condition = condition(&self.patch_condition, &self.patches)?;
+        batch.delete_condition = condition(&self.delete_condition, &self.deletes)?;
         Ok(())
     }
 }
