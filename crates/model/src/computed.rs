@@ -85,8 +85,8 @@ pub enum OffsetUnit {
 }
 
 /// A distance or a score, with the precision that it is ranked and shown in. All the scores of one
-/// ranking have the same kind.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+/// ranking have the same kind, but its distances need not. So compare them by [`Self::to_f64`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Measure {
     /// A distance, or a score that reads no attribute.
     Single(f32),

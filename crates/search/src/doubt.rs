@@ -12,7 +12,9 @@
 use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, Reader};
-use freshet_model::{Answer, Field, Output, Projection, Query, Ranking, Row, Schema, Score};
+use freshet_model::{
+    Answer, Field, Measure, Output, Projection, Query, Ranking, Row, Schema, Score,
+};
 
 use crate::{Chunk, IdLookups, Search, Snapshot};
 
@@ -107,11 +109,12 @@ impl Widened {
 
 /// Whether `row` is sure to come after `other`. Of several sort keys, only the first is looked at.
 fn ranks_after(ranking: &Ranking, row: &Row, other: &Row) -> bool {
+    let [measure, others] = [row, other].map(|it| it.distance.map(Measure::to_f64));
     match first_sort_key(ranking) {
         Some((field, true)) => row.document.scalar(field) < other.document.scalar(field),
         Some((field, false)) => row.document.scalar(field) > other.document.scalar(field),
-        None if matches!(ranking.ungrouped(), Ranking::Score(_)) => row.distance < other.distance,
-        None => row.distance > other.distance,
+        None if matches!(ranking.ungrouped(), Ranking::Score(_)) => measure < others,
+        None => measure > others,
     }
 }
 

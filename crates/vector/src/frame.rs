@@ -59,6 +59,19 @@ impl Frame {
         if scale == 0.0 { 1.0 } else { 0.0 }
     }
 
+    /// Whether every row whose point seems within `distance` of the `query`'s really is. A cursor passes
+    /// over such rows, as having been on earlier pages.
+    pub fn keeps_distances(&self, query: &[f32], distance: f64) -> bool {
+        match self.metric {
+            // The point of a zero query is the origin, which is nearer to each row than the query is.
+            Metric::Cosine => normalizer(self.metric, query) != 0.0,
+            Metric::EuclideanSquared => {
+                let reach = f64::from(floats::largest(query) + floats::largest(&self.center));
+                reach + distance.sqrt() < f64::from(MAX_COORDINATE) / 2.0
+            }
+        }
+    }
+
     /// As [`Self::place`], given the vector's [`normalizer`].
     pub fn place_scaled(&self, vector: &[f32], scale: f64, point: &mut [f32]) {
         floats::center_into(vector, scale, &self.center, MAX_COORDINATE, point);

@@ -220,7 +220,12 @@ impl Nearest {
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
-        let is_exact = |index: &Index| *exact || index.directory.is_better_scanned();
+        let cursor = best.start.map(|start| (best.query.clone(), start));
+        let is_exact = |Index { directory, .. }: &Index| {
+            let would_skip_rows =
+                |(query, start): &(Vector, f64)| !directory.frame.keeps_distances(&query.0, *start);
+            *exact || directory.is_better_scanned() || cursor.as_ref().is_some_and(would_skip_rows)
+        };
         loop {
             *stage = match stage {
                 Stage::Exact(scan) => {

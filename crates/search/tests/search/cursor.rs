@@ -3,11 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_model::{Cursor, Field, Filter, Ranking, Row, Scalar, Vector, VectorId};
+use freshet_model::{
+    Cursor, Document, Field, Filter, Id, Metric, Precision, Ranking, Row, Scalar, ScalarType,
+    Schema, Vector, VectorAttribute, VectorId,
+};
+use freshet_search::Widened;
 use freshet_vector::RowCounts;
 
+use crate::following::entries_in_doubt;
 use crate::generate::rows;
 use crate::paging::{DIMENSIONS, ROWS, mixed_table, table, unindexed_table, vector};
+use crate::table::Table;
 
 fn after(last: Option<&Row>, vector: Vector, exact: bool) -> Ranking {
     let cursor = |row: &Row| Cursor {
@@ -87,5 +93,68 @@ fn pages_repeat_no_row_though_the_rows_are_indexed_between_them() {
         let second = page(1, first.last());
         let ids = BTreeSet::from_iter(first.iter().chain(&second).map(|row| &row.document.id));
         assert_eq!(ids.len(), 2000, "query {number}");
+    }
+}
+
+fn table_of(metric: Metric, vectors: Vec<Vector>) -> Table {
+    let attribute =
+        VectorAttribute::new("vector", vectors[0].0.len() as u32, Precision::F32, metric);
+    let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
+    table.write((0..).zip(vectors).map(document).collect(), Vec::new());
+    table.fold_all();
+    table
+}
+
+fn document((id, vector): (u64, Vector)) -> Document {
+    Document {
+        id: Id(Scalar::Uint(id)),
+        vectors: [vector].into_iter().collect(),
+        attributes: Vec::new(),
+    }
+}
+
+fn scaled(number: u64, scale: f32) -> Vector {
+    Vector(vector(number).0[..128].iter().map(|it| it * scale).collect())
+}
+
+fn ids_of_all_pages(table: &Table, query: &Vector, size: usize) -> BTreeSet<Id> {
+    let (memory, mut walked) = (Arc::new(table.objects.blocks.clone()), Vec::<Row>::new());
+    for _ in 0..=table.documents.len().div_ceil(size) {
+        let query = rows(None, after(walked.last(), query.clone(), false), size);
+        walked.extend(table.query_from(memory.clone(), &query).0.into_rows());
+    }
+    walked.into_iter().map(|row| row.document.id).collect()
+}
+
+#[test]
+fn a_cursor_reaches_every_row_from_a_query_of_zeros() {
+    let table = table_of(Metric::Cosine, (0..2000).map(|it| scaled(it, 1.0)).collect());
+    assert_eq!(ids_of_all_pages(&table, &scaled(0, 0.0), 100).len(), 2000);
+}
+
+#[test]
+fn a_cursor_reaches_the_few_rows_that_are_too_far_for_codes() {
+    let is_far = |id: &u64| id % 200 == 1;
+    let vectors = (0..5000).map(|it| scaled(it, if is_far(&it) { 1e18 } else { 1.0 }));
+    let table = table_of(Metric::EuclideanSquared, vectors.collect());
+    let ids = ids_of_all_pages(&table, &scaled(0, 1.0), 996);
+    let missed = (0..5000).filter(is_far).filter(|id| !ids.contains(&Id(Scalar::Uint(*id))));
+    assert_eq!(missed.count(), 0);
+}
+
+#[test]
+fn a_row_in_doubt_is_ranked_by_its_distance_however_tiny_or_huge() {
+    let places = [0.0, 1e-30, 1e-20, 1.0, 1e20, 1e30];
+    let at = |place: f32| Vector([1.0, place].into());
+    for stored in places {
+        let table = table_of(Metric::EuclideanSquared, vec![at(stored)]);
+        for doubted in places {
+            let changes = || (vec![document((1, at(doubted)))], Vec::new());
+            let (doubts, _) = entries_in_doubt(&table, 1, changes);
+            let widened = Widened::new(rows(None, after(None, at(0.0), true), 1)).unwrap();
+            let answer = table.query(widened.query());
+            let is_answered = widened.judge(answer, &doubts).is_some();
+            assert_eq!(is_answered, doubted > stored, "{doubted} beside {stored}");
+        }
     }
 }
