@@ -10,8 +10,8 @@ use freshet_governor::spend;
 
 use crate::filter::comparing_nanos;
 use crate::{
-    AttributeId, Document, Field, Filter, Id, Operator, Scalar, Schema, Value, Vector, VectorId,
-    Vectors,
+    AttributeId, Document, Field, Filter, Id, Operator, Scalar, Schema, Value, ValueTest, Vector,
+    VectorId, Vectors,
 };
 
 /// Roughly what it takes to make one value an operand.
@@ -82,6 +82,35 @@ impl Patch {
             document.set_vector(schema, *id, vector.clone());
         }
         document
+    }
+
+    /// A filter for every row that it changes. It also passes rows that it leaves as they are, if it
+    /// sets a vector, or both removes and adds one element.
+    pub fn may_change(&self, schema: &Schema) -> Filter {
+        let not = |filter| Filter::Not(Box::new(filter));
+        let set = self.attributes.iter().map(|(id, value)| {
+            let field = Field::Attribute(*id);
+            not(match value {
+                None => Filter::IsNull(field),
+                Some(Value::Scalar(it)) if schema.attributes[usize::from(id.0)].filterable => {
+                    Filter::In(field, vec![it.clone()])
+                }
+                Some(it) => Filter::Value(field, Arc::new(ValueTest::Equals(it.elements().into()))),
+            })
+        });
+        let edited = self.edits.iter().flat_map(|(id, ArrayEdit { added, removed })| {
+            let field = Field::Attribute(*id);
+            let lacking = added.iter().map(move |it| not(Filter::In(field, vec![it.clone()])));
+            lacking.chain([Operator::In.filter(field, removed.clone())])
+        });
+        let vectors = schema.live_vectors().filter_map(|(id, attribute)| {
+            let (_, vector) = self.vectors.iter().find(|(patched, _)| *patched == id)?;
+            Some(match attribute.presence.filter(|_| vector.is_none()) {
+                Some(presence) => not(Filter::IsNull(Field::Attribute(presence))),
+                None => Filter::And(Vec::new()),
+            })
+        });
+        Filter::Or(set.chain(edited).chain(vectors).collect())
     }
 
     /// The patch of `stored` as the incoming row that a condition's `$ref_new` reads.

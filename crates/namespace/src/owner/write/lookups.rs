@@ -37,6 +37,7 @@ pub(super) struct Fetched {
 pub(super) struct Tested {
     pub for_delete: Mutex<TestedRows>,
     pub for_patch: Mutex<TestedRows>,
+    pub for_unpatched: Mutex<TestedRows>,
 }
 
 /// The writes to one namespace that read rows, from their arrival until they are sequenced.

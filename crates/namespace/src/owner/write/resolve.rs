@@ -10,7 +10,8 @@ use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within}
 use freshet_host::{Lane, Share};
 use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
-    Affected, Batch, Condition, Document, Error, Id, ScalarType, Selection, WriteOutcome,
+    Affected, Batch, Condition, Document, Error, Filter, Id, Patch, ScalarType, Selection,
+    WriteOutcome,
 };
 use freshet_search::{IdLookups, Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
@@ -280,26 +281,75 @@ impl Resolver<'_> {
             }
         }
         if let Some((selection, patch)) = &self.batch.patch_by_filter {
-            let mut ids = self.select(selection, &tested.for_patch, "patch_by_filter")?;
-            if selection.allow_partial && ids.len() > self.rows_worth_reading() {
-                ids.truncate(self.rows_worth_reading());
-                self.outcome.rows_remaining = true;
+            let deletes_remain = std::mem::take(&mut self.outcome.rows_remaining);
+            self.patch_by_filter(selection, patch, tested)?;
+            self.outcome.rows_remaining |= deletes_remain;
+        }
+        Ok(())
+    }
+
+    fn patch_by_filter(
+        &mut self,
+        selection: &Selection,
+        patch: &Patch,
+        tested: &Tested,
+    ) -> Result<(), Unresolved> {
+        let ids = self.select(selection, &tested.for_patch, "patch_by_filter")?;
+        if selection.allow_partial
+            && (self.outcome.rows_remaining || ids.len() > self.rows_worth_reading())
+        {
+            return self.patch_some(selection, patch, tested);
+        }
+        let stored = self.documents(&ids)?.into_iter().flatten();
+        let patched = Vec::from_iter(stored.map(|it| patch.apply(it, &self.batch.schema)));
+        let bytes = patched.iter().map(|it| self.size(&it.id, Some(it))).sum();
+        if selection.allow_partial && self.is_too_much_for_a_part(bytes) {
+            return self.patch_some(selection, patch, tested);
+        }
+        patched.into_iter().try_for_each(|it| self.write(Kind::Patch, it.id.clone(), Some(it)))
+    }
+
+    /// Does a part of a patch that matches too many rows. They may match again once they are patched,
+    /// so it takes only those that it would change. Otherwise every repeat would take the same ones.
+    fn patch_some(
+        &mut self,
+        selection: &Selection,
+        patch: &Patch,
+        tested: &Tested,
+    ) -> Result<(), Unresolved> {
+        self.outcome.rows_remaining = false;
+        let filter =
+            Filter::And(vec![selection.filter.clone(), patch.may_change(&self.batch.schema)]);
+        let unpatched = Selection { filter, ..*selection };
+        let mut ids = self.select(&unpatched, &tested.for_unpatched, "patch_by_filter")?;
+        self.outcome.rows_remaining |= ids.len() > self.rows_worth_reading();
+        ids.truncate(self.rows_worth_reading());
+        let mut has_advanced = !self.writes.is_empty();
+        for document in self.documents(&ids)?.into_iter().flatten() {
+            let patched = patch.apply(document.clone(), &self.batch.schema);
+            if !self.fits(selection, self.size(&patched.id, Some(&patched))) {
+                break;
             }
-            for document in self.documents(&ids)?.into_iter().flatten() {
-                let patched = patch.apply(document, &self.batch.schema);
-                if !self.fits(selection, self.size(&patched.id, Some(&patched))) {
-                    break;
-                }
-                self.write(Kind::Patch, patched.id.clone(), Some(patched))?;
-            }
+            has_advanced |= patched != document;
+            self.write(Kind::Patch, patched.id.clone(), Some(patched))?;
+        }
+        if self.outcome.rows_remaining && !has_advanced {
+            let problem = "`patch_by_filter` would never get past the rows that it has already \
+                           patched: leave those out in its filter";
+            return Err(Unresolved::Refused(Error::Invalid(problem.into())));
         }
         Ok(())
     }
 
     /// A selection that may be partial stops at half of the backlog's limit.
+    fn is_too_much_for_a_part(&self, further_bytes: u64) -> bool {
+        self.written_bytes + further_bytes > self.limit_bytes / 2
+    }
+
     fn fits(&mut self, selection: &Selection, bytes: u64) -> bool {
-        let is_full = self.written_bytes + bytes > self.limit_bytes / 2;
-        let stop = selection.allow_partial && is_full && !self.writes.is_empty();
+        let stop = selection.allow_partial
+            && self.is_too_much_for_a_part(bytes)
+            && !self.writes.is_empty();
         self.outcome.rows_remaining |= stop;
         !stop
     }
