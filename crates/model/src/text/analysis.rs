@@ -36,6 +36,10 @@ pub struct Analysis {
 }
 
 impl Analysis {
+    /// Stored beside the name, and raised when a few words get other tokens. Unlike a new version, it
+    /// leaves the index of use to the build before. [`super::earlier`] must allow for the change.
+    pub const REVISION: u32 = 1;
+
     /// Raised whenever the same options would give other tokens, or an index's lists are laid out
     /// otherwise, so that indexes are rebuilt. [`super::earlier`] must then allow for the change.
     pub(super) fn version(&self) -> u32 {
@@ -47,7 +51,7 @@ impl Analysis {
         }
     }
 
-    /// What an index stores to say how it was built. Equal names mean equal tokens.
+    /// What an index stores to say how it was built. Equal names and revisions mean equal tokens.
     pub fn name(&self) -> String {
         self.name_in(self.version())
     }

@@ -3,12 +3,14 @@
 //! Most texts have had the same tokens in every version. So until such an index has been rebuilt, it
 //! answers for those rows, and only the others are read. The test here errs towards "it has changed".
 
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::analysis::{Analysis, Tokenizer};
-use super::filters::is_refolded;
+use super::filters::{has_empty_stem, is_refolded, token_of};
+use super::language::Language;
 use super::legal::PlainText;
 use super::tokens::{Buffers, Role};
+use super::words::join;
 
 /// The versions that released builds have stored.
 const LEGAL_VERSIONS: [u32; 2] = [2, 6];
@@ -20,6 +22,31 @@ pub fn is_earlier_name(analysis: &Analysis, name: &str) -> bool {
         if analysis.tokenizer == Tokenizer::Legal { LEGAL_VERSIONS } else { OTHER_VERSIONS };
     let options = Analysis { spelling: None, ..*analysis };
     versions.into_iter().any(|it| it < analysis.version() && options.name_in(it) == name)
+}
+
+/// Whether `text` had the tokens that it has now before the first [revision](Analysis::REVISION).
+pub fn has_unrevised_tokens(analysis: &Analysis, text: &str) -> bool {
+    let may_have_new_readings =
+        text.contains('\u{ad}') || analysis.stemming == Some(Language::Turkish);
+    if !is_nfc(text) || analysis.tokenizer == Tokenizer::Legal && may_have_new_readings {
+        return false;
+    }
+    if text.is_ascii() && !analysis.stems() {
+        return true;
+    }
+    let has_changed = |word: &str| {
+        !is_nfc(&word.to_lowercase())
+            || has_empty_stem(analysis, word)
+            || !word.is_ascii()
+                && analysis.ascii_folding
+                && has_empty_stem(analysis, &token_of(&analysis.for_prefix(), word))
+    };
+    let mut is_same = true;
+    analysis.split([text], |words, _| {
+        is_same &= !has_changed(&words[0].text);
+        join(words, |joined, _| is_same &= joined.is_ascii() && !has_changed(joined));
+    });
+    is_same
 }
 
 /// Whether every earlier version gave `text` the tokens that it has now, but for unstemmed words.
@@ -44,7 +71,7 @@ pub fn has_earlier_tokens(analysis: &Analysis, text: &str) -> bool {
             });
         }
     });
-    is_same
+    is_same && has_unrevised_tokens(analysis, text)
 }
 
 /// Whether `text` has two lone letters that were joined or parted by the words around them.

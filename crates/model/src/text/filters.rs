@@ -7,13 +7,14 @@
 //! stemming, so `résumé` would become `resume` while `resume` becomes `resum`. Such words are analysed
 //! once more here.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 
 use alyze::analyze::{
     AnalysisOptions, Analyzer, ReusableBuffer, StopwordRemoval, TokenizerOptions,
 };
 use freshet_governor::spend;
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::analysis::{Analysis, Tokenizer};
 use super::language::Language;
@@ -43,9 +44,14 @@ pub(super) fn token_in<'a>(analysis: &Analysis, word: &'a str, buffer: &'a mut S
     buffer.clear();
     if !word.is_ascii() || analysis.stemming == Some(Language::Greek) {
         // These are charged for one by one, and a charge must not depend on what a thread remembers.
+        let word = &*composed(word);
         run_filters(analysis, word, buffer);
         if !buffer.is_empty() && must_refold(analysis, word, buffer) {
             *buffer = refold(analysis, word, buffer);
+        }
+        // Some letters have a composed form only in lower case.
+        if let Cow::Owned(token) = composed(buffer) {
+            *buffer = token;
         }
     } else if only_lowers {
         buffer.push_str(word);
@@ -64,11 +70,40 @@ pub(super) fn token_of(analysis: &Analysis, word: &str) -> String {
 #[inline]
 pub(super) fn is_too_long(analysis: &Analysis, word: &str) -> bool {
     let limit = analysis.max_token_length.map_or(usize::MAX, usize::from);
-    word.len() > limit && word.chars().nth(limit).is_some()
+    word.len() > limit && composed(word).chars().nth(limit).is_some()
 }
 
-/// `token` must be empty.
+/// The one form (NFC) of all that Unicode holds equivalent to `word`.
+pub(super) fn composed(word: &str) -> Cow<'_, str> {
+    if is_nfc(word) {
+        return word.into();
+    }
+    spend(REFOLDED_BYTE_NANOS * word.len() as u64);
+    word.nfc().collect()
+}
+
+/// `token` must be empty. A word that its stemmer takes for nothing but an ending is kept whole.
 fn run_filters(analysis: &Analysis, word: &str, token: &mut String) {
+    run_library(analysis, word, token);
+    if token.is_empty() && analysis.stems() {
+        run_library(&Analysis { stemming: None, ..*analysis }, word, token);
+        if analysis.stemming == Some(Language::Greek) {
+            // As in every Greek stem, since capitals have no accents.
+            *token = token.nfd().filter(|it| !is_accent(*it)).nfc().collect();
+        }
+    }
+}
+
+/// Whether `word` has a token only because it is kept whole.
+pub(super) fn has_empty_stem(analysis: &Analysis, word: &str) -> bool {
+    analysis.stems() && {
+        let mut stem = String::new();
+        run_library(&analysis.with_every_word(), word, &mut stem);
+        stem.is_empty()
+    }
+}
+
+fn run_library(analysis: &Analysis, word: &str, token: &mut String) {
     // The Greek stemmer of `alyze` panics on some words, so another comes between its filters.
     let is_greek = analysis.stemming == Some(Language::Greek);
     let stop_words = analysis.stop_words.and_then(|language| language.in_alyze().1);
@@ -119,13 +154,12 @@ fn must_refold(analysis: &Analysis, word: &str, token: &str) -> bool {
 /// The token that `word` has in place of `token`. It is empty if that proves to be a stop word.
 fn refold(analysis: &Analysis, word: &str, token: &str) -> String {
     spend(REFOLDED_WORD_NANOS + REFOLDED_BYTE_NANOS * word.len() as u64);
-    let word = String::from_iter(word.nfc());
-    let composed = filtered(analysis.with_any_length(), &word);
+    let composed = filtered(analysis.with_any_length(), word);
     if composed.is_empty() {
         return if analysis.stop_words.is_none() { without_accents(token) } else { composed };
     }
     if folds_first(analysis) {
-        let folded = without_accents(&filtered(analysis.for_prefix(), &word));
+        let folded = without_accents(&filtered(analysis.for_prefix(), word));
         // Folding can also make punctuation, at which the word would be split.
         if folded.chars().all(|it| it.is_ascii_alphabetic() || it == '\'') {
             let stem = filtered(analysis.with_every_word(), &folded);

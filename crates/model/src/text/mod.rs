@@ -27,7 +27,7 @@ mod words;
 
 pub use self::analysis::{Analysis, Tokenizer};
 pub use self::counting::ScoredTerms;
-pub use self::earlier::{has_earlier_tokens, is_earlier_name};
+pub use self::earlier::{has_earlier_tokens, has_unrevised_tokens, is_earlier_name};
 pub use self::fragments::Fragmenting;
 pub use self::language::Language;
 pub(crate) use self::legal::grows_by_more_than;

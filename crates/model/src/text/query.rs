@@ -3,14 +3,13 @@
 //! A query is split and filtered just as a document is. It also has the spellings that need no token
 //! of their own in an index, since a query can name them all.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_governor::{hold, spend};
 use unicode_normalization::UnicodeNormalization;
 
-use super::analysis::{Analysis, Tokenizer};
+use super::analysis::Analysis;
 use super::counting::ScoredTerms;
 use super::filters::{is_too_long, token_of};
 use super::language::Language;
@@ -94,10 +93,11 @@ impl QueryText {
     ) -> bool {
         let analysis = if is_prefix { self.analysis.for_prefix() } else { self.analysis };
         let (first, mut is_kept) = (self.readings.len(), false);
-        let (usual, others) = spellings(&analysis, text);
-        for spelling in std::iter::once(&*usual).chain(others.iter().map(String::as_str)) {
+        let is_german = analysis.spelling == Some(Language::German);
+        let others = if is_german { umlaut_spellings(text) } else { Vec::new() };
+        for spelling in std::iter::once(text).chain(others.iter().map(String::as_str)) {
             analysis.read_word(spelling, keeps_stop_word, buffers, |token| {
-                is_kept |= token.role == Role::Word && spelling == usual;
+                is_kept |= token.role == Role::Word && spelling == text;
                 let text = analysis.token_of(token.text);
                 if self.readings[first..].iter().all(|it| it.text != text) {
                     self.readings.push(Reading {
@@ -324,33 +324,34 @@ fn any_phrase(any_term: TokenTest, phrases: Vec<Phrase>) -> TokenTest {
     TokenTest { rule: TokenRule::Near(proximity), ..any_term }
 }
 
-/// The usual spelling of `word`, and others that a text may have for it.
-fn spellings<'a>(analysis: &Analysis, word: &'a str) -> (Cow<'a, str>, Vec<String>) {
-    match analysis.tokenizer {
-        Tokenizer::Legal if analysis.spelling == Some(Language::German) => {
-            (word.into(), umlaut_spellings(word).into())
-        }
-        Tokenizer::Legal | Tokenizer::PreTokenizedArray => (word.into(), Vec::new()),
-        _ if word.is_ascii() => (word.into(), Vec::new()),
-        // These tokenizers store an accent as it was written: within its letter, or after it.
-        _ => (word.nfc().collect(), vec![word.nfd().collect(), word.to_owned()]),
-    }
-}
-
-/// `word` with an `e` for each umlaut, as in `Mueller`, and the reverse.
-fn umlaut_spellings(word: &str) -> [String; 2] {
+/// `word` with an `e` for any of its umlauts, as in `Mueller`, and the reverse.
+fn umlaut_spellings(word: &str) -> Vec<String> {
     const VOWELS: [char; 6] = ['a', 'o', 'u', 'A', 'O', 'U'];
     const UMLAUT: char = '\u{308}';
-    let (mut with_e, mut with_dots) = (String::new(), String::new());
-    for letter in word.nfd() {
-        // The `u` of `Bauer`, `Steuer` or `Quelle` belongs to the letter before it.
-        let before_u = with_e.strip_suffix(['u', 'U']).unwrap_or_default();
-        let follows_vowel =
-            with_e.ends_with(VOWELS) && !before_u.ends_with(['a', 'e', 'q', 'A', 'E', 'Q']);
-        with_dots.push(if follows_vowel && matches!(letter, 'e' | 'E') { UMLAUT } else { letter });
-        with_e.push(if letter == UMLAUT && with_e.ends_with(VOWELS) { 'e' } else { letter });
-    }
-    [with_e, with_dots].map(|it| it.nfc().collect())
+    /// Each doubles the spellings, so any further umlauts are spelled as the last of these is.
+    const MAX_CHOICES: usize = 4;
+    let letters = Vec::from_iter(word.nfd());
+    let may_be_umlaut = |at: &usize| match letters[..=*at] {
+        // The `u` of `Bauer` or `Quelle` belongs to the letter before it, unlike that of `Firmauebernahme`.
+        [.., 'q' | 'Q', 'u' | 'U', _] => false,
+        [.., 'a' | 'A', 'u' | 'U', 'e' | 'E'] => matches!(letters.get(at + 1), Some('b' | 'B')),
+        [.., vowel, 'e' | 'E' | UMLAUT] => VOWELS.contains(&vowel),
+        _ => false,
+    };
+    let places = Vec::from_iter((0..letters.len()).filter(may_be_umlaut));
+    let spell = |choices: usize| {
+        spend(READING_NANOS + 20 * word.len() as u64);
+        let mut letters = letters.clone();
+        for (number, at) in places.iter().enumerate() {
+            if choices >> number.min(MAX_CHOICES - 1) & 1 == 1 {
+                letters[*at] = UMLAUT;
+            } else if letters[*at] == UMLAUT {
+                letters[*at] = 'e';
+            }
+        }
+        letters.into_iter().nfc().collect()
+    };
+    (0..1 << places.len().min(MAX_CHOICES)).map(spell).collect()
 }
 
 fn distinct<T: Ord>(mut all: Vec<T>) -> Vec<T> {

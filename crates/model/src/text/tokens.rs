@@ -167,11 +167,17 @@ impl Analysis {
             spellings.extend(is_word.then_some(folded));
         }
         // In Turkish words `I` is the capital of `ı`, and in foreign ones of `i`.
-        if self.spelling == Some(Language::Turkish) && !self.case_sensitive && word.contains('I') {
+        let has_doubtful_i =
+            self.spelling == Some(Language::Turkish) && !self.case_sensitive && word.contains('I');
+        if has_doubtful_i {
             spellings.push(word.replace('I', "ı"));
         }
         spend(spellings.len() as u64 * READING_NANOS);
         let mut tokens = Vec::from_iter(spellings.iter().map(|it| token_of(self, it)));
+        // A prefix needs the ending that stemming cuts off.
+        let dotless = spellings.last().filter(|_| has_doubtful_i);
+        tokens.extend(dotless.map(|it| token_of(&Self { stemming: None, ..*self }, it)));
+        tokens.sort_unstable();
         tokens.retain(|token| !token.is_empty() && token != own);
         tokens.dedup();
         tokens

@@ -145,7 +145,11 @@ impl Orthography {
         let Some(first) = cluster.chars().next() else { return };
         match first {
             // A soft hyphen shows where a line ends.
-            '\u{ad}' if rest.starts_with(['\r', '\n']) => out.push('-'),
+            '\u{ad}'
+                if rest.trim_start_matches([' ', '\t', '\u{a0}']).starts_with(['\r', '\n']) =>
+            {
+                out.push('-')
+            }
             '\u{200b}'
                 if before.ends_with(char::is_alphanumeric)
                     && rest.starts_with(|it: char| it.is_alphanumeric() || is_invisible(it)) =>

@@ -30,7 +30,10 @@ pub(super) fn between(text: &str, left: Range<usize>, right: Range<usize>) -> Ga
         " " => Gap::Break,
         "/" if FRACTIONS.contains(&both) => open("⁄"),
         ZERO_WIDTH_SPACE if left.ends_with(is_spaced) && right.starts_with(is_spaced) => open(""),
-        _ if is_hyphenation(gap) && left.ends_with(has_case) && right.starts_with(has_case) => {
+        _ if is_hyphenation(gap)
+            && left.ends_with(is_spaced_letter)
+            && right.starts_with(is_spaced_letter) =>
+        {
             Gap::Open { joint: "", is_likely: false }
         }
         _ => Gap::Break,
@@ -74,14 +77,23 @@ fn is_letter(piece: &str) -> bool {
     characters.next().is_some_and(|first| characters.as_str().is_empty() && has_case(first))
 }
 
-/// Scripts without capitals have no initials, and many have no spaces between words.
+/// Scripts without capitals have no initials.
 fn has_case(character: char) -> bool {
     character.is_lowercase() || character.is_uppercase()
 }
 
 /// Whether words of such characters have visible spaces between them.
 fn is_spaced(character: char) -> bool {
-    has_case(character) || character.is_ascii_digit()
+    is_spaced_letter(character) || character.is_ascii_digit()
+}
+
+fn is_spaced_letter(character: char) -> bool {
+    has_case(character) || is_of_spaced_caseless_script(character)
+}
+
+/// Hebrew, Arabic, the scripts of India and Sri Lanka, Korean and Ethiopic. Thai and Chinese are not.
+fn is_of_spaced_caseless_script(character: char) -> bool {
+    matches!(character, '\u{590}'..='\u{dff}' | '\u{1100}'..='\u{137f}' | '\u{ac00}'..='\u{d7ff}')
 }
 
 /// Whether `gap` is a hyphen at the end of a line.
@@ -92,6 +104,6 @@ fn is_hyphenation(gap: &str) -> bool {
 /// Whether a hyphen may divide a word between `line` and the `next`, both as they are stored.
 pub(in crate::text) fn may_be_one_word(line: &str, next: &str) -> bool {
     let before = line.strip_suffix(['-', '\u{ad}', '\u{2010}', '\u{2011}']);
-    before.is_some_and(|it| it.trim_end_matches(is_combining_mark).ends_with(has_case))
-        && next.starts_with(has_case)
+    before.is_some_and(|it| it.trim_end_matches(is_combining_mark).ends_with(is_spaced_letter))
+        && next.starts_with(is_spaced_letter)
 }

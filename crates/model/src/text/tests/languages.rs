@@ -122,3 +122,69 @@ fn a_typeset_sign_finds_what_is_typed_for_it() {
         assert_alike(&legal("french", stemming), "l'œuvre|l'oeuvre|l'Œuvre|L'ŒUVRE");
     }
 }
+
+#[test]
+fn a_word_is_found_in_every_form_that_unicode_holds_equivalent() {
+    for setting in ["true", r#"{"tokenizer": "whitespace"}"#, r#"{"max_token_length": 5}"#, LEGAL] {
+        for spellings in [
+            "đ\u{1ed3}ng|đ\u{f4}\u{300}ng|đo\u{302}\u{300}ng|Đ\u{d4}\u{300}NG",
+            "b\u{1ed9}|bo\u{302}\u{323}|bo\u{323}\u{302}|b\u{f4}\u{323}|b\u{1ecd}\u{302}",
+            "ν\u{3cc}μο|ν\u{1f79}μο",
+            "\u{d55c}\u{ad6d}|\u{d558}\u{11ab}\u{ad6d}|\u{1112}\u{1161}\u{11ab}\u{1100}\u{116e}\u{11a8}",
+            "حق\u{651}\u{64e}|حق\u{64e}\u{651}",
+            "\u{1f0}a|J\u{30c}A",
+        ] {
+            assert_alike(setting, spellings);
+        }
+    }
+}
+
+#[test]
+fn a_word_whose_stem_is_empty_is_its_own_token() {
+    for (language, word, other) in
+        [("greek", "ίδια", "ξένα"), ("greek", "Όταν", "έως"), ("tamil", "உங்கள்", "பற்றி")]
+    {
+        for (tokenizer, folds) in [("word_v4", false), ("word_v4", true), ("legal", false)] {
+            let setting = json!({
+                "tokenizer": tokenizer, "language": language, "stemming": true, "ascii_folding": folds,
+            });
+            assert_alike(&setting.to_string(), &format!("{word}|{}", word.to_uppercase()));
+            assert!(!has_phrase(&setting.to_string(), &format!("{word} 1"), &format!("{other} 1")));
+        }
+    }
+    assert_alike(r#"{"language": "greek", "stemming": true}"#, "έως|ΕΩΣ|εως");
+}
+
+#[test]
+fn the_legal_tokenizer_keeps_its_rules_in_rarer_words_and_other_scripts() {
+    for (language, spellings) in [
+        ("german", "ausgeübt|ausgeuebt"),
+        ("german", "Steuerübernahme|Steueruebernahme"),
+        ("german", "Duellgrößen|Duellgroessen|Duellgrössen"),
+        ("german", "Prüfgerät|Pruefgerät|Prüfgeraet|Pruefgeraet"),
+        ("arabic", "المحكمة|المح\u{200b}كمة"),
+        ("english", "계약서|계약\u{200b}서"),
+        ("english", "अनुबंध|अनु\u{200b}बंध"),
+        ("tamil", "நீதிமன்றம்|நீதி-\nமன்றம்|நீதிமன்\u{200b}றம்"),
+        ("english", "termination|termi\u{ad} \nnation"),
+    ] {
+        assert_alike(&legal(language, false), spellings);
+    }
+    let query = QueryText::new(analysis(&legal("turkish", true)), &["davalını"], true);
+    assert!(query.all().matches(["DAVALININ"]));
+}
+
+#[test]
+fn an_unrevised_index_is_not_believed_about_the_words_that_have_changed() {
+    for (setting, same, changed) in [
+        ("true", "h\u{1ee3}p", "h\u{1a1}\u{323}p"),
+        ("true", "d\u{e9}cret", "de\u{301}cret"),
+        (r#"{"language": "greek", "stemming": true}"#, "ξένα", "ίδια"),
+        (LEGAL, "15 U. S. C. 계약서", "계약\u{200b}서"),
+        (LEGAL, "termi- \nnation", "termi\u{ad} \nnation"),
+    ] {
+        let analysis = &analysis(setting);
+        assert!(has_unrevised_tokens(analysis, same), "{same}");
+        assert!(!has_unrevised_tokens(analysis, changed) && !has_earlier_tokens(analysis, changed));
+    }
+}

@@ -5,7 +5,7 @@
 
 use freshet_format::ReadError;
 use freshet_model::Bm25;
-use freshet_model::text::{Analysis, TokenTest, has_earlier_tokens};
+use freshet_model::text::{Analysis, TokenTest, has_earlier_tokens, has_unrevised_tokens};
 
 use super::matching::matching;
 use super::stored::{StoredText, Version};
@@ -21,18 +21,11 @@ pub(crate) struct OutdatedText<'a> {
 }
 
 impl OutdatedText<'_> {
-    /// Whether it has the tokens of every row right.
-    pub fn has_same_tokens(&self) -> bool {
-        self.version == Version::OnlyStems
-    }
-
     /// The rows that it is known to answer for, in a query with or without prefixes.
     pub fn answered_rows(&self, has_prefix: bool) -> Vec<u64> {
         let rows = self.index.rows();
-        if has_prefix && self.analysis.stems() {
+        if has_prefix && self.analysis.stems() && self.version != Version::Unrevised {
             vec![0; bitmap::words_for(rows)]
-        } else if self.has_same_tokens() {
-            Hidden::default().live(rows)
         } else {
             self.index.unchanged.to_bitmap(rows)
         }
@@ -47,9 +40,6 @@ impl OutdatedText<'_> {
 
     /// Those of `rows` that it may yet prove to answer for.
     pub fn untested_among(&self, rows: &[u64]) -> Vec<u64> {
-        if self.has_same_tokens() {
-            return Vec::new();
-        }
         let mut untested = rows.to_vec();
         bitmap::subtract(&mut untested, &self.index.unchanged.tested(self.index.rows()));
         untested
@@ -57,7 +47,12 @@ impl OutdatedText<'_> {
 
     /// Finds out from the `texts` of `row` whether it answers for that.
     pub fn test<'t>(&self, row: u32, texts: impl IntoIterator<Item = &'t str>) {
-        let is_unchanged = || texts.into_iter().all(|it| has_earlier_tokens(&self.analysis, it));
+        let is_same = if self.version == Version::Earlier {
+            has_earlier_tokens
+        } else {
+            has_unrevised_tokens
+        };
+        let is_unchanged = || texts.into_iter().all(|it| is_same(&self.analysis, it));
         self.index.unchanged.test(row, self.index.rows(), is_unchanged);
     }
 

@@ -75,7 +75,9 @@ impl StoredLexicon {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Version {
     Current,
-    /// It has the same tokens, but an earlier build made it without unstemmed words.
+    /// It lacks the latest [revision](Analysis::REVISION), so nearly all rows have the same tokens.
+    Unrevised,
+    /// Likewise, and it has no unstemmed words.
     OnlyStems,
     /// An earlier build made it with the same options, so most rows have the same tokens.
     Earlier,
@@ -86,6 +88,8 @@ pub(super) enum Version {
 pub(crate) struct StoredText {
     /// The name of the analysis that made its terms.
     analysis: String,
+    #[serde(default)]
+    revision: u32,
     /// The analysis of that name, once a query has had it. Naming one takes a microsecond.
     #[serde(skip)]
     recognised: OnceLock<(Analysis, Version)>,
@@ -131,6 +135,7 @@ impl StoredText {
         });
         Ok(Self {
             analysis: index.analysis.name(),
+            revision: Analysis::REVISION,
             recognised: OnceLock::new(),
             totals: index.totals,
             dictionary,
@@ -154,6 +159,9 @@ impl StoredText {
         }
         let version = match self.analysis == analysis.name() {
             true if analysis.stems() && !self.keeps_unstemmed => Version::OnlyStems,
+            true if self.revision < Analysis::REVISION && !analysis.is_pre_tokenized() => {
+                Version::Unrevised
+            }
             true => Version::Current,
             false if is_earlier_name(analysis, &self.analysis) => Version::Earlier,
             false => return None,

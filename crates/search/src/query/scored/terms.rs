@@ -99,15 +99,10 @@ impl SegmentTerms {
                     Tally::new(query, 0).finish()?
                 }
                 Some(index) => index.terms(query, hidden)?,
-                None => match segment.outdated_text_index(query.attribute, &query.analysis) {
-                    Some(index) if index.has_same_tokens() => {
-                        index.terms(query, hidden, segment.through(reader))?
-                    }
-                    _ => {
-                        *self = Self::reading_rows(query, live, reader, window)?;
-                        return self.prepare(query, live, reader, window);
-                    }
-                },
+                None => {
+                    *self = Self::reading_rows(query, live, reader, window)?;
+                    return self.prepare(query, live, reader, window);
+                }
             },
             Self::Surveying(survey) => {
                 survey.run(segment, reader, window)?;
