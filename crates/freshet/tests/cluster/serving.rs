@@ -82,7 +82,7 @@ async fn bad_paths_and_slow_or_huge_requests_are_turned_away() {
         ("POST", "/v2/namespaces/a%2Fb/query", 400),
         ("POST", "/v2/namespaces/%2E%2E", 400),
         ("POST", "/v2/namespaces/a/explain_query", 400),
-        ("POST", "/v3/namespaces/a/query", 404),
+        ("POST", "/v3/namespaces/a/query", 400),
         ("GET", "/v1/namespaces/%61/schema?stainless_overload=x", 404),
     ] {
         let reply = settled(async || client.send(method, path, "").await).await;
@@ -237,4 +237,22 @@ async fn a_node_can_be_told_to_refuse_changes_without_an_idempotency_key() {
     }
     let query = json!({"rank_by": ["id", "asc"], "limit": 1});
     assert_eq!(settled(async || plain.query("keyed", &query).await).await.status, 404);
+}
+
+#[tokio::test]
+async fn no_call_about_a_namespace_that_exists_gets_a_404() {
+    let cluster = Cluster::start(1, &[]).await;
+    let client = cluster.client(0);
+    Table::new("a", 2).upsert(&client, 0..1, 1).await;
+    for (method, path) in [
+        ("HEAD", "/v1/namespaces/a"),
+        ("DELETE", "/v1/namespaces/a"),
+        ("POST", "/v1/namespaces/a/query"),
+        ("GET", "/v1/vectors/a"),
+        ("GET", "/base/v1/namespaces/a/metadata"),
+    ] {
+        assert_eq!(client.send(method, path, "").await.unwrap().status, 400, "{method} {path}");
+    }
+    let indexer = freshet_local::Client::new(&cluster.indexer(0).url());
+    assert_eq!(indexer.metadata("a").await.unwrap().status, 503);
 }
