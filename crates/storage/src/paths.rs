@@ -30,6 +30,8 @@ pub const USAGE: &str = "usage/";
 pub const CANARIES: &str = "canaries/";
 /// Holds a note of each place that the cluster has been backed up to.
 pub const BACKUP_NOTES: &str = "backed-up-to/";
+/// Holds a record of each restore from a backup, by which its command goes on if it is run again.
+pub const RESTORES: &str = "restores/";
 /// Within a log, holds the second key of each slot.
 const MIRROR: &str = "mirror/";
 /// Within a log, holds the third key of the few slots that have one.

@@ -14,6 +14,7 @@ pub mod needs;
 pub mod old_entries;
 pub mod past;
 pub mod restore_points;
+pub mod restores;
 mod spares;
 
 use bytes::Bytes;
@@ -36,6 +37,7 @@ use crate::head::hints::{Erasure, SizeHint};
 use crate::head::mirroring::{Mirroring, RecordedEnds};
 use crate::head::old_entries::OldEntries;
 use crate::head::restore_points::{RestorePoint, RestorePoints};
+use crate::head::restores::Restores;
 use crate::paths::{self};
 pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
@@ -152,6 +154,9 @@ pub struct Head {
     /// The image in a backup that its contents were restored from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_from: Option<ObjectId>,
+    /// The latest restores that filled the name.
+    #[serde(default, skip_serializing_if = "Restores::is_empty")]
+    pub restores: Restores,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -296,6 +301,7 @@ impl Head {
             size: None,
             filled_by: None,
             restored_from: None,
+            restores: Restores::default(),
             unknown: Unknown::NONE,
         }
     }
