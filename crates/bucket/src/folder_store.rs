@@ -2,14 +2,18 @@
 //!
 //! A PUT writes a *partial* file beside its target, syncs it, and renames it. One that a crash leaves is
 //! listed like any object, so that it can be deleted.
+//!
+//! A name that is made or removed is durable only once its folder is synced. No call returns before that.
 #![allow(clippy::disallowed_methods, reason = "real files are never used under simulation")]
 
-use std::fs::{self, DirBuilder, File};
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,6 +25,13 @@ const PARTIAL_SUFFIX: &str = ".partial";
 
 /// Only small objects are swapped, so a larger one is not hashed, and has an empty tag.
 const MAX_TAGGED_BYTES: usize = 1 << 20;
+
+/// Each may cost a sync, and they share one time limit.
+const KEYS_PER_DELETION: usize = 64;
+
+/// A folder is locked only for a moment, unless its holder is paused.
+const MAX_LOCK_TRIES: usize = 2000;
+const LOCK_PAUSE: Duration = Duration::from_millis(1);
 
 /// Whether `key` is what is left of a PUT to a folder that did not finish.
 pub fn is_partial_file(key: &str) -> bool {
@@ -51,6 +62,13 @@ impl FolderStore {
                 ErrorKind::PermissionDenied
                 | ErrorKind::ReadOnlyFilesystem
                 | ErrorKind::NotADirectory
+                | ErrorKind::IsADirectory
+                | ErrorKind::InvalidFilename
+                | ErrorKind::InvalidInput
+                | ErrorKind::Unsupported
+                | ErrorKind::TooManyLinks
+                | ErrorKind::FileTooLarge
+                | ErrorKind::QuotaExceeded
                 | ErrorKind::StorageFull => StoreError::Unacceptable(reason),
                 _ => StoreError::Failed(reason),
             }
@@ -79,37 +97,75 @@ fn read(path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
     Ok(Some(Object { body: body.into(), tag }))
 }
 
+/// Writers and removers of a folder's files take turns, by a lock that ends with the result or its process.
+fn lock(folder: &Path) -> io::Result<File> {
+    let turn = File::open(folder)?;
+    for _ in 0..MAX_LOCK_TRIES {
+        match turn.try_lock() {
+            Ok(()) => return Ok(turn),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    Err(io::Error::other(format!("another process has locked {}", folder.display())))
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    tests::SYNCED.lock().insert(folder.into());
+    File::open(folder)?.sync_all()
+}
+
+/// For a folder that we may have had no right to change, and then need not sync.
+fn sync_if_allowed(folder: &Path) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    sync(folder).or_else(|error| match error.kind() {
+        InvalidInput | NotFound | PermissionDenied | ReadOnlyFilesystem | Unsupported => Ok(()),
+        _ => Err(error),
+    })
+}
+
 /// `None` if the precondition is false.
 fn write(root: &Path, key: &str, body: &[u8], when: &Precondition) -> io::Result<Option<Tag>> {
     let path = root.join(key);
     let folder = path.parent().unwrap_or(root);
+    let holds = || {
+        io::Result::Ok(*when == Precondition::None || when.holds_for(read(&path, None)?.as_ref()))
+    };
+    // What is refused must not reach the disk even as a partial file.
+    if !holds()? {
+        return Ok(None);
+    }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let mut partial = tempfile::Builder::new().suffix(PARTIAL_SUFFIX).tempfile_in(folder)?;
     partial.write_all(body)?;
     partial.as_file().sync_all()?;
-    // Conditional writers take turns, by a lock that ends with its process.
-    let turn = File::open(root)?;
-    if *when != Precondition::None {
-        turn.lock()?;
-        if !when.holds_for(read(&path, None)?.as_ref()) {
-            return Ok(None);
-        }
+    // Another PUT may have created any of these, and not have synced it. They come first, so that no
+    // file is ever seen in a folder that is not durable.
+    if !matches!(when, Precondition::Matches(_)) {
+        folder.ancestors().skip(1).try_for_each(sync_if_allowed)?;
+    }
+    let turn = lock(folder)?;
+    if !holds()? {
+        return Ok(None);
     }
     partial.persist(&path)?;
-    // Another PUT may have created any of these folders, and not have synced it yet.
-    for folder in folder.ancestors().take_while(|folder| folder.starts_with(root)) {
-        File::open(folder)?.sync_all()?;
-    }
+    drop(turn);
+    sync(folder)?;
     Ok(Some(tag_of(body)))
 }
 
-fn remove(root: &Path, key: &str) -> io::Result<()> {
-    let path = root.join(key);
-    unless_absent(fs::remove_file(&path))?;
-    // A folder is named after a namespace, so it goes with its last file.
-    let mut folders = path.ancestors().skip(1).take_while(|folder| *folder != root);
-    let _ = folders.try_for_each(fs::remove_dir);
-    Ok(())
+fn remove(root: &Path, keys: &[String]) -> io::Result<()> {
+    let mut changed = BTreeSet::new();
+    for path in keys.iter().map(|key| root.join(key)) {
+        let folders = path.ancestors().skip(1).take_while(|folder| folder.starts_with(root));
+        let _turn = unless_absent(lock(path.parent().unwrap_or(root)))?;
+        unless_absent(fs::remove_file(&path))?;
+        changed.extend(folders.clone().map(Path::to_owned));
+        // A folder is named after a namespace, so it goes with its last file.
+        let _ = folders.filter(|folder| *folder != root).try_for_each(fs::remove_dir);
+    }
+    changed.iter().try_for_each(|folder| unless_absent(sync(folder)).map(drop))
 }
 
 /// One page of a listing.
@@ -138,6 +194,8 @@ impl Page {
                 keys.push(key);
             }
         }
+        // A command counts on what it lists, though one that was killed may not have synced that.
+        sync_if_allowed(&root.join(folder))?;
         keys.sort_unstable();
         for key in keys {
             if self.listed.len() >= self.limit {
@@ -158,6 +216,10 @@ impl Store for FolderStore {
         self.root.display().to_string()
     }
 
+    fn keys_per_deletion(&self) -> usize {
+        KEYS_PER_DELETION
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -174,7 +236,7 @@ impl Store for FolderStore {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let keys = keys.to_vec();
-        self.run(move |root| keys.iter().try_for_each(|key| remove(root, key))).await
+        self.run(move |root| remove(root, &keys)).await
     }
 
     async fn list(
@@ -194,6 +256,37 @@ impl Store for FolderStore {
 mod tests {
     use super::*;
     use crate::MemoryStore;
+
+    pub(super) static SYNCED: parking_lot::Mutex<BTreeSet<PathBuf>> =
+        parking_lot::Mutex::new(BTreeSet::new());
+
+    #[tokio::test]
+    async fn every_folder_in_which_a_name_is_made_or_removed_is_synced() {
+        let disk = tempfile::tempdir().unwrap();
+        let assert_synced = |folders: &[&str]| {
+            let ours = Vec::from_iter(SYNCED.lock().extract_if(.., |it| it.starts_with(&disk)));
+            assert!(folders.iter().all(|it| ours.contains(&disk.path().join(it))), "{ours:?}");
+        };
+        let files = FolderStore::new(&disk.path().join("new/root")).unwrap();
+        files.put("a/b/1", "rows".into(), Precondition::Absent).await.unwrap();
+        assert_synced(&["", "new", "new/root", "new/root/a", "new/root/a/b"]);
+        files.put("a/2", "rows".into(), Precondition::Absent).await.unwrap();
+        assert_synced(&["new/root/a"]);
+        files.delete(&["a/b/1".into()]).await.unwrap();
+        assert_synced(&["new/root/a"]);
+    }
+
+    #[tokio::test]
+    async fn a_file_that_a_folder_can_never_take_is_a_lasting_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = FolderStore::new(folder.path()).unwrap();
+        let put = files.put(&"a".repeat(300), "rows".into(), Precondition::None).await;
+        assert!(matches!(put, Err(StoreError::Unacceptable(_))), "{put:?}");
+        for kind in [ErrorKind::FileTooLarge, ErrorKind::QuotaExceeded] {
+            let failed = files.run::<()>(move |_| Err(kind.into())).await;
+            assert!(matches!(failed, Err(StoreError::Unacceptable(_))), "{failed:?}");
+        }
+    }
 
     #[tokio::test]
     async fn a_folder_lists_reads_and_swaps_as_a_bucket_does() {
