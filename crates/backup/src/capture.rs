@@ -46,18 +46,25 @@ pub(crate) struct ListedLog {
     loss: Option<Error>,
 }
 
-/// The namespace's head, and its image as of some moment during the call. `None` if it did not exist.
-pub(crate) async fn capture(
-    host: &Host,
-    bucket: &Bucket,
-    name: &Name,
-) -> Result<Option<(Head, Image)>, Error> {
+/// A name as of one instant.
+#[derive(Default)]
+pub(crate) struct Captured {
+    /// `None` if it has never been used.
+    pub head: Option<Head>,
+    /// `None` if no namespace had it.
+    pub image: Option<Image>,
+}
+
+/// The name as of some moment during the call.
+pub(crate) async fn capture(host: &Host, bucket: &Bucket, name: &Name) -> Result<Captured, Error> {
     let mut first_revision = None;
     for _ in 0..MAX_TRIES {
         let head = match read_head(bucket, name).await {
             Ok(Some(saved)) => saved.head,
-            Err(Error::Damaged(_)) if is_foreign(bucket, name).await? => return Ok(None),
-            other => return other.map(|_| None),
+            Err(Error::Damaged(_)) if is_foreign(bucket, name).await? => {
+                return Ok(Captured::default());
+            }
+            other => return other.map(|_| Captured::default()),
         };
         // The head before it was saved during the call, so its owner had by then applied all that we must have.
         let is_fresh = head.revision >= *first_revision.get_or_insert(head.revision) + 2
@@ -76,7 +83,7 @@ pub(crate) async fn capture(
             contents => contents,
         };
         let image = contents.map(|contents| Image::new(name, &head, contents, &log.entries));
-        return Ok(image.map(|image| (head, image)));
+        return Ok(Captured { head: Some(head), image });
     }
     Err(unavailable("the namespace changes faster than it can be read"))
 }

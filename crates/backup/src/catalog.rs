@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
 use freshet_model::{Error, Name, refuse};
+use freshet_storage::head::Generation;
 use serde::{Deserialize, Serialize};
 
 /// One backup. Times are in milliseconds since 1970, by the clock of the machine that took it.
@@ -38,6 +39,16 @@ pub struct Line {
     /// The earlier backup from which the line was taken over, because this one left the namespace out or failed on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub carried_from: Option<i64>,
+    /// The head that the image was taken from. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) head: Option<HeadMark>,
+}
+
+/// What tells a head's successors from the heads of other clusters.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HeadMark {
+    pub origin: Option<u64>,
+    pub generation: Generation,
 }
 
 /// The namespaces that a command is about. With neither names nor a prefix, that is all of them.
@@ -58,12 +69,21 @@ impl Selection {
             _ => self.names.contains(name),
         }
     }
+
+    /// One of its names, or else its prefix with a star, that matches none of those that are `present`.
+    pub fn unmatched<'a>(&self, present: impl IntoIterator<Item = &'a Name>) -> Option<String> {
+        let present = BTreeSet::from_iter(present);
+        let is_unused =
+            |prefix: &&String| !present.iter().any(|it| it.as_str().starts_with(*prefix));
+        let name = self.names.iter().find(|name| !present.contains(name)).map(Name::to_string);
+        name.or(self.prefix.as_ref().filter(is_unused).map(|prefix| format!("{prefix}*")))
+    }
 }
 
 impl Catalog {
     /// The lines of the `selection`. It is an error if one of its names has none, or there are none at all.
     pub fn select(&self, selection: &Selection) -> Result<Vec<(Name, Line)>, Error> {
-        if let Some(name) = selection.names.iter().find(|it| !self.namespaces.contains_key(it)) {
+        if let Some(name) = selection.unmatched(self.namespaces.keys()) {
             refuse!("the backup does not hold '{name}'");
         }
         let lines = self.namespaces.iter().filter(|(name, _)| selection.includes(name));

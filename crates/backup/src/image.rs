@@ -73,6 +73,10 @@ impl fmt::Display for File {
 }
 
 impl File {
+    pub fn image_id(self) -> Option<ObjectId> {
+        if let Self::Image(id) = self { Some(id) } else { None }
+    }
+
     /// `None` unless it is spelled just as we write it.
     pub fn parse(text: &str) -> Option<Self> {
         let id = ObjectId(u128::from_str_radix(text.split_once('-')?.1, 16).ok()?);
@@ -90,6 +94,8 @@ pub(crate) fn digest(bytes: &[u8]) -> ObjectId {
 impl Image {
     /// That of `head`, which has these `contents`, and of the `log` after it, with the size of each entry.
     pub fn new(name: &Name, head: &Head, mut contents: Contents, log: &[(Position, u64)]) -> Self {
+        // A restore begins a life of its own.
+        contents.given_life = None;
         let mut purging = head.purging.clone();
         for info in &mut contents.segments {
             purging.rename(info.object, info.contents);

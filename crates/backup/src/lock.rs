@@ -1,19 +1,31 @@
 //! The archive's lock. Without it, one command could delete an object that another has found there and counts on.
 //!
 //! Its holder keeps rewriting it. One that stays the same for a while is taken over, so a killed command leaves
-//! nothing to clear up. A holder that was only paused finds that out, since it renews the lock before it saves a
-//! catalog or deletes anything.
+//! nothing to clear up. But its holder may only have been paused, and any of its requests may land at any later time.
+//! So looking at the lock before a write is not enough, and the store itself must refuse the write. Each has three steps:
+//!
+//! 1. Store a [placeholder] under a new key.
+//! 2. See that the lock is still ours. Any successor therefore finds that placeholder in its listings.
+//! 3. Replace it, on the condition that it is still there.
+//!
+//! A successor stops the third step by changing or deleting the placeholder. It does so for every catalog and
+//! [removal](crate::removal) as it takes over, and for a namespace's files when it erases them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use freshet_bucket::{Object, Swapped, is_partial_file};
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Listed, Object, Precondition, Swapped, Tag, is_partial_file};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, refuse};
 use freshet_storage::errors::unavailable;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
+use crate::placeholder;
+use crate::transfer::failure;
+use crate::uploads::Uploads;
 
 /// It is never deleted, and so also marks the place as an archive.
 const KEY: &str = "freshet-backups";
@@ -36,24 +48,33 @@ impl Stored for Holder {
 
 /// The sole right to change an archive.
 pub(crate) struct Lock {
-    archive: Archive,
+    pub archive: Archive,
+    uploads: Arc<Uploads>,
     token: u64,
     turn: tokio::sync::Mutex<()>,
+    /// How many confirmations have been asked for.
+    asked: AtomicU64,
+    /// How many of those the last read answered, and its failure.
+    confirmed: tokio::sync::Mutex<(u64, Option<Error>)>,
 }
 
-/// Runs `work` under the lock. It fails if another command holds that.
+/// Runs `work` under the lock. It fails if another command holds that, or takes it.
 pub(crate) async fn locked<T, Work: Future<Output = Result<T, Error>>>(
     archive: &Archive,
+    uploads: Arc<Uploads>,
     work: impl FnOnce(Arc<Lock>) -> Work,
 ) -> Result<T, Error> {
-    let (token, turn) = (archive.host.random(), Default::default());
-    let lock = Arc::new(Lock { archive: archive.clone(), token, turn });
+    let (token, (turn, asked, confirmed)) = (archive.host.random(), Default::default());
+    let lock = Arc::new(Lock { archive: archive.clone(), uploads, token, turn, asked, confirmed });
     lock.acquire().await?;
-    let renewals = archive.host.spawn(lock.clone().keep_renewing());
-    let result = work(lock.clone()).await;
+    let mut renewals = archive.host.spawn(lock.clone().renew_until_lost());
+    let result = tokio::select! {
+        biased;
+        result = work(lock.clone()) => result,
+        loss = &mut renewals => return Err(loss),
+    };
     // If this fails, the next command only waits a little.
     let _ = lock.rewrite(None).await;
-    drop(renewals);
     result
 }
 
@@ -67,10 +88,90 @@ fn token_in(object: Option<&Object>) -> Option<u64> {
     envelope::decode::<Holder>(&object?.body).ok()?.token
 }
 
+fn keeps_refusing(key: &str) -> Error {
+    unavailable(format!("the store keeps refusing {key}"))
+}
+
 impl Lock {
-    /// Fails unless the lock is still ours, and will be for some seconds.
-    pub async fn renew(&self) -> Result<(), Error> {
-        self.rewrite(Some(self.token)).await
+    /// Stores `body` under a `key` that has never been used. `bucket` is the archive's, perhaps with a customer's key.
+    pub async fn create(&self, bucket: &Bucket, key: &str, body: Bytes) -> Result<(), Error> {
+        let tag = self.put_placeholder(bucket, key).await?;
+        self.confirm().await?;
+        self.replace(bucket, key, tag, body).await
+    }
+
+    /// Stores `body` in the place of what has this `tag`. It fails if another command has changed that.
+    pub async fn replace(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        tag: Tag,
+        body: Bytes,
+    ) -> Result<(), Error> {
+        let when = Precondition::Matches(tag);
+        for _ in 0..MAX_SWAPS {
+            if self.uploads.put(bucket, key, || body.clone(), &when).await?.is_some() {
+                return Ok(());
+            }
+            match bucket.get(key).await.map_err(failure)? {
+                Some(found) if found.body == body => return Ok(()),
+                // It met another request, and nothing was stored.
+                found if when.holds_for(found.as_ref()) => {}
+                _ => return Err(self.busy()),
+            }
+        }
+        Err(keeps_refusing(key))
+    }
+
+    /// If the object is an earlier holder's placeholder, sees to it that this is replaced by now, or never.
+    pub async fn void(&self, Listed { key, bytes }: &Listed) -> Result<(), Error> {
+        if *bytes != placeholder::BYTES || is_partial_file(key) {
+            return Ok(());
+        }
+        let bucket = &self.archive.bucket;
+        for _ in 0..MAX_SWAPS {
+            let found = bucket.get(key).await.map_err(unavailable)?;
+            let is_theirs =
+                |it: &Object| placeholder::token_in(&it.body).is_some_and(|it| it != self.token);
+            let Some(Object { tag, .. }) = found.filter(is_theirs) else { return Ok(()) };
+            // Otherwise it might be a later holder's.
+            self.confirm().await?;
+            self.uploads
+                .put(bucket, key, || self.placeholder(), &Precondition::Matches(tag))
+                .await?;
+        }
+        Err(keeps_refusing(key))
+    }
+
+    /// Fails unless the lock was still ours when this was called. Callers share their reads.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        let number = self.asked.fetch_add(1, SeqCst) + 1;
+        let (answered, refusal) = &mut *self.confirmed.lock().await;
+        if *answered < number {
+            let asked = self.asked.load(SeqCst);
+            let holder = self.read().await.map(|found| token_in(found.as_ref()));
+            let check = |holder| if holder == Some(self.token) { Ok(()) } else { Err(self.busy()) };
+            (*answered, *refusal) = (asked, holder.and_then(check).err());
+        }
+        refusal.clone().map_or(Ok(()), Err)
+    }
+
+    fn placeholder(&self) -> Bytes {
+        placeholder::encode(self.token, self.archive.host.random())
+    }
+
+    async fn put_placeholder(&self, bucket: &Bucket, key: &str) -> Result<Tag, Error> {
+        for _ in 0..MAX_SWAPS {
+            let put = self.uploads.put(bucket, key, || self.placeholder(), &Precondition::Absent);
+            if let Some(tag) = put.await? {
+                return Ok(tag);
+            }
+            if let Some(Object { body, tag }) = bucket.get(key).await.map_err(failure)? {
+                let is_ours = placeholder::token_in(&body) == Some(self.token);
+                return if is_ours { Ok(tag) } else { Err(self.busy()) };
+            }
+        }
+        Err(keeps_refusing(key))
     }
 
     async fn acquire(&self) -> Result<(), Error> {
@@ -106,10 +207,12 @@ impl Lock {
         Ok(())
     }
 
-    async fn keep_renewing(self: Arc<Self>) {
+    async fn renew_until_lost(self: Arc<Self>) -> Error {
         loop {
             self.archive.host.sleep(RENEWAL_INTERVAL).await;
-            let _ = self.renew().await;
+            if let Err(loss @ Error::Invalid(_)) = self.rewrite(Some(self.token)).await {
+                return loss;
+            }
         }
     }
 

@@ -1,29 +1,28 @@
-//! Removing old backups, and erasing namespaces from all of them.
+//! Removing old backups, and whatever no backup needs.
 //!
-//! Catalogs change first, and then whatever none of them needs is deleted. Images go last, since one that no catalog
+//! Catalogs go first, and then whatever none of the others needs. Images go last, since one that no catalog
 //! names is what shows that its folder needs a look. So an interruption harms no backup, and the next command finishes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
+use freshet_bucket::Listed;
 use freshet_format::ObjectId;
-use freshet_model::{Error, Name, refuse};
-use freshet_storage::errors::unavailable;
-use freshet_storage::list::PAGE_KEYS;
+use freshet_model::{Error, Name};
+use freshet_storage::list::list_all;
 use futures::future::try_join_all;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
-use crate::archive::{self, Archive, Folder, Inventory, catalog_key};
-use crate::catalog::{Catalog, Selection};
+use crate::archive::Archive;
+use crate::history::History;
 use crate::image::File;
-use crate::lock::{Lock, is_archive, locked};
+use crate::inventory::{Folder, Inventory, is_unfinished};
+use crate::layout::{CATALOGS, catalog_key, parse_catalog_key};
+use crate::lock::Lock;
+use crate::readers::{self, InUse};
+use crate::{placeholder, removal};
 
-/// Each has a line for every namespace.
-const CONCURRENT_CATALOGS: usize = 8;
 const CONCURRENT_FOLDERS: usize = 64;
 const CONCURRENT_IMAGES: usize = 8;
-/// Requests that delete, for each renewal of the lock.
-const CONCURRENT_DELETIONS: usize = 16;
 
 /// What was removed from an archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -34,125 +33,88 @@ pub struct Pruned {
     pub bytes: u64,
 }
 
-/// What an erasure did.
-#[derive(Debug, Default)]
-pub struct Erased {
-    /// The namespaces of which nothing is left.
-    pub erased: BTreeSet<Name>,
-    /// The legal holds that were left alone.
-    pub spared: BTreeSet<Name>,
-    /// The size of what was deleted.
-    pub bytes: u64,
-    /// Whether the store keeps old versions of what was deleted.
-    pub keeps_versions: bool,
-}
-
-/// Removes the `selection` from every backup. A namespace that was read-only when it was last backed up is a
-/// legal hold, which stays unless `holds_too`.
-pub async fn erase(
-    archive: &Archive,
-    selection: &Selection,
-    holds_too: bool,
-) -> Result<Erased, Error> {
-    if !is_archive(archive).await? {
-        refuse!("there is no backup at {}", archive.bucket.location());
-    }
-    let work = |lock: Arc<Lock>| async move {
-        let (times, mut is_held) = (archive.times().await?, BTreeMap::new());
-        let mut all = catalogs(archive, &times);
-        while let Some(catalog) = all.try_next().await? {
-            is_held.extend(catalog.namespaces.into_iter().map(|(name, it)| (name, it.is_held)));
-        }
-        let inventory = archive.inventory(is_held.keys()).await?;
-        let names = is_held.keys().chain(inventory.keys()).filter(|it| selection.includes(it));
-        let (spared, erased): (BTreeSet<Name>, BTreeSet<Name>) =
-            names.cloned().partition(|name| !holds_too && is_held.get(name) == Some(&true));
-        for time in &times {
-            let mut catalog = archive.catalog(*time).await?;
-            if catalog.namespaces.extract_if(.., |name, _| erased.contains(name)).count() > 0 {
-                lock.renew().await?;
-                archive.save_catalog(&catalog).await?;
-            }
-        }
-        let Pruned { bytes, .. } = prune(archive, &lock, inventory, i64::MIN).await?;
-        let keeps_versions = archive.bucket.keeps_versions().await.map_err(unavailable)?;
-        Ok(Erased { erased, spared, bytes, keeps_versions })
-    };
-    locked(archive, work).await
-}
-
-fn catalogs<'a>(
-    archive: &'a Archive,
-    times: &[i64],
-) -> impl Stream<Item = Result<Catalog, Error>> + use<'a> {
-    stream::iter(times.to_vec()).map(|time| archive.catalog(time)).buffered(CONCURRENT_CATALOGS)
-}
-
-/// Removes the backups from before `oldest`, and all of the `inventory` that no other needs.
+/// Removes the backups from before `oldest`, and all of the `inventory` that no other needs. What a restore is reading
+/// stays, unless it is among the `erased`.
 pub(crate) async fn prune(
-    archive: &Archive,
     lock: &Lock,
+    history: &History,
     inventory: Inventory,
     oldest: i64,
+    erased: &BTreeSet<Name>,
 ) -> Result<Pruned, Error> {
-    let (times, mut keys) = futures::try_join!(archive.times(), archive.unfinished_catalogs())?;
-    let (expired, kept) = times.split_at(times.partition_point(|time| *time < oldest));
+    history.check_is_sound()?;
+    let archive = &lock.archive;
+    let being_read = readers::in_use(archive).await?.backups;
+    let old = history.times.iter().take_while(|time| **time < oldest);
+    let (spared, expired): (Vec<i64>, Vec<i64>) = old.partition(|time| being_read.contains(time));
+    let mut keys = unfinished_catalogs(archive, history.latest.time).await?;
     keys.extend(expired.iter().copied().map(catalog_key));
-    delete(archive, lock, keys).await?;
+    removal::delete(lock, &keys).await?;
 
-    let (mut named, mut kept) = (BTreeMap::<_, BTreeSet<_>>::new(), catalogs(archive, kept));
-    while let Some(catalog) = kept.try_next().await? {
-        for (name, line) in catalog.namespaces {
-            named.entry(name).or_default().insert(line.image);
-        }
+    let InUse { images: mut in_use, expired: mut objects, .. } = readers::in_use(archive).await?;
+    for time in spared {
+        in_use.extend(archive.catalog(time).await?.namespaces.values().map(|line| line.image));
     }
-    let judged = stream::iter(inventory).map(|(name, it)| garbage(archive, name, it, &named));
-    let mut judged = judged.buffer_unordered(CONCURRENT_FOLDERS);
-    let (mut objects, mut images, mut bytes, mut failure) = (Vec::new(), Vec::new(), 0, None);
+    let judge = |(name, folder): (Name, Folder)| {
+        let mut kept = history.images_since(&name, oldest);
+        let present = folder.files.keys().filter_map(|file| file.image_id());
+        kept.extend(present.filter(|id| in_use.contains(id) && !erased.contains(&name)));
+        garbage(archive, name, folder, Vec::from_iter(kept))
+    };
+    let mut judged = stream::iter(inventory).map(judge).buffer_unordered(CONCURRENT_FOLDERS);
+    let (mut images, mut bytes, mut failure) = (Vec::new(), 0, None);
     while let Some(result) = judged.next().await {
         // A folder with an image that cannot be read is left as it is.
-        let Ok((name, folder)) = result.map_err(|error| failure = Some(error)) else { continue };
+        let Ok(folder) = result.map_err(|error| failure = Some(error)) else { continue };
         objects.extend(folder.unfinished);
-        for (file, size) in folder.files {
+        for (file, copies) in folder.files {
             let keys = if let File::Image(_) = file { &mut images } else { &mut objects };
-            keys.push(archive::key(&name, file));
-            bytes += size;
+            for (key, size) in copies.into_values().flatten() {
+                keys.push(key);
+                bytes += size;
+            }
         }
     }
-    delete(archive, lock, objects).await?;
-    delete(archive, lock, images).await?;
+    removal::delete(lock, &objects).await?;
+    removal::delete(lock, &images).await?;
     failure.map_or(Ok(Pruned { backups: expired.len(), bytes }), Err)
 }
 
-/// The part of `folder` that none of the `named` images needs.
+/// What interrupted uploads of catalogs have left. A placeholder stays until a later backup rules out its key's reuse.
+async fn unfinished_catalogs(archive: &Archive, latest: i64) -> Result<Vec<String>, Error> {
+    let is_garbage = |Listed { key, bytes }: &Listed| match parse_catalog_key(key) {
+        Some(time) => *bytes == placeholder::BYTES && time < latest,
+        None => is_unfinished(key),
+    };
+    let listed = list_all(&archive.bucket, CATALOGS).await?;
+    Ok(listed.into_iter().filter(is_garbage).map(|it| it.key).collect())
+}
+
+/// The part of `folder` that none of the `kept` images needs. Those are in order.
 async fn garbage(
     archive: &Archive,
     name: Name,
     mut folder: Folder,
-    named: &BTreeMap<Name, BTreeSet<ObjectId>>,
-) -> Result<(Name, Folder), Error> {
-    let kept = Vec::from_iter(named.get(&name).into_iter().flatten().copied());
+    kept: Vec<ObjectId>,
+) -> Result<Folder, Error> {
     let is_unnamed =
-        |file: &File| matches!(file, File::Image(id) if kept.binary_search(id).is_err());
-    if !kept.is_empty() && !folder.files.keys().any(is_unnamed) {
+        |file: &File| file.image_id().is_some_and(|it| kept.binary_search(&it).is_err());
+    let needs_look = folder.files.iter().any(|(file, copies)| is_unnamed(file) || copies.len() > 1);
+    if !kept.is_empty() && !needs_look {
         folder.files.clear();
-        return Ok((name, folder));
+        return Ok(folder);
     }
+    let mut needed = BTreeMap::from_iter(kept.iter().map(|id| (File::Image(*id), None)));
     for ids in kept.chunks(CONCURRENT_IMAGES) {
-        let images = try_join_all(ids.iter().map(|id| archive.image(&name, *id))).await?;
-        let needed = images.iter().flat_map(|image| image.files().map(|(file, _)| file));
-        for file in needed.chain(ids.iter().copied().map(File::Image)) {
-            folder.files.remove(&file);
+        for image in try_join_all(ids.iter().map(|id| archive.image(&name, &folder, *id))).await? {
+            needed.extend(image.files().map(|(file, bytes)| (file, Some(bytes))));
         }
     }
-    Ok((name, folder))
-}
-
-async fn delete(archive: &Archive, lock: &Lock, keys: Vec<String>) -> Result<(), Error> {
-    for keys in keys.chunks(PAGE_KEYS * CONCURRENT_DELETIONS) {
-        lock.renew().await?;
-        let deletions = keys.chunks(PAGE_KEYS).map(|keys| archive.bucket.delete(keys));
-        try_join_all(deletions).await.map_err(unavailable)?;
+    for (file, bytes) in needed {
+        let whole = folder.whole_copies(&name, file, bytes);
+        // Any whole copy may be the sound one. If there is none, the pieces are all that is left.
+        let copies = folder.files.entry(file).or_default();
+        copies.retain(|copy, _| !whole.is_empty() && !whole.contains(copy));
     }
-    Ok(())
+    Ok(folder)
 }

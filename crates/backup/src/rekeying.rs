@@ -2,9 +2,15 @@
 //!
 //! That is its own, unless the operator says otherwise. A key serves only one region of one provider, and no folder.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use freshet_bucket::Bucket;
 use freshet_model::{CustomerKey, Encryption, Error, refuse};
+use freshet_storage::canary;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
 
 const EVERY_KEY: &str = "*";
 const NO_KEY: &str = "default";
@@ -33,4 +39,30 @@ pub(crate) fn rekey(rules: &[Rekey], encryption: &Encryption) -> Encryption {
         return encryption.clone();
     };
     Some(CustomerKey { name: rule.new.as_ref()?.name.clone(), context: key.context.clone() }.into())
+}
+
+type Trial = Shared<BoxFuture<'static, Result<(), Error>>>;
+
+/// The keys that a command has tried on one store. Each try rewrites one object, which some stores allow once a second.
+#[derive(Default)]
+pub(crate) struct TriedKeys(Mutex<BTreeMap<u128, Trial>>);
+
+impl TriedKeys {
+    /// `bucket`, writing under this `encryption`. A store that ignores the key shows that only once it has stored something.
+    pub async fn encrypting(
+        &self,
+        bucket: &Bucket,
+        encryption: &Encryption,
+    ) -> Result<Bucket, Error> {
+        let encrypting = bucket.encrypting(encryption)?;
+        let Some(key) = encryption.clone() else { return Ok(encrypting) };
+        let (id, bucket) = (canary::fingerprint(&key), bucket.clone());
+        let trial = async move { canary::try_key(&bucket, &key, true).await }.boxed().shared();
+        let trial = self.0.lock().entry(id).or_insert(trial).clone();
+        let outcome = trial.await;
+        if let Err(Error::Unavailable(_)) = outcome {
+            self.0.lock().remove(&id);
+        }
+        outcome.map(|()| encrypting)
+    }
 }

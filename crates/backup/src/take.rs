@@ -8,28 +8,38 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_bucket::{Bucket, Listed};
 use freshet_cluster::read_roster;
+use freshet_format::envelope;
 use freshet_model::{Error, Name, refuse};
 use freshet_storage::backup_notes::note_location;
-use freshet_storage::canary;
-use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::errors::unavailable;
 use freshet_storage::features;
 use freshet_storage::head::Head;
+use freshet_storage::list::list_all;
 use freshet_storage::paths::{self, FLOORS, HEADS, NAMES, Part};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::archive::{self, Archive, Inventory, list_in_ranges};
-use crate::capture::capture;
-use crate::catalog::{Catalog, Line, Selection};
+use crate::archive::Archive;
+use crate::capture::{Captured, capture};
+use crate::catalog::{Catalog, HeadMark, Line, Selection};
+use crate::history::History;
 use crate::image::{File, Image, check_segment, decode_entry};
+use crate::inventory::{self, Inventory, list_in_ranges};
+use crate::layout::{self, CATALOGS, Pieces, catalog_key, parse_catalog_key};
 use crate::lock::{Lock, locked};
 use crate::passes::{self, CONCURRENT_OBJECTS};
 use crate::prune::{Pruned, prune};
-use crate::rekeying::{Rekey, rekey};
+use crate::rekeying::{Rekey, TriedKeys, rekey};
+use crate::removal::Inherited;
 use crate::transfer::{Original, Transfers};
+use crate::{placeholder, succession};
+
+/// Of one file.
+const CONCURRENT_PIECES: usize = 32;
 
 /// A backup that has been saved.
 #[derive(Debug)]
@@ -73,34 +83,42 @@ pub async fn take(
     }
     let work = |lock: Arc<Lock>| async move {
         let is_noted = note_location(source, &archive.bucket.location()).await.is_ok();
-        let previous = latest_catalog(archive).await?;
+        let inherited = Inherited::take_over(&lock).await?;
+        let mut history = History::read(archive, &inherited.doomed).await?;
+        let previous = &history.latest;
         let (names, inventory) = futures::try_join!(
-            list_names(source, selection, &previous),
-            archive.inventory(previous.namespaces.keys())
+            list_names(source, selection, previous),
+            inventory::list(&archive.bucket, previous.namespaces.keys(), &inherited.doomed)
         )?;
-        let backup =
-            Backup { source, archive, transfers, rekeys, inventory: Mutex::new(inventory) };
+        let (inventory, keys) = (Mutex::new(inventory), TriedKeys::default());
+        let backup = Backup { source, lock: &lock, previous, transfers, rekeys, keys, inventory };
         let results = passes::run(transfers, &names, |name| backup.back_up(name)).await;
+        let inventory = backup.inventory.into_inner();
 
-        let (namespaces, failures) = lines(&previous, selection, results);
-        let time = archive.host.wall_time().max(previous.time + 1);
+        let (namespaces, failures) = lines(previous, selection, results);
+        let time = unused_time(archive).await?;
         let catalog = Catalog { time, began, source: source.location(), namespaces };
-        lock.renew().await?;
-        archive.save_catalog(&catalog).await?;
+        lock.create(&archive.bucket, &catalog_key(time), envelope::encode(&catalog)).await?;
 
         let is_new = |(name, line): &(&Name, &Line)| {
             previous.namespaces.get(name).is_none_or(|old| old.image != line.image)
         };
         let changed = catalog.namespaces.iter().filter(is_new).count();
+        // Such a refusal may mean that this is not the cluster whose backups these are.
+        let keep = keep.filter(|_| !failures.iter().any(|(_, it)| matches!(it, Error::Invalid(_))));
         let age_ms = keep.and_then(|keep| i64::try_from(keep.as_millis()).ok());
         let oldest = age_ms.map_or(i64::MIN, |age| began.saturating_sub(age).min(time));
-        let pruned = prune(archive, &lock, backup.inventory.into_inner(), oldest).await;
-        Ok(Taken { catalog, changed, failures, pruned, is_noted })
+        history.add(catalog.clone());
+        let pruned = async {
+            inherited.finish(&lock).await?;
+            prune(&lock, &history, inventory, oldest, &BTreeSet::new()).await
+        };
+        Ok(Taken { catalog, changed, failures, pruned: pruned.await, is_noted })
     };
-    locked(archive, work).await
+    locked(archive, transfers.uploads.clone(), work).await
 }
 
-/// Every selected name that the cluster has used. One that has lost its head is among them, and so is reported.
+/// Every selected name that the cluster has used, or that the `previous` backup has. So one that is lost is reported.
 async fn list_names(
     source: &Bucket,
     selection: &Selection,
@@ -113,20 +131,19 @@ async fn list_names(
         Ok::<_, Error>(Vec::from_iter(listed.iter().filter_map(name)))
     };
     let listed = try_join_all([HEADS, FLOORS, NAMES].map(list)).await?;
-    let names = BTreeSet::from_iter(listed.into_iter().flatten());
-    match selection.names.difference(&names).next() {
-        Some(name) => Err(not_found(name)),
+    let mut names = BTreeSet::from_iter(listed.into_iter().flatten());
+    names.extend(previous.namespaces.keys().cloned());
+    match selection.unmatched(&names) {
+        Some(name) => Err(Error::NotFound(name)),
         None => Ok(names.into_iter().filter(|name| selection.includes(name)).collect()),
     }
 }
 
-/// A damaged catalog must not stop all later backups, so it counts as an empty one.
-async fn latest_catalog(archive: &Archive) -> Result<Catalog, Error> {
-    let Some(&time) = archive.times().await?.last() else { return Ok(Catalog::default()) };
-    match archive.catalog(time).await {
-        Err(Error::Damaged(_)) => Ok(Catalog { time, ..Catalog::default() }),
-        other => other,
-    }
+/// The time of day, but later than that of any catalog, even one that is damaged or was never finished.
+async fn unused_time(archive: &Archive) -> Result<i64, Error> {
+    let listed = list_all(&archive.bucket, CATALOGS).await?;
+    let last = listed.iter().filter_map(|it| parse_catalog_key(&it.key)).max();
+    Ok(archive.host.wall_time().max(last.unwrap_or(0) + 1))
 }
 
 /// The new catalog's lines, and the failures. What was not looked at stays, so that every backup is whole.
@@ -155,34 +172,40 @@ fn lines(
 /// The copying of one backup.
 struct Backup<'a> {
     source: &'a Bucket,
-    archive: &'a Archive,
+    lock: &'a Arc<Lock>,
+    previous: &'a Catalog,
     transfers: &'a Transfers,
     rekeys: &'a [Rekey],
+    keys: TriedKeys,
     inventory: Mutex<Inventory>,
 }
 
 impl Backup<'_> {
     /// Brings a new image of the namespace into the archive, with all that it names. `None` if it does not exist.
     async fn back_up(&self, name: &Name) -> Result<Option<Line>, Error> {
-        let Some((head, mut image)) = capture(&self.archive.host, self.source, name).await? else {
-            return Ok(None);
-        };
+        let archive = &self.lock.archive;
+        let Captured { head, image } = capture(&archive.host, self.source, name).await?;
+        if let Some(line) = self.previous.namespaces.get(name) {
+            let folder = self.inventory.lock().get(name).cloned().unwrap_or_default();
+            succession::check(archive, (name, line, &folder), head.as_ref(), image.as_ref())
+                .await?;
+        }
+        let Some((head, mut image)) = head.zip(image) else { return Ok(None) };
         image.stored_under = rekey(self.rekeys, &image.stored_under);
-        let to = self.archive.bucket.encrypting(&image.stored_under)?;
-        // The image goes first. If no catalog comes to name it, it leads pruning to whatever was copied for it.
         let (id, body) = image.encode();
         let (file, bytes) = (File::Image(id), body.len() as u64);
-        if self.lacks(name, file, bytes) {
-            // A store that ignores the key shows that only once it has stored something.
-            if let Some(key) = &image.stored_under {
-                canary::try_key(&self.archive.bucket, key, true).await?;
+        let mark = HeadMark { origin: head.origin, generation: head.generation };
+        if image.files().chain([(file, bytes)]).any(|(file, bytes)| self.lacks(name, file, bytes)) {
+            let to = self.keys.encrypting(&archive.bucket, &image.stored_under).await?;
+            // The image goes first. If no catalog comes to name it, it leads pruning to whatever was copied for it.
+            if self.lacks(name, file, bytes) {
+                let store = |pieces| store(self.lock.clone(), archive.bucket.clone(), pieces, body);
+                self.add_copy((name, file, bytes), store).await?;
             }
-            self.transfers.put(&self.archive.bucket, &archive::key(name, file), body).await?;
-            self.note(name, file, bytes);
+            self.copy_lacking(&Arc::new(head), &image, &to).await?;
         }
-        self.copy_lacking(&Arc::new(head), &image, &to).await?;
         let (bytes, is_held) = (image.files().map(|(_, it)| it).sum(), image.properties.read_only);
-        Ok(Some(Line { image: id, bytes, is_held, carried_from: None }))
+        Ok(Some(Line { image: id, bytes, is_held, carried_from: None, head: Some(mark) }))
     }
 
     /// Copies `to` the archive's bucket whatever that lacks of the image.
@@ -227,19 +250,48 @@ impl Backup<'_> {
         check: impl Fn(&str, &[u8]) -> Result<(), Error> + Send + Sync + 'static,
         to: &'a Bucket,
     ) -> Option<BoxFuture<'a, Result<(), Error>>> {
-        let copy = async move {
-            let original = Original { bucket: self.source.clone(), keys, bytes, check };
-            let to = (to.clone(), archive::key(name, file));
-            self.transfers.copy(original, Some(to)).await.map(|()| self.note(name, file, bytes))
+        let copy = move |pieces| {
+            let copies = keys.into_iter().map(|key| vec![(key, bytes)]).collect();
+            let original = Original { bucket: self.source.clone(), copies, bytes, check };
+            let (lock, to) = (self.lock.clone(), to.clone());
+            self.transfers.copy(original, move |body| store(lock, to, pieces, body))
         };
-        self.lacks(name, file, bytes).then(|| copy.boxed())
+        self.lacks(name, file, bytes).then(|| self.add_copy((name, file, bytes), copy).boxed())
+    }
+
+    /// Has `store` fill the pieces of a new copy of the file.
+    async fn add_copy<Storing: Future<Output = Result<(), Error>>>(
+        &self,
+        (name, file, bytes): (&Name, File, u64),
+        store: impl FnOnce(Pieces) -> Storing,
+    ) -> Result<(), Error> {
+        let copy = Some(self.lock.archive.host.random());
+        let pieces = layout::pieces(name, file, copy, bytes);
+        let stored = store(pieces.clone()).await;
+        // Pruning must also know of what a failure may have left.
+        let size = |bytes| if stored.is_ok() { bytes } else { placeholder::BYTES };
+        let sizes = pieces.into_iter().map(|(key, bytes)| (key, size(bytes))).collect();
+        let mut inventory = self.inventory.lock();
+        inventory
+            .entry(name.clone())
+            .or_default()
+            .files
+            .entry(file)
+            .or_default()
+            .insert(copy, sizes);
+        stored
     }
 
     fn lacks(&self, name: &Name, file: File, bytes: u64) -> bool {
-        self.inventory.lock().get(name).and_then(|folder| folder.files.get(&file)) != Some(&bytes)
+        let inventory = self.inventory.lock();
+        inventory.get(name).is_none_or(|it| it.whole_copies(name, file, Some(bytes)).is_empty())
     }
+}
 
-    fn note(&self, name: &Name, file: File, bytes: u64) {
-        self.inventory.lock().entry(name.clone()).or_default().files.insert(file, bytes);
+async fn store(lock: Arc<Lock>, to: Bucket, pieces: Pieces, mut body: Bytes) -> Result<(), Error> {
+    let mut puts = Vec::new();
+    for (key, bytes) in &pieces {
+        puts.push(lock.create(&to, key, body.split_to(*bytes as usize)));
     }
+    stream::iter(puts).buffer_unordered(CONCURRENT_PIECES).try_collect().await
 }

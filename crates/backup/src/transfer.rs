@@ -5,12 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshet_bucket::{Bucket, CONCURRENT_LARGE_PUTS, LARGE_PUT_BYTES, PART_BYTES, Unreachable};
+use freshet_bucket::{
+    Bucket, CONCURRENT_LARGE_PUTS, LARGE_PUT_BYTES, PART_BYTES, Precondition, Unreachable,
+};
 use freshet_host::{Host, Lane};
 use freshet_model::Error;
 use freshet_storage::errors::{missing, unavailable, unreachable};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::layout::Pieces;
+use crate::uploads::Uploads;
 
 /// Memory is shared out in units of this, and every object takes at least one.
 const UNIT_BYTES: u64 = 1 << 20;
@@ -44,34 +49,39 @@ pub struct Transfers {
     memory: Arc<Semaphore>,
     objects: Arc<Semaphore>,
     large_puts: Arc<Semaphore>,
+    pub(crate) uploads: Arc<Uploads>,
 }
 
 /// An object that is to be read and checked.
 pub(crate) struct Original<Check> {
     pub bucket: Bucket,
     /// Any of these may hold it. The first that is sound is used.
-    pub keys: Vec<String>,
+    pub copies: Vec<Pieces>,
     pub bytes: u64,
     /// Given a key and its body.
     pub check: Check,
 }
 
 /// Unlike a client, the operator is told why the store cannot be reached.
-fn failure(error: Unreachable) -> Error {
+pub(crate) fn failure(error: Unreachable) -> Error {
     if error.is_key_refused { unreachable(error) } else { unavailable(error) }
 }
 
-/// Up to so many `bytes` of an object. Each part is let go once it has been appended, so none is held twice for long.
-async fn download(bucket: &Bucket, key: &str, bytes: u64) -> Result<Option<Bytes>, Unreachable> {
-    let read = |start: u64| bucket.get_range(key, start..bytes.min(start + PART_BYTES));
-    let starts = stream::iter((0..bytes).step_by(PART_BYTES as usize));
-    let mut parts = starts.map(read).buffered(PARTS_IN_FLIGHT);
-    let mut body = Vec::with_capacity(bytes as usize);
+/// The bytes of the `pieces`. Each part is let go once it has been appended, so none is held twice for long.
+async fn download(bucket: &Bucket, pieces: &Pieces) -> Result<Bytes, Error> {
+    let mut reads = Vec::new();
+    for (key, bytes) in pieces {
+        reads.extend((0..*bytes).step_by(PART_BYTES as usize).map(move |start| async move {
+            let part = bucket.get_range(key, start..(start + PART_BYTES).min(*bytes)).await;
+            part.map_err(failure)?.ok_or_else(|| missing(key))
+        }));
+    }
+    let mut parts = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
+    let mut body = Vec::with_capacity(pieces.iter().map(|(_, bytes)| *bytes as usize).sum());
     while let Some(part) = parts.try_next().await? {
-        let Some(part) = part else { return Ok(None) };
         body.extend_from_slice(&part);
     }
-    Ok(Some(body.into()))
+    Ok(body.into())
 }
 
 async fn acquire(semaphore: &Arc<Semaphore>, permits: u64) -> OwnedSemaphorePermit {
@@ -85,7 +95,8 @@ impl Transfers {
         let [memory, objects, large_puts] = [units as usize, MAX_OBJECTS, CONCURRENT_LARGE_PUTS]
             .map(|permits| Arc::new(Semaphore::new(permits)));
         let (progress, caution) = (Arc::default(), Arc::new(1.into()));
-        Self { host, progress, units, caution, memory, objects, large_puts }
+        let uploads = Arc::new(Uploads::new(host.clone()));
+        Self { host, progress, units, caution, memory, objects, large_puts, uploads }
     }
 
     /// Moves a quarter as much at once from now on. Uploads that share a slow link run out of time.
@@ -100,20 +111,18 @@ impl Transfers {
         acquire(&self.memory, (charged / UNIT_BYTES).clamp(1, self.units)).await
     }
 
-    /// Reads and checks `original`, and stores it under the key that is given, if one is.
-    pub(crate) async fn copy(
+    /// Reads and checks `original`, and gives its bytes to `store`.
+    pub(crate) async fn copy<Storing: Future<Output = Result<(), Error>> + Send>(
         &self,
         original: Original<impl Fn(&str, &[u8]) -> Result<(), Error> + Send + Sync + 'static>,
-        to: Option<(Bucket, String)>,
+        store: impl FnOnce(Bytes) -> Storing + Send + 'static,
     ) -> Result<(), Error> {
         let room = (self.reserve(original.bytes).await, acquire(&self.objects, 1).await);
         let (this, bytes) = (self.clone(), original.bytes);
         // In a task of its own, since receiving and sending take a core for every few hundred MB a second.
         let copy = async move {
             let (body, ()) = this.read(original).await?;
-            if let Some((bucket, key)) = to {
-                this.put(&bucket, &key, body).await?;
-            }
+            store(body).await?;
             this.progress.bytes_done.fetch_add(bytes, Relaxed);
             drop(room);
             Ok(())
@@ -126,15 +135,14 @@ impl Transfers {
         &self,
         original: Original<impl Fn(&str, &[u8]) -> Result<T, Error> + Send + Sync + 'static>,
     ) -> Result<(Bytes, T), Error> {
-        let Original { bucket, keys, bytes, check } = original;
+        let Original { bucket, copies, check, .. } = original;
         let (check, mut damage) = (Arc::new(check), None);
         // Bytes can be damaged on their way too, so each key gets two tries.
-        for key in [keys.clone(), keys].concat() {
-            let body = download(&bucket, &key, bytes).await.map_err(failure)?;
-            let check = check.clone();
+        for pieces in [copies.clone(), copies].concat() {
+            let (body, check) = (download(&bucket, &pieces).await, check.clone());
             let checked = move || {
-                let body = body.ok_or_else(|| missing(&key))?;
-                check(&key, &body).map(|found| (body, found))
+                let (body, (first_key, _)) = (body?, &pieces[0]);
+                check(first_key, &body).map(|found| (body, found))
             };
             match self.host.compute(Lane::Write, checked).await {
                 Err(error @ Error::Damaged(_)) => drop(damage.get_or_insert(error)),
@@ -145,7 +153,14 @@ impl Transfers {
     }
 
     pub(crate) async fn put(&self, bucket: &Bucket, key: &str, body: Bytes) -> Result<(), Error> {
-        let _turn = acquire(&self.large_puts, (body.len() >= LARGE_PUT_BYTES).into()).await;
+        if body.len() < LARGE_PUT_BYTES {
+            return self
+                .uploads
+                .put(bucket, key, || body.clone(), &Precondition::None)
+                .await
+                .map(drop);
+        }
+        let _turn = acquire(&self.large_puts, 1).await;
         bucket.put(key, body).await.map_err(failure)
     }
 }

@@ -6,9 +6,11 @@ use freshet_model::{Error, Name};
 use freshet_search::SegmentInfo;
 use futures::{FutureExt, StreamExt, stream};
 
-use crate::archive::{self, Archive};
+use crate::archive::Archive;
 use crate::catalog::Line;
-use crate::image::{Image, LogEntry, check_segment, decode_entry};
+use crate::image::{File, Image, LogEntry, check_segment, decode_entry};
+use crate::inventory::Folder;
+use crate::layout::{self, Pieces};
 use crate::passes::{self, CONCURRENT_OBJECTS};
 use crate::transfer::{Original, Transfers};
 
@@ -30,15 +32,19 @@ async fn verify_one(
     name: &Name,
     line: Line,
 ) -> Result<Vec<String>, Error> {
-    let image = match archive.image(name, line.image).await {
+    let folder = &Folder::list(&archive.bucket, name).await?;
+    let image = match archive.image(name, folder, line.image).await {
         Err(Error::Damaged(reason)) => return Ok(vec![reason]),
         other => other?,
     };
     transfers.progress.bytes.fetch_add(line.bytes, Relaxed);
-    let entry =
-        |it: &LogEntry| transfers.copy(stored_entry(archive, &image, *it, drop), None).boxed();
-    let segment =
-        |it: &SegmentInfo| transfers.copy(stored_segment(archive, &image, it), None).boxed();
+    let discard = |_| async { Ok(()) };
+    let entry = |it: &LogEntry| {
+        transfers.copy(stored_entry(archive, folder, &image, *it, drop), discard).boxed()
+    };
+    let segment = |it: &SegmentInfo| {
+        transfers.copy(stored_segment(archive, folder, &image, it), discard).boxed()
+    };
     let checks = image.log.iter().map(entry).chain(image.contents.segments.iter().map(segment));
     let mut checks = stream::iter(Vec::from_iter(checks)).buffer_unordered(CONCURRENT_OBJECTS);
     let mut damage = Vec::new();
@@ -55,25 +61,32 @@ async fn verify_one(
 /// A segment in the archive.
 pub(crate) fn stored_segment(
     archive: &Archive,
+    folder: &Folder,
     image: &Image,
     info: &SegmentInfo,
 ) -> Original<impl Fn(&str, &[u8]) -> Result<(), Error> + use<>> {
-    let (keys, expected) =
-        (vec![archive::key(&image.name, image.segment_file(info))], info.clone());
+    let copies = copies(folder, &image.name, image.segment_file(info), info.bytes);
+    let expected = info.clone();
     let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
-    Original { bucket: archive.bucket.clone(), keys, bytes: info.bytes, check }
+    Original { bucket: archive.bucket.clone(), copies, bytes: info.bytes, check }
 }
 
 /// A log entry in the archive, of which its reader gets what it chooses to `keep`.
 pub(crate) fn stored_entry<T>(
     archive: &Archive,
+    folder: &Folder,
     image: &Image,
     entry: LogEntry,
     keep: fn(freshet_storage::log::Entry) -> T,
 ) -> Original<impl Fn(&str, &[u8]) -> Result<T, Error> + use<T>> {
-    let (keys, name) =
-        (vec![archive::key(&image.name, image.entry_file(&entry))], image.name.clone());
+    let copies = copies(folder, &image.name, image.entry_file(&entry), entry.bytes);
+    let name = image.name.clone();
     let check =
         move |key: &str, body: &[u8]| decode_entry(key, (&name, entry.position), body).map(keep);
-    Original { bucket: archive.bucket.clone(), keys, bytes: entry.bytes, check }
+    Original { bucket: archive.bucket.clone(), copies, bytes: entry.bytes, check }
+}
+
+fn copies(folder: &Folder, name: &Name, file: File, bytes: u64) -> Vec<Pieces> {
+    let sources = folder.sources(name, file, Some(bytes));
+    sources.into_iter().map(|copy| layout::pieces(name, file, copy, bytes)).collect()
 }

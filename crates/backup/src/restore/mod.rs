@@ -4,6 +4,7 @@
 //! it came from, so a restore that is run again passes over what it has finished.
 
 mod head;
+pub(crate) mod job;
 mod upload;
 
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use freshet_cluster::{Transport, read_roster};
 use freshet_format::ObjectId;
 use freshet_model::{Error, LifeId, Name, refuse};
 use freshet_ownership::ask_for_release;
-use freshet_storage::canary;
+use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::unavailable;
 use freshet_storage::features::{FORMAT_5, FORMAT_6, FORMAT_7};
 use freshet_storage::head::{Head, SavedHead};
@@ -28,8 +29,9 @@ use self::upload::Upload;
 use crate::archive::Archive;
 use crate::capture::{list_log, read_head};
 use crate::catalog::Line;
+use crate::inventory::Folder;
 use crate::passes;
-use crate::rekeying::{Rekey, rekey};
+use crate::rekeying::{Rekey, TriedKeys, rekey};
 use crate::transfer::Transfers;
 
 /// A swap is lost to a node that claims the name for a request. It must then be asked to release it again.
@@ -46,6 +48,8 @@ pub enum Restored {
     Now,
     /// An earlier run restored it from this very image. Clients may have changed it since.
     Earlier,
+    /// This restore brought it back, and a client has deleted it since.
+    DeletedSince,
     /// Another namespace has the name, and was left alone.
     NameInUse,
 }
@@ -64,41 +68,59 @@ pub struct Restorer<'a> {
     pub rekeys: &'a [Rekey],
 }
 
+/// Whether this `restore` may fill the name. Its swap may have been saved unheard, and the namespace been deleted since.
+fn is_free(head: &Head, restore: u64) -> bool {
+    head.contents.is_none() && !head.restores.contains(restore)
+}
+
 impl Restorer<'_> {
     /// Restores each of a catalog's `lines` under the name that `rename` gives it, and says how each ended.
+    /// All calls with one random `id` fill each name at most once between them.
     pub async fn restore(
         &self,
+        id: u64,
         lines: &[(Name, Line)],
         rename: impl Fn(&Name) -> Name,
     ) -> Result<Vec<Result<Restored, Error>>, Error> {
-        let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
-        if let Some(feature) = [FORMAT_5, FORMAT_6].iter().find(|it| !roster.is_on(**it)) {
-            refuse!("first run `freshet features --enable {}`", feature.name);
-        }
-        let restore = |name, image| self.restore_one(name, image, rename(name));
+        self.check_features().await?;
+        let keys = &TriedKeys::default();
+        let restore = |name, image| self.restore_one(id, keys, (name, image), rename(name));
         let results =
             passes::run(self.transfers, lines, |(name, it)| restore(name, it.image)).await;
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
-    async fn restore_one(&self, from: &Name, id: ObjectId, name: Name) -> Result<Restored, Error> {
+    async fn check_features(&self) -> Result<(), Error> {
+        let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
+        if let Some(feature) = [FORMAT_5, FORMAT_6].iter().find(|it| !roster.is_on(**it)) {
+            refuse!("first run `freshet features --enable {}`", feature.name);
+        }
+        Ok(())
+    }
+
+    async fn restore_one(
+        &self,
+        restore: u64,
+        keys: &TriedKeys,
+        (from, id): (&Name, ObjectId),
+        name: Name,
+    ) -> Result<Restored, Error> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
         // Read first, so that an image which cannot be restored leaves no trace.
-        let mut image = archive.image(from, id).await?;
+        let folder = &Folder::list(&archive.bucket, from).await?;
+        let mut image = archive.image(from, folder, id).await?;
         let schema = Arc::make_mut(&mut image.contents.schema);
         schema.encryption = rekey(self.rekeys, &schema.encryption);
-        if let Some(key) = &schema.encryption {
-            canary::try_key(bucket, key, true).await?;
-        }
-        let encrypting = &bucket.encrypting(&schema.encryption)?;
+        let encrypting = &keys.encrypting(bucket, &schema.encryption).await?;
+        let key_fingerprint = schema.encryption.as_deref().map_or(0, fingerprint);
         let reserve = |head: &mut Head| {
             head::reserve(head, host.wall_time());
             Ok(())
         };
         let (mut head, mut outcome) =
-            (self.change_if_free(name, reserve).await?, Restored::Earlier);
-        if let Some(epoch) = head::reserved_epoch(&head).filter(|_| head.contents.is_none()) {
+            (self.change_if_free(name, restore, reserve).await?, Restored::Earlier);
+        if let Some(epoch) = head::reserved_epoch(&head).filter(|_| is_free(&head, restore)) {
             // Its visit dates the rows that are to be purged, or ends the reservation if we never finish.
             let wait = image.purging.within.map_or(VISIT_AFTER, |it| VISIT_AFTER.min(it / 4));
             let due = host.wall_time().saturating_add(wait.as_millis() as i64);
@@ -107,8 +129,17 @@ impl Restorer<'_> {
                 note_used(bucket, name)
             )?;
             let (claims, is_resumed) = (&head.claims, epoch < head.epoch);
-            let upload =
-                Upload { archive, transfers, bucket: encrypting, name, epoch, claims, is_resumed };
+            let upload = Upload {
+                archive,
+                folder,
+                transfers,
+                bucket: encrypting,
+                name,
+                epoch,
+                claims,
+                key_fingerprint,
+                is_resumed,
+            };
             let restored = upload.run(image).await?;
             let (roster, _) = read_roster(bucket).await.map_err(unavailable)?;
             let life = roster.is_on(FORMAT_7).then(|| LifeId(host.random()));
@@ -117,27 +148,30 @@ impl Restorer<'_> {
                     return Err(unavailable("its upload was purged, or took too long"));
                 }
                 head::fill(head, &restored, id, life, host.wall_time());
+                head.restores.add(restore, id);
                 Ok(())
             };
-            (head, outcome) = (self.change_if_free(name, fill).await?, Restored::Now);
+            (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);
         }
         if head.restored_from != Some(id) {
-            return Ok(Restored::NameInUse);
+            let was_ours = head.restores.contains(restore);
+            return Ok(if was_ours { Restored::DeletedSince } else { Restored::NameInUse });
         }
         // Until the floor shows the head, its loss would go unnoticed.
         SavedFloor::default().raise(bucket, name, Floor::of(&head)).await?;
         Ok(outcome)
     }
 
-    /// Swaps the head for one with the `change`, unless it has contents. Gives the head that it saved or found.
+    /// Swaps the head for one with the `change`, if it is free for this `restore`. Gives the head that it saved or found.
     async fn change_if_free(
         &self,
         name: &Name,
+        restore: u64,
         change: impl Fn(&mut Head) -> Result<(), Error>,
     ) -> Result<Head, Error> {
         for _ in 0..MAX_SWAPS {
-            let (found, tag) = match self.read_released(name).await? {
-                Some(SavedHead { head, .. }) if head.contents.is_some() => return Ok(head),
+            let (found, tag) = match self.read_released(name, restore).await? {
+                Some(SavedHead { head, .. }) if !is_free(&head, restore) => return Ok(head),
                 Some(SavedHead { head, tag }) => (head, Some(tag)),
                 None => (Head::unwritten(), None),
             };
@@ -160,10 +194,10 @@ impl Restorer<'_> {
         Err(unavailable("nodes keep claiming the name"))
     }
 
-    /// A head that has contents, or else names no owner.
-    async fn read_released(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+    /// A head that is not free, or else names no owner.
+    async fn read_released(&self, name: &Name, restore: u64) -> Result<Option<SavedHead>, Error> {
         let found = read_head(self.bucket, name).await?;
-        let deleted = found.as_ref().filter(|saved| saved.head.contents.is_none());
+        let deleted = found.as_ref().filter(|saved| is_free(&saved.head, restore));
         let Some(owner) = deleted.and_then(|saved| saved.head.owner) else { return Ok(found) };
         let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
         let asked = ask_for_release(self.transport, &roster, name, owner);

@@ -22,6 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::archive::Archive;
 use crate::image::{Image, LogEntry};
+use crate::inventory::Folder;
 use crate::passes::CONCURRENT_OBJECTS;
 use crate::transfer::Transfers;
 use crate::verify::{stored_entry, stored_segment};
@@ -34,6 +35,8 @@ const FOLD_BYTES_PER_STORED_BYTE: u64 = 4;
 /// The upload of one namespace.
 pub(super) struct Upload<'a> {
     pub archive: &'a Archive,
+    /// What that holds of the namespace.
+    pub folder: &'a Folder,
     pub transfers: &'a Transfers,
     /// The cluster's bucket, and the name that the namespace gets there.
     pub bucket: &'a Bucket,
@@ -41,6 +44,8 @@ pub(super) struct Upload<'a> {
     /// The reserved epoch, and the head's claims.
     pub epoch: Epoch,
     pub claims: &'a Claims,
+    /// That of the customer's key that it goes under, or zero.
+    pub key_fingerprint: u128,
     /// Whether an earlier run may have uploaded some of it.
     pub is_resumed: bool,
 }
@@ -67,8 +72,9 @@ impl Upload<'_> {
     }
 
     /// A segment gets the same name each time, so a restore that is run again finds what it has uploaded.
+    /// The same bytes under another key are another object.
     fn object_for(&self, contents: ObjectId) -> ObjectId {
-        self.claims.object_id(self.epoch.start(), contents.0)
+        self.claims.object_id(self.epoch.start(), contents.0 ^ self.key_fingerprint)
     }
 
     fn key_for(&self, contents: ObjectId) -> String {
@@ -85,8 +91,10 @@ impl Upload<'_> {
         for info in &image.contents.segments {
             let key = self.key_for(info.contents);
             if !present.contains(&(key.clone(), info.bytes)) {
-                let original = stored_segment(self.archive, image, info);
-                copies.push(self.transfers.copy(original, Some((self.bucket.clone(), key))));
+                let original = stored_segment(self.archive, self.folder, image, info);
+                let (transfers, bucket) = (self.transfers.clone(), self.bucket.clone());
+                let store = move |body| async move { transfers.put(&bucket, &key, body).await };
+                copies.push(self.transfers.copy(original, store));
                 bytes += info.bytes;
             }
         }
@@ -98,7 +106,9 @@ impl Upload<'_> {
     async fn fold_run(&self, image: &mut Image, run: &[LogEntry]) -> Result<(), Error> {
         let bytes: u64 = run.iter().map(|entry| entry.bytes).sum();
         let _room = self.transfers.reserve(bytes * FOLD_BYTES_PER_STORED_BYTE).await;
-        let read = |entry| self.transfers.read(stored_entry(self.archive, image, entry, |it| it));
+        let read = |entry| {
+            self.transfers.read(stored_entry(self.archive, self.folder, image, entry, |it| it))
+        };
         let entries = stream::iter(run.to_vec()).map(read).buffered(CONCURRENT_OBJECTS);
         let entries: Vec<Entry> = entries.map_ok(|(_, entry)| entry).try_collect().await?;
 

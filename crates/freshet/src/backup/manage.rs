@@ -1,8 +1,9 @@
 //! `freshet backups`, and `freshet verify --backup`. None of these needs the cluster.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use freshet_backup::{Erased, Selection};
 use freshet_model::Name;
 use indicatif::HumanBytes;
@@ -59,7 +60,7 @@ async fn list(location: &str, selection: &Selection, is_long: bool) -> Result<()
     let times = archive.times().await.with_context(|| format!("reading {location}"))?;
     ensure!(!times.is_empty(), "there is no backup at {location}");
     writeln!(stdout(), "{:24}  {:>10}  {:>11}  CLUSTER", "BACKUP", "NAMESPACES", "SIZE")?;
-    let mut unreadable = 0;
+    let (mut unreadable, mut seen) = (0, BTreeSet::new());
     for time in times {
         let mut catalog = match archive.catalog(time).await {
             Ok(catalog) => catalog,
@@ -70,6 +71,7 @@ async fn list(location: &str, selection: &Selection, is_long: bool) -> Result<()
             }
         };
         catalog.namespaces.retain(|name, _| selection.includes(name));
+        seen.extend(catalog.namespaces.keys().cloned());
         let (count, source) = (catalog.namespaces.len(), &catalog.source);
         let size = HumanBytes(catalog.namespaces.values().map(|line| line.bytes).sum()).to_string();
         writeln!(stdout(), "{}  {count:>10}  {size:>11}  {source}", time_text(time))?;
@@ -81,7 +83,15 @@ async fn list(location: &str, selection: &Selection, is_long: bool) -> Result<()
         }
     }
     ensure!(unreadable == 0, "{unreadable} backups cannot be read");
-    Ok(())
+    check_matched(selection, &seen)
+}
+
+/// After a typing error, silence would pass for success.
+fn check_matched<'a>(
+    selection: &Selection,
+    found: impl IntoIterator<Item = &'a Name>,
+) -> Result<()> {
+    selection.unmatched(found).map_or(Ok(()), |name| bail!("no backup holds '{name}'"))
 }
 
 async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result<()> {
@@ -99,7 +109,7 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
     let (count, size) = (erased.len(), HumanBytes(bytes));
     writeln!(stdout(), "Erased {count} namespaces from every backup, which freed {size}.")?;
     ensure!(!keeps_versions, "the store keeps old versions of what was deleted: remove those too");
-    Ok(())
+    check_matched(selection, erased.iter().chain(&spared))
 }
 
 /// Prints a line for each of the `names`, or for all. It is an error if any is damaged, or cannot be checked.

@@ -5,6 +5,7 @@ pub mod restore;
 pub mod take;
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,32 @@ use crate::{process, units};
 
 /// Before the name of a variable, makes it apply to the backups' store alone.
 const VARIABLE_PREFIX: &str = "BACKUP_";
+/// Settings that only make sense together, by how their names begin. If the backups' store has one of a group, it gets
+/// none of the cluster's, which could win by another name, or send a secret to the wrong store.
+const GROUPS: [&[&str]; 6] = [
+    &["AWS_ENDPOINT"],
+    &[
+        "AWS_ACCESS_KEY",
+        "AWS_SECRET",
+        "AWS_SESSION_TOKEN",
+        "AWS_TOKEN",
+        "AWS_WEB_IDENTITY",
+        "AWS_CONTAINER",
+    ],
+    &["AWS_REGION", "AWS_DEFAULT_REGION"],
+    &["AZURE_STORAGE_ENDPOINT", "AZURE_ENDPOINT"],
+    &[
+        "AZURE_STORAGE_ACCOUNT_KEY",
+        "AZURE_STORAGE_ACCESS_KEY",
+        "AZURE_STORAGE_MASTER_KEY",
+        "AZURE_STORAGE_SAS",
+        "AZURE_STORAGE_TOKEN",
+        "AZURE_STORAGE_CLIENT_SECRET",
+        "AZURE_CLIENT_SECRET",
+        "AZURE_FEDERATED_TOKEN",
+    ],
+    &["GOOGLE_SERVICE_ACCOUNT", "GOOGLE_APPLICATION_CREDENTIALS", "GOOGLE_BEARER_TOKEN"],
+];
 const MAX_DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -76,25 +103,30 @@ fn transfers(host: &Host, memory_bytes: Option<u64>) -> Transfers {
 fn open_archive(location: &str) -> Result<Archive> {
     ensure!(!location.is_empty(), "the place of the backups is empty: give a URL or a folder");
     let store = match location.strip_prefix("file://") {
-        None if location.contains("://") => CloudStore::with_settings(location, store_settings())?,
+        None if location.contains("://") => {
+            CloudStore::with_settings(location, store_settings(std::env::vars_os()))?
+        }
         folder => Arc::new(FolderStore::new(folder.unwrap_or(location).as_ref())?),
     };
     let host = Host::system(process::cores());
     Ok(Archive { bucket: Bucket::new(host.clone(), store), host })
 }
 
-/// The environment, in which each variable with [`VARIABLE_PREFIX`] replaces its namesake, or removes it if it is empty.
-fn store_settings() -> BTreeMap<String, String> {
-    let text = |text: std::ffi::OsString| text.into_string().ok();
-    let all = Vec::from_iter(std::env::vars_os().filter_map(|(name, it)| text(name).zip(text(it))));
+/// The `environment`, in which each variable with [`VARIABLE_PREFIX`] replaces its namesake, or removes it if it is empty.
+fn store_settings(
+    environment: impl Iterator<Item = (OsString, OsString)>,
+) -> BTreeMap<String, String> {
+    let text = |text: OsString| text.into_string().ok();
+    let all = Vec::from_iter(environment.filter_map(|(name, it)| text(name).zip(text(it))));
     let own = all.iter().filter_map(|(name, value)| {
         Some((name.strip_prefix(VARIABLE_PREFIX)?.to_owned(), value.clone()))
     });
     let own = BTreeMap::from_iter(own);
-    // An endpoint has several names, and the cluster's must not win by another of them.
-    let is_endpoint = |name: &String| name.starts_with("AWS_ENDPOINT");
-    let has_endpoint = own.keys().any(is_endpoint);
-    let shared = all.into_iter().filter(|(name, _)| !(has_endpoint && is_endpoint(name)));
+    let group =
+        |name: &String| GROUPS.iter().position(|all| all.iter().any(|it| name.starts_with(it)));
+    let replaced = Vec::from_iter(own.keys().filter_map(group));
+    let shared =
+        all.into_iter().filter(|(name, _)| group(name).is_none_or(|it| !replaced.contains(&it)));
     let mut settings = BTreeMap::from_iter(shared.chain(own));
     settings.retain(|_, value| !value.is_empty());
     settings
@@ -137,5 +169,24 @@ async fn showing<T>(label: &str, transfers: &Transfers, work: impl Future<Output
     tokio::select! {
         result = work => result,
         never = show => never,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_with_credentials_of_its_own_gets_none_of_the_clusters() {
+        for (own, clusters) in [
+            ("AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN"),
+            ("AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_ACCOUNT_KEY"),
+            ("GOOGLE_APPLICATION_CREDENTIALS", "GOOGLE_SERVICE_ACCOUNT_KEY"),
+        ] {
+            let names = [&format!("BACKUP_{own}"), clusters, "AWS_REGION"];
+            let settings = store_settings(names.iter().map(|name| (name.into(), "x".into())));
+            let kept = [own, clusters, "AWS_REGION"].map(|name| settings.contains_key(name));
+            assert_eq!(kept, [true, false, true], "{settings:?}");
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use freshet_backup::{Restored, Restorer};
+use freshet_backup::{Job, Request, Restored, Restorer};
 use freshet_cluster::{FeatureError, read_roster};
 use freshet_model::Name;
 use freshet_server::net::{NetworkThreads, Peers};
@@ -37,11 +37,6 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
     ensure!(new_name.is_none() || is_one, "--as needs the name of exactly one namespace");
     let (archive, url, began) = (&open_archive(&from)?, &moving.bucket, Instant::now());
     let (bucket, transfers) = &moving.open(&archive.host)?;
-    let catalog = archive.catalog_at(at).await.with_context(|| format!("reading {from}"))?;
-    let backup = time_text(catalog.time);
-    let lines = catalog.select(&chosen.into()).with_context(|| {
-        format!("cannot restore from the backup {backup}. `freshet backups list` shows the others")
-    })?;
     if let Err(FeatureError::NoCluster) = read_roster(bucket).await {
         bail!(
             "there is no cluster at {url}. To restore into a new one, first start its first node: \
@@ -52,14 +47,31 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
     let transport = &Peers::new(archive.host.clone(), NetworkThreads::start(2)?);
     let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &moving.rekeys };
     let rename = |name: &Name| new_name.as_ref().unwrap_or(name).clone();
-    let results = showing("restoring", transfers, restorer.restore(&lines, rename)).await;
-    let results = results.with_context(|| format!("cannot restore into {url}"))?;
+    let failure = || format!("cannot restore from {from} into {url}");
+    let request = Request { at, selection: chosen.into(), new_name: new_name.clone() };
+    let job = Job::begin(&restorer, request).await.with_context(failure)?;
+    let (backup, lines) = (time_text(job.backup), &job.lines);
+    if job.is_resumed {
+        println!("Going on with the unfinished restore from the backup {backup}.");
+    }
+    if !job.is_announced {
+        eprintln!(
+            "warning: no note could be saved in {from}, so `--keep` may remove this backup meanwhile"
+        );
+    }
+    let results =
+        showing("restoring", transfers, job.run(&restorer)).await.with_context(failure)?;
 
     for ((name, line), result) in lines.iter().zip(&results) {
         let name = rename(name);
         match (result, line.carried_from) {
             (Ok(Restored::NameInUse), _) => {
                 println!("{name}: NOT RESTORED: it exists. Delete it first, or use --as");
+            }
+            (Ok(Restored::DeletedSince), _) => {
+                println!(
+                    "{name}: NOT RESTORED AGAIN: it was restored, and a client has deleted it since"
+                );
             }
             (Err(error), _) => println!("{name}: NOT RESTORED: {}", explain(error)),
             (Ok(_), Some(older)) => println!("{name}: as of the backup {}", time_text(older)),

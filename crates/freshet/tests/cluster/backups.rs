@@ -18,14 +18,14 @@ fn quick() -> Faults {
     Faults { all, ..Faults::default() }
 }
 
-async fn start(nodes: usize) -> Cluster {
+pub async fn start(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes, &["--grace", "1s"]).await;
     cluster.set_faults(&quick()).await.unwrap();
     cluster
 }
 
 /// Every file under `folder`, with its bytes.
-fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     let read = |path: PathBuf| match std::fs::read(&path) {
         Ok(bytes) => BTreeMap::from([(path, bytes)]),
@@ -34,7 +34,7 @@ fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.flat_map(read).collect()
 }
 
-fn time_of(backup: &Ran) -> &str {
+pub fn time_of(backup: &Ran) -> &str {
     backup.stdout.split_once("Backup ").unwrap().1.split(' ').next().unwrap()
 }
 

@@ -6,6 +6,7 @@
 mod access;
 mod audit_log;
 mod backpressure;
+mod backup_safety;
 mod backups;
 mod bench;
 mod caches;

@@ -95,7 +95,7 @@ impl Workload {
         let restore = async {
             loop {
                 let restoring =
-                    restorer.restore(&lines, |_| Name::new(name).expect("it is a name"));
+                    restorer.restore(1, &lines, |_| Name::new(name).expect("it is a name"));
                 let ran = restorer.archive.host.timeout(self.time_until_killed(), restoring).await;
                 match ran.map(|results| results?.remove(0)) {
                     Ok(Ok(Restored::Now | Restored::Earlier)) => return,

@@ -39,7 +39,7 @@ async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
     assert_eq!(taken.failures, []);
     let (lines, transport) = (Vec::from_iter(taken.catalog.namespaces), &*world.transport(node));
     let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
-    let restored = restorer.restore(&lines, |_| Name::new("restored").unwrap()).await;
+    let restored = restorer.restore(1, &lines, |_| Name::new("restored").unwrap()).await;
     restored.unwrap().remove(0).unwrap();
     let rows = client.insist(0, "restored", &READ).await.0;
     assert!(matches!(rows, Answer::Rows(_)));

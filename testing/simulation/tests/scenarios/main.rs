@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
+mod backup_races;
 mod backups;
 mod bodies;
 mod caches;

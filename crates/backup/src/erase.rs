@@ -1,0 +1,89 @@
+//! Erasing namespaces from every backup.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshet_model::{Error, Name, refuse};
+use freshet_storage::errors::unavailable;
+
+use crate::archive::Archive;
+use crate::catalog::Selection;
+use crate::history::History;
+use crate::image::File;
+use crate::inventory::{self, Folder};
+use crate::layout;
+use crate::lock::{Lock, is_archive, locked};
+use crate::prune::{Pruned, prune};
+use crate::removal::{self, Inherited};
+use crate::uploads::Uploads;
+
+/// What an erasure did.
+#[derive(Debug, Default)]
+pub struct Erased {
+    /// The namespaces of which nothing is left.
+    pub erased: BTreeSet<Name>,
+    /// The legal holds that were left alone.
+    pub spared: BTreeSet<Name>,
+    /// The size of what was deleted.
+    pub bytes: u64,
+    /// Whether the store keeps old versions of what was deleted.
+    pub keeps_versions: bool,
+}
+
+/// Removes the `selection` from every backup. A namespace that was read-only when it was last backed up is a
+/// legal hold, which stays unless `holds_too`.
+pub async fn erase(
+    archive: &Archive,
+    selection: &Selection,
+    holds_too: bool,
+) -> Result<Erased, Error> {
+    if !is_archive(archive).await? {
+        refuse!("there is no backup at {}", archive.bucket.location());
+    }
+    let work = |lock: Arc<Lock>| async move {
+        let inherited = Inherited::take_over(&lock).await?;
+        let mut history = History::read(archive, &inherited.doomed).await?;
+        history.check_is_sound()?;
+        let known = &history.namespaces;
+        let mut inventory =
+            inventory::list(&archive.bucket, known.keys(), &inherited.doomed).await?;
+        let dying = inherited.doomed.iter().filter_map(|key| Some(layout::parse_folder(key)?.0));
+        let names = known.keys().chain(inventory.keys()).chain(&inherited.names).cloned();
+        let (spared, erased): (BTreeSet<Name>, BTreeSet<Name>) = names
+            .chain(dying)
+            .filter(|name| selection.includes(name))
+            .partition(|name| !holds_too && known.get(name).is_some_and(|it| it.is_held));
+        for name in erased.iter().filter(|name| layout::may_be_unlisted(name)) {
+            add_unlisted(archive, &history, name, inventory.entry(name.clone()).or_default())
+                .await?;
+        }
+        if history.namespaces.extract_if(.., |name, _| erased.contains(name)).count() > 0 {
+            removal::strike(&lock, erased.clone(), history.times.clone()).await?;
+        }
+        inherited.finish(&lock).await?;
+        // What a killed backup has copied of other namespaces stays for the next.
+        inventory.retain(|name, _| erased.contains(name));
+        let Pruned { bytes, .. } = prune(&lock, &history, inventory, i64::MIN, &erased).await?;
+        lock.confirm().await?;
+        let keeps_versions = archive.bucket.keeps_versions().await.map_err(unavailable)?;
+        Ok(Erased { erased, spared, bytes, keeps_versions })
+    };
+    locked(archive, Arc::new(Uploads::new(archive.host.clone())), work).await
+}
+
+/// Adds to `folder` the keys under which an earlier build would have stored what the catalogs name.
+async fn add_unlisted(
+    archive: &Archive,
+    history: &History,
+    name: &Name,
+    folder: &mut Folder,
+) -> Result<(), Error> {
+    for id in history.images_since(name, i64::MIN) {
+        let image = archive.image(name, folder, id).await?;
+        for file in image.files().map(|(file, _)| file).chain([File::Image(id)]) {
+            let sizes = folder.files.entry(file).or_default().entry(None).or_default();
+            sizes.entry(layout::key(name, file, None, 0)).or_default();
+        }
+    }
+    Ok(())
+}

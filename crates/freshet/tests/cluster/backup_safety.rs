@@ -1,0 +1,153 @@
+//! No command destroys the only backup of a namespace, and none passes for more than it did.
+
+use std::path::Path;
+
+use freshet_emulator::Faults;
+use serde_json::json;
+
+use crate::backups::{files, start, time_of};
+use crate::fixture::{Cluster, Folder, until_true};
+use crate::table::Table;
+use crate::tool::tool;
+
+async fn create<const COUNT: usize>(cluster: &Cluster, names: [&str; COUNT]) -> [Table; COUNT] {
+    let mut tables = names.map(|name| Table::new(name, 8));
+    for table in &mut tables {
+        table.upsert(&cluster.client(0), 0..50, 1).await;
+    }
+    tables
+}
+
+#[tokio::test]
+async fn the_schedule_of_a_lost_cluster_removes_nothing_until_the_new_one_is_restored() {
+    let ((lost, new), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let (client, archive) = (new.client(0), folder.0.path().display());
+    let mut tables = create(&lost, ["absent", "rewritten"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&lost, &scheduled).await.ok();
+
+    // Clients have found the new cluster already.
+    let mut impostor = Table::new("rewritten", 8);
+    impostor.upsert(&client, [1], 2).await;
+    let ran = tool(&new, &scheduled).await.failed("absent: NOT BACKED UP: the cluster lacks it");
+    assert!(!ran.failed("rewritten: NOT BACKED UP").stdout.contains("Removed"));
+    impostor.delete_namespace(&client).await;
+    tool(&new, &scheduled).await.failed("rewritten: NOT BACKED UP");
+
+    tool(&new, &format!("restore --from {archive}")).await.ok();
+    futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
+    tables[0].delete_namespace(&client).await;
+    let ran = tool(&new, &scheduled).await.ok();
+    assert!(
+        ran.stdout.contains("holds 1 namespaces") && ran.stdout.contains("Removed 3"),
+        "{ran:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_damaged_catalog_is_named_and_costs_no_namespace_its_backups() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    let [_, other] = create(&cluster, ["acme-1", "other"]).await;
+    for _ in 0..2 {
+        tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    }
+    let (newest, mut bytes) = files(&folder.0.path().join("catalogs")).pop_last().unwrap();
+    bytes[30] ^= 1;
+    std::fs::write(&newest, bytes).unwrap();
+
+    let partial = format!("backup --to {archive} --prefix acme- --keep 0");
+    tool(&cluster, &partial).await.failed(newest.file_name().unwrap().to_str().unwrap());
+    std::fs::remove_file(newest).unwrap();
+    assert!(tool(&cluster, &partial).await.ok().stdout.contains("Removed 2"));
+    tool(&cluster, &format!("restore --from {archive} other --as back")).await.ok();
+    Table { name: "back".into(), ..other }.check(&cluster.client(0)).await;
+}
+
+#[tokio::test]
+async fn a_name_or_a_prefix_that_matches_nothing_fails_every_command() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    create(&cluster, ["birch-1"]).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    for command in ["backup --to", "restore --from", "backups list --in", "backups erase --in"] {
+        for chosen in ["brich-1", "--prefix brich-", "birch-1 --prefix brich-"] {
+            tool(&cluster, &format!("{command} {archive} {chosen}")).await.failed("brich-");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_killed_restore_is_finished_from_its_own_backup_though_the_schedule_has_run() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    cluster.indexer(0).terminate().await;
+    let tables = create(&cluster, ["acme-1", "acme-2", "acme-3", "acme-4"]).await;
+    let first = tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    for mut table in tables.clone() {
+        table.delete_namespace(&client).await;
+    }
+    let restore = format!("restore --from {archive} --prefix acme- --memory 1");
+    let has_begun = async || {
+        format!("{:?}", cluster.objects("namespaces/").await.unwrap()).contains("/segments/")
+    };
+    cluster.set_faults(&Faults::default()).await.unwrap();
+    tokio::select! {
+        ran = tool(&cluster, &restore) => panic!("it ended too soon: {ran:?}"),
+        () = until_true("it has uploaded something", has_begun) => {}
+    }
+    tool(&cluster, &format!("backup --to {archive} --keep 0")).await.ok();
+    assert!(tool(&cluster, &restore).await.ok().stdout.contains(time_of(&first)));
+    futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
+    let ran = tool(&cluster, &format!("backup --to {archive} --keep 0")).await.ok();
+    assert!(ran.stdout.contains("Removed 2"), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_name_of_128_capitals_is_backed_up_to_a_folder() {
+    let (cluster, folder, name) = (start(1).await, Folder::new(), "A".repeat(128));
+    let archive = folder.0.path().display();
+    let [table] = create(&cluster, [&name]).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    tool(&cluster, &format!("restore --from {archive} {name} --as back")).await.ok();
+    Table { name: "back".into(), ..table }.check(&cluster.client(0)).await;
+}
+
+/// The fixture has two backups. In the first, `Cases` has a segment with "a lease" and "a merger", `hold` is a legal
+/// hold of that, and `docs.versions` has "a draft". By the second, the log of `Cases` has replaced the merger by "a will".
+#[tokio::test]
+async fn an_archive_of_f7ab0146_is_restored_added_to_and_erased_from() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/archive-f7ab0146");
+    for (path, bytes) in files(&fixture) {
+        let copy = folder.0.path().join(path.strip_prefix(&fixture).unwrap());
+        std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        std::fs::write(copy, bytes).unwrap();
+    }
+    let run = async |line: &str| tool(&cluster, line).await.ok().stdout;
+    let texts = async |name: &str| {
+        let rows = run(&format!("export {name}")).await;
+        let all = ["a lease", "a merger", "a will", "a draft", "a deed"];
+        Vec::from_iter(all.into_iter().filter(|text| rows.contains(text)))
+    };
+    let listing = run(&format!("backups list --in {archive}")).await;
+    let first = listing.lines().nth(1).unwrap().split(' ').next().unwrap();
+    tool(&cluster, &format!("backup --to {archive} --keep 0")).await.failed("3 namespaces failed");
+    run(&format!("restore --from {archive}")).await;
+    assert_eq!(texts("Cases").await, ["a lease", "a will"]);
+    assert_eq!(texts("hold").await, ["a lease", "a merger"]);
+    assert_eq!(texts("docs.versions").await, ["a draft"]);
+
+    let deed = json!({"upsert_rows": [{"id": 4, "text": "a deed"}]});
+    Table::new("Cases", 0).write(&cluster.client(0), &deed).await;
+    run(&format!("backup --to {archive}")).await;
+    run(&format!("restore --from {archive} Cases --as first --at {first}")).await;
+    assert_eq!(texts("first").await, ["a lease", "a merger"]);
+    run(&format!("backups erase --in {archive} docs.versions")).await;
+    assert!(!format!("{:?}", files(folder.0.path()).keys()).contains("docs"));
+    assert!(run(&format!("backup --to {archive} --keep 0")).await.contains("Removed 4"));
+    run(&format!("verify --backup {archive}")).await;
+    run(&format!("restore --from {archive} Cases --as last")).await;
+    assert_eq!(texts("last").await, ["a lease", "a will", "a deed"]);
+}
