@@ -7,31 +7,37 @@
 //!
 //! - A slot that looks like the end of an epoch may have been folded and collected. The head's position has then
 //!   passed it.
-//! - A copy may have replaced the contents, so that the later entries belong to other segments. The head's
-//!   generation has then risen.
+//! - A copy may have replaced the contents, so that the later entries belong to other segments. Or a setting
+//!   may have changed before them. The head then shows that.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use freshet_bucket::{Bucket, Listed};
-use freshet_host::Host;
+use freshet_bucket::Bucket;
+use freshet_host::{Backoff, Host};
 use freshet_model::{Error, Name};
 use freshet_storage::errors::{missing, unavailable};
 use freshet_storage::head::{Contents, Head, SavedHead};
 use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_current_head};
 use freshet_storage::list::list_between;
-use freshet_storage::log::{Entry, SEAL_BYTES, ends_too_soon, lost_entry, read_entries};
+use freshet_storage::log::{
+    Entry, ListedSlot, Measured, SEAL_BYTES, ends_too_soon, lost_entry, read_entries,
+};
 use freshet_storage::paths::{self, Side};
 use freshet_storage::position::{Epoch, Position};
 
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::image::Image;
-use crate::uneven_slot::settled_size;
 
 /// Each takes three round trips, and fails only if the namespace is folded or replaced within them.
 const MAX_TRIES: usize = 8;
 /// About as many entries as an owner has in flight.
 const CONCURRENT_READS: usize = 24;
+
+/// Longer than a takeover. After that the cluster is probably down.
+const MAX_SETTLING_TIME: Duration = Duration::from_secs(10);
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
 
 /// The log after a head, as a listing shows it.
 #[derive(Default)]
@@ -44,6 +50,8 @@ pub(crate) struct ListedLog {
     open_end: Option<Position>,
     /// Set if the head or its floor shows an epoch to be longer.
     loss: Option<Error>,
+    /// Whether any of the entries is not [settled](Measured::is_settled).
+    is_unsettled: bool,
 }
 
 /// A name as of one instant.
@@ -53,6 +61,8 @@ pub(crate) struct Captured {
     pub head: Option<Head>,
     /// `None` if no namespace had it.
     pub image: Option<Image>,
+    /// See [`Line::is_unsettled`](crate::Line::is_unsettled).
+    pub is_unsettled: bool,
 }
 
 /// The name as of some moment during the call.
@@ -83,7 +93,7 @@ pub(crate) async fn capture(host: &Host, bucket: &Bucket, name: &Name) -> Result
             contents => contents,
         };
         let image = contents.map(|contents| Image::new(name, &head, contents, &log.entries));
-        return Ok(Captured { head: Some(head), image });
+        return Ok(Captured { head: Some(head), image, is_unsettled: log.is_unsettled });
     }
     Err(unavailable("the namespace changes faster than it can be read"))
 }
@@ -130,18 +140,18 @@ pub(crate) async fn list_log(
         list_between(bucket, prefix, Some(&first[..first.len() - 1]), Some(&last)).await
     };
     let (primary, mirror) = futures::try_join!(list(Side::Primary), list(Side::Mirror))?;
-    let mut slots = BTreeMap::<_, Vec<_>>::new();
-    for Listed { key, bytes } in primary.into_iter().chain(mirror) {
-        let Some((_, position)) = Side::parse(name, &key) else { continue };
-        slots.entry(position).or_default().push(bytes);
-    }
-    let judge = |(position, sizes): (Position, Vec<u64>)| async move {
-        let bytes = match sizes[..] {
-            [only] if !head.mirrors(position.epoch) => Some(only),
-            [first, second] if first == second => Some(first),
-            _ => settled_size(host, bucket, (name, head), position).await?,
-        };
-        Ok::<_, Error>(bytes.map(|bytes| (position, bytes)))
+    let slots = ListedSlot::all(name, head, primary.into_iter().chain(mirror));
+    // An entry with one key may have been acknowledged and have lost the other, so it cannot be left out. But it
+    // may also be under way, and would never count if its one key were lost. So we wait for that to be settled.
+    let judge = |slot: ListedSlot| async move {
+        let (gives_up_at, mut pauses) = (host.now() + MAX_SETTLING_TIME, PAUSES);
+        loop {
+            let measured = slot.measure(host, bucket, name).await?;
+            if measured.is_none_or(|it| it.is_settled) || host.now() >= gives_up_at {
+                return Ok::<_, Error>(measured.map(|it| (slot.position, it)));
+            }
+            host.sleep(pauses.next_pause()).await;
+        }
     };
     let judged = stream::iter(slots).map(judge).buffered(CONCURRENT_READS);
     let sizes = judged.try_filter_map(futures::future::ok).try_collect().await?;
@@ -149,15 +159,16 @@ pub(crate) async fn list_log(
 }
 
 impl ListedLog {
-    fn of(name: &Name, head: &Head, sizes: &BTreeMap<Position, u64>) -> Self {
+    fn of(name: &Name, head: &Head, sizes: &BTreeMap<Position, Measured>) -> Self {
         let (mut log, recorded) = (Self::default(), head.recorded_ends());
         for epoch in (head.position.epoch.0..=head.epoch.0).map(Epoch) {
             let mut next = head.position.max(epoch.start());
-            while let Some(&bytes) = sizes.get(&next)
+            while let Some(&Measured { bytes, is_settled }) = sizes.get(&next)
                 && bytes != SEAL_BYTES
                 && !recorded.is_end(next)
             {
                 log.entries.push((next, bytes));
+                log.is_unsettled |= !is_settled;
                 next = next.next();
             }
             if recorded.is_end(next) {
@@ -182,7 +193,7 @@ impl ListedLog {
         let is_enough = is_fresh && self.loss.is_none() && self.first_end == self.open_end;
         let positions = Vec::from_iter(self.entries.iter().map(|(position, _)| *position));
         let end = self.open_end.unwrap_or(head.epoch.next().start());
-        later.generation == head.generation
+        later.change_since(head).is_none()
             && (is_enough || self.first_end.is_none_or(|end| later.position <= end))
             && later.recorded_ends().agree_with(head.position, &positions, end)
     }

@@ -39,6 +39,9 @@ pub struct Line {
     /// The earlier backup from which the line was taken over, because this one left the namespace out or failed on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub carried_from: Option<i64>,
+    /// Whether it has a write that was stored only once. The cluster would never show that if it lost that object.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unsettled: bool,
     /// The head that the image was taken from. Earlier builds did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) head: Option<HeadMark>,

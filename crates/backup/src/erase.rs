@@ -15,7 +15,7 @@ use crate::layout;
 use crate::lock::{Lock, is_archive, locked};
 use crate::prune::{Pruned, prune};
 use crate::removal::{self, Inherited};
-use crate::uploads::Uploads;
+use crate::pacing::Pacer;
 
 /// What an erasure did.
 #[derive(Debug, Default)]
@@ -68,7 +68,7 @@ pub async fn erase(
         let keeps_versions = archive.bucket.keeps_versions().await.map_err(unavailable)?;
         Ok(Erased { erased, spared, bytes, keeps_versions })
     };
-    locked(archive, Arc::new(Uploads::new(archive.host.clone())), work).await
+    locked(archive, Arc::new(Pacer::new(archive.host.clone())), work).await
 }
 
 /// Adds to `folder` the keys under which an earlier build would have stored what the catalogs name.

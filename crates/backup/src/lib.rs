@@ -27,8 +27,7 @@ mod restore;
 mod succession;
 mod take;
 mod transfer;
-mod uneven_slot;
-mod uploads;
+mod pacing;
 mod verify;
 
 pub use archive::Archive;

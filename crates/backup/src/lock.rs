@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Archive;
 use crate::placeholder;
 use crate::transfer::failure;
-use crate::uploads::Uploads;
+use crate::pacing::Pacer;
 
 /// It is never deleted, and so also marks the place as an archive.
 const KEY: &str = "freshet-backups";
@@ -49,7 +49,7 @@ impl Stored for Holder {
 /// The sole right to change an archive.
 pub(crate) struct Lock {
     pub archive: Archive,
-    uploads: Arc<Uploads>,
+    uploads: Arc<Pacer>,
     token: u64,
     turn: tokio::sync::Mutex<()>,
     /// How many confirmations have been asked for.
@@ -61,7 +61,7 @@ pub(crate) struct Lock {
 /// Runs `work` under the lock. It fails if another command holds that, or takes it.
 pub(crate) async fn locked<T, Work: Future<Output = Result<T, Error>>>(
     archive: &Archive,
-    uploads: Arc<Uploads>,
+    uploads: Arc<Pacer>,
     work: impl FnOnce(Arc<Lock>) -> Work,
 ) -> Result<T, Error> {
     let (token, (turn, asked, confirmed)) = (archive.host.random(), Default::default());

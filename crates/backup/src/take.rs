@@ -184,7 +184,8 @@ impl Backup<'_> {
     /// Brings a new image of the namespace into the archive, with all that it names. `None` if it does not exist.
     async fn back_up(&self, name: &Name) -> Result<Option<Line>, Error> {
         let archive = &self.lock.archive;
-        let Captured { head, image } = capture(&archive.host, self.source, name).await?;
+        let Captured { head, image, is_unsettled } =
+            capture(&archive.host, self.source, name).await?;
         if let Some(line) = self.previous.namespaces.get(name) {
             let folder = self.inventory.lock().get(name).cloned().unwrap_or_default();
             succession::check(archive, (name, line, &folder), head.as_ref(), image.as_ref())
@@ -205,7 +206,14 @@ impl Backup<'_> {
             self.copy_lacking(&Arc::new(head), &image, &to).await?;
         }
         let (bytes, is_held) = (image.files().map(|(_, it)| it).sum(), image.properties.read_only);
-        Ok(Some(Line { image: id, bytes, is_held, carried_from: None, head: Some(mark) }))
+        Ok(Some(Line {
+            image: id,
+            bytes,
+            is_held,
+            carried_from: None,
+            is_unsettled,
+            head: Some(mark),
+        }))
     }
 
     /// Copies `to` the archive's bucket whatever that lacks of the image.

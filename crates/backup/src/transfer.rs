@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::layout::Pieces;
-use crate::uploads::Uploads;
+use crate::pacing::Pacer;
 
 /// Memory is shared out in units of this, and every object takes at least one.
 const UNIT_BYTES: u64 = 1 << 20;
@@ -49,7 +49,7 @@ pub struct Transfers {
     memory: Arc<Semaphore>,
     objects: Arc<Semaphore>,
     large_puts: Arc<Semaphore>,
-    pub(crate) uploads: Arc<Uploads>,
+    pub(crate) uploads: Arc<Pacer>,
 }
 
 /// An object that is to be read and checked.
@@ -95,7 +95,7 @@ impl Transfers {
         let [memory, objects, large_puts] = [units as usize, MAX_OBJECTS, CONCURRENT_LARGE_PUTS]
             .map(|permits| Arc::new(Semaphore::new(permits)));
         let (progress, caution) = (Arc::default(), Arc::new(1.into()));
-        let uploads = Arc::new(Uploads::new(host.clone()));
+        let uploads = Arc::new(Pacer::new(host.clone()));
         Self { host, progress, units, caution, memory, objects, large_puts, uploads }
     }
 

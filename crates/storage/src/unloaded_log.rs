@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use freshet_bucket::{Bucket, Listed};
+use freshet_bucket::Bucket;
 use freshet_governor::{Governor, Pool};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
@@ -16,8 +16,8 @@ use futures::future::try_join_all;
 use crate::head::Head;
 use crate::lineage::floor::Floor;
 use crate::list::list_all;
-use crate::log::{Record, Room, SEAL_BYTES, Slots};
-use crate::paths::{self, Part};
+use crate::log::{ListedSlot, Room, SEAL_BYTES, Slots};
+use crate::paths;
 use crate::position::{Epoch, Position};
 use crate::receipts::{Gap, Receipt};
 
@@ -54,9 +54,9 @@ pub async fn read_unloaded_receipts(
     let read = async |position| {
         let room = Room::new(host, memory);
         let lineage = Some((&head.claims, &head.old_entries));
-        match (Slots { host, bucket, name, room: &room, lineage }).read(position).await {
-            Ok(Some(Record::Entry(entry))) => Ok(Some((position, entry.receipts))),
-            Ok(_) | Err(Error::Damaged(_)) => Ok(None),
+        match (Slots { host, bucket, name, room: &room, lineage }).read_committed(position).await {
+            Ok(entry) => Ok(Some((position, entry.receipts))),
+            Err(Error::Damaged(_) | Error::KeyRefused(_)) => Ok(None),
             Err(_) if room.has_run_out() => {
                 has_run_out.store(true, Relaxed);
                 Ok(None)
@@ -118,16 +118,9 @@ async fn list_in_batches(
 ) -> Result<(Vec<Vec<Position>>, Seals), Error> {
     let listed = list_all(bucket, &paths::prefix(name)).await?;
     let (mut batches, mut batch_bytes, mut seals) = (Vec::<Vec<_>>::new(), 0, Seals::new());
-    // An entry counts even beside a seal.
-    let (mut sizes, ends) = (BTreeMap::new(), head.recorded_ends());
-    for Listed { key, bytes } in listed {
-        let Some(Part::Log(position)) = Part::parse(name, &key) else { continue };
-        let size = sizes.entry(position).or_insert(bytes);
-        if *size == SEAL_BYTES {
-            *size = bytes;
-        }
-    }
-    for (position, bytes) in sizes {
+    let ends = head.recorded_ends();
+    for slot in ListedSlot::all(name, head, listed) {
+        let (position, Some(bytes)) = (slot.position, slot.likely_bytes()) else { continue };
         if !(head.position..head.epoch.start()).contains(&position) {
             continue;
         }

@@ -25,7 +25,7 @@ use freshet_storage::list::live_keys;
 use freshet_storage::paths;
 use freshet_storage::retention::marker::put_reminder;
 
-use self::upload::Upload;
+use self::upload::{Upload, delete_leftovers};
 use crate::archive::Archive;
 use crate::capture::{list_log, read_head};
 use crate::catalog::Line;
@@ -152,6 +152,12 @@ impl Restorer<'_> {
                 Ok(())
             };
             (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);
+            if is_resumed
+                && head.contents.is_some()
+                && head.segments() == restored.contents.segments
+            {
+                delete_leftovers(bucket, name, epoch, &head).await?;
+            }
         }
         if head.restored_from != Some(id) {
             let was_ours = head.restores.contains(restore);

@@ -11,9 +11,9 @@ use freshet_format::ObjectId;
 use freshet_host::Lane;
 use freshet_model::{Changes, Error, Name};
 use freshet_search::{Built, SegmentInfo};
-use freshet_storage::errors::damaged;
-use freshet_storage::head::Contents;
+use freshet_storage::errors::{damaged, unavailable};
 use freshet_storage::head::claims::Claims;
+use freshet_storage::head::{Contents, Head};
 use freshet_storage::list::list_all;
 use freshet_storage::log::Entry;
 use freshet_storage::paths::{self, Part};
@@ -147,4 +147,18 @@ impl Upload<'_> {
         contents.segments.push(SegmentInfo { object: self.object_for(id), ..info });
         Ok(())
     }
+}
+
+/// Deletes what other runs have uploaded for the reserved `epoch`, perhaps under another key. `head` has just been
+/// filled, so nobody can come to need that.
+pub(super) async fn delete_leftovers(
+    bucket: &Bucket,
+    name: &Name,
+    epoch: Epoch,
+    head: &Head,
+) -> Result<(), Error> {
+    let is_left = |key: &String| matches!(Part::parse(name, key), Some(part @ Part::Segment(id)) if Epoch::of(id) == epoch && !head.needs(part));
+    let listed = list_all(bucket, &paths::prefix(name)).await?;
+    let keys = Vec::from_iter(listed.into_iter().map(|it| it.key).filter(is_left));
+    bucket.delete(&keys).await.map_err(unavailable)
 }

@@ -8,7 +8,7 @@ use freshet_backup::{Erased, Selection};
 use freshet_model::Name;
 use indicatif::HumanBytes;
 
-use super::{Chosen, open_archive, showing, time_text, transfers};
+use super::{Chosen, UNSETTLED, open_archive, showing, time_text, transfers};
 
 /// The flags of `freshet backups`.
 #[derive(clap::Args)]
@@ -79,7 +79,8 @@ async fn list(location: &str, selection: &Selection, is_long: bool) -> Result<()
             let held = if line.is_held { ", read-only" } else { "" };
             let older = line.carried_from.map(|time| format!(", as of {}", time_text(time)));
             let (size, older) = (HumanBytes(line.bytes), older.unwrap_or_default());
-            writeln!(stdout(), "  {name} ({size}{held}{older})")?;
+            let doubt = if line.is_unsettled { format!(", {UNSETTLED}") } else { String::new() };
+            writeln!(stdout(), "  {name} ({size}{held}{older}{doubt})")?;
         }
     }
     ensure!(unreadable == 0, "{unreadable} backups cannot be read");

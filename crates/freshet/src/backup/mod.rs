@@ -50,6 +50,8 @@ const GROUPS: [&[&str]; 6] = [
     ],
     &["GOOGLE_SERVICE_ACCOUNT", "GOOGLE_APPLICATION_CREDENTIALS", "GOOGLE_BEARER_TOKEN"],
 ];
+/// See [`freshet_backup::Line::is_unsettled`].
+const UNSETTLED: &str = "has a write that was only half stored, which the cluster may never show";
 const MAX_DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 

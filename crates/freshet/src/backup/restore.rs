@@ -10,7 +10,7 @@ use freshet_model::Name;
 use freshet_server::net::{NetworkThreads, Peers};
 use indicatif::HumanBytes;
 
-use super::{Chosen, Moving, explain, open_archive, showing, time, time_text};
+use super::{Chosen, Moving, UNSETTLED, explain, open_archive, showing, time, time_text};
 
 /// The flags of `freshet restore`.
 #[derive(clap::Args)]
@@ -64,6 +64,9 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
 
     for ((name, line), result) in lines.iter().zip(&results) {
         let name = rename(name);
+        if line.is_unsettled {
+            println!("{name}: its backup {UNSETTLED}");
+        }
         match (result, line.carried_from) {
             (Ok(Restored::NameInUse), _) => {
                 println!("{name}: NOT RESTORED: it exists. Delete it first, or use --as");

@@ -4,10 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use freshet_backup::{Options, Pruned, Taken};
+use freshet_backup::{Line, Options, Pruned, Taken};
 use indicatif::HumanBytes;
 
-use super::{Chosen, Moving, explain, open_archive, showing, time_text};
+use super::{Chosen, Moving, UNSETTLED, explain, open_archive, showing, time_text};
 use crate::units;
 
 /// The flags of `freshet backup`.
@@ -40,6 +40,11 @@ pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()
     for (name, error) in &failures {
         println!("{name}: NOT BACKED UP: {}", explain(error));
     }
+    let is_unsettled = |(_, line): &(_, &Line)| line.is_unsettled && line.carried_from.is_none();
+    let unsettled = Vec::from_iter(catalog.namespaces.iter().filter(is_unsettled));
+    for (name, _) in &unsettled {
+        println!("{name}: UNSETTLED: its backup {UNSETTLED}");
+    }
     println!(
         "Backup {} holds {} namespaces ({}), of which {changed} changed. Copied {} in {:.1} s.",
         time_text(catalog.time),
@@ -62,5 +67,6 @@ pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()
     }
     let failed = failures.len();
     ensure!(failed == 0, "{failed} namespaces failed, and are only as in the backup before");
+    ensure!(unsettled.is_empty(), "back up again once the unsettled namespaces answer queries");
     Ok(())
 }

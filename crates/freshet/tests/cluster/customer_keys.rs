@@ -233,3 +233,48 @@ async fn a_hold_under_a_revoked_key_can_be_lifted_but_not_by_a_duplicate() {
     assert!(!set_hold(false, "lifted again").await, "the hold cannot be lifted");
     held.delete_namespace(&client).await;
 }
+
+#[tokio::test]
+async fn a_deleted_log_under_a_revoked_key_is_not_called_damaged_and_is_purged() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    cluster.indexer(0).terminate().await;
+    let mut matter = create(&client, "matter", "key-1").await;
+    // Of a large entry, a collector reads only the end.
+    matter.upsert(&client, 0..5_000, 2).await;
+    matter.delete_namespace(&client).await;
+    cluster.node(0).terminate().await;
+    revoke(&cluster, &["key-1"]).await;
+    cluster.node(0).start().await.unwrap();
+    assert!(
+        !tool(&cluster, "verify matter").await.failed("NOT CHECKED").stdout.contains("is lost")
+    );
+
+    let path = "/v1/namespaces/matter/purge";
+    settled(async || client.send("POST", path, "").await).await.ok().unwrap();
+    until_true("the log is purged", async || {
+        let log = cluster.objects("namespaces/matter/log/").await.unwrap();
+        log.values().all(|bytes| *bytes == SEAL_BYTES)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restore_that_is_resumed_under_another_key_leaves_nothing_under_the_first() {
+    let cluster = start(1).await;
+    let matter = create(&cluster.client(0), "matter", "key-1").await;
+    matter.until_indexed(&cluster.client(0)).await;
+    tool(&cluster, "backup --to s3://freshet/kept").await.ok();
+    let restore = "restore --from s3://freshet/kept matter --as back";
+    let has_begun =
+        async || !cluster.objects("namespaces/back/segments/").await.unwrap().is_empty();
+    let all = Profile { latency: Some(Latency::between(400, 400)), ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    tokio::select! {
+        ran = tool(&cluster, restore) => panic!("it ended too soon: {ran:?}"),
+        () = until_true("it has uploaded a segment", has_begun) => {}
+    }
+    revoke(&cluster, &[]).await;
+    tool(&cluster, &format!("{restore} --rekey key-1=key-2")).await.ok();
+    assert_under(&cluster, "namespaces/back/segments/", "key-2", &[""]).await;
+}

@@ -326,7 +326,7 @@ async fn swap_and_load(
         },
         None => async { State::replay(context, name, head, indexed?, (log, room)).await }.await,
     };
-    match state.map_err(|error| room.key_refusal().unwrap_or(error)) {
+    match state {
         // It can be deleted, and is opened afresh once the store accepts its key.
         Err(error @ Error::KeyRefused(_)) => Ok((tag, State::damaged(head, error))),
         // Like a damaged one, it can be deleted, and is tried again ever less often.

@@ -75,7 +75,7 @@ pub async fn check_epoch_is_new<T>(
     let claimed = claimed?;
     match record {
         Ok(Some(_)) => {}
-        Ok(None) | Err(Error::Damaged(_)) => return Ok(claimed),
+        Ok(None) | Err(Error::Damaged(_) | Error::KeyRefused(_)) => return Ok(claimed),
         Err(error) => return Err(error),
     }
     // If we were slow, it is a successor's seal. A second read rules out a single wrong reply.
@@ -156,7 +156,9 @@ pub(crate) async fn find_newer(
         if let Some(slot) = end.slot.0.checked_sub(1) {
             let last = Position { slot: Slot(slot), ..end };
             match read_record_within(host, bucket, name, last, room).await {
-                Ok(Some(Record::Entry(_))) | Err(Error::Damaged(_)) => continue,
+                Ok(Some(Record::Entry(_))) | Err(Error::Damaged(_) | Error::KeyRefused(_)) => {
+                    continue;
+                }
                 Ok(Some(Record::Seal(_)) | None) => {}
                 Err(error) => return Err(error),
             }
@@ -250,7 +252,7 @@ async fn is_foreign(
     }
     // Nor does one that has our own entry under its other key.
     match (Slots { host, bucket, name, room, lineage: Some((claims, old)) }).read(position).await {
-        Ok(Some(Record::Entry(_))) => Ok(false),
+        Ok(Some(Record::Entry(_))) | Err(Error::KeyRefused(_)) => Ok(false),
         Ok(_) | Err(Error::Damaged(_)) => Ok(true),
         Err(error) => Err(error),
     }
@@ -268,7 +270,7 @@ async fn holds_entry(
     let read = || async move {
         match read_record_within(host, bucket, name, position, room).await {
             Ok(Some(Record::Entry(entry))) => Ok(is_meant(&entry)),
-            Ok(_) | Err(Error::Damaged(_)) => Ok(false),
+            Ok(_) | Err(Error::Damaged(_) | Error::KeyRefused(_)) => Ok(false),
             Err(error) => Err(error),
         }
     };

@@ -231,8 +231,10 @@ pub(crate) async fn ends_with_claim(
     stamp: Stamp,
 ) -> Result<bool, Error> {
     let (key, range) = (Part::Log(position).key(name), bytes.saturating_sub(END_BYTES)..bytes);
-    let end = bucket.get_range(&key, range).await.map_err(unreachable)?;
-    Ok(end.is_some_and(|end| shows_claim(&end, stamp)))
+    match bucket.get_range(&key, range).await.map_err(unreachable) {
+        Err(Error::KeyRefused(_)) => Ok(false),
+        end => Ok(end?.is_some_and(|end| shows_claim(&end, stamp))),
+    }
 }
 
 /// A plain entry has one checksum after its claim. A compressed one has two, and LZ4 leaves those last bytes

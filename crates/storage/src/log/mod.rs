@@ -8,6 +8,7 @@
 #[cfg(not(feature = "without-compressed-log"))]
 mod compression;
 mod entry;
+mod listed;
 mod onward;
 mod replay;
 mod room;
@@ -15,6 +16,7 @@ mod slot;
 
 pub(crate) use entry::ends_with_claim;
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES};
+pub use listed::{ListedSlot, Measured};
 pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, ends_too_soon};
 pub use room::{Room, short_of_memory};

@@ -44,8 +44,8 @@ const CONCURRENT_EPOCHS: usize = 16;
 /// Entries that are given their second key at once. That is all that an owner has in flight.
 const CONCURRENT_REPAIRS: usize = LOOKAHEAD_SLOTS as usize;
 
-/// A committed entry, or why it cannot be had. Damage does not stop a replay, so that a damaged
-/// namespace can still be fenced and deleted.
+/// A committed entry, or why it cannot be had. Neither damage nor a revoked key stops a replay, so that
+/// such a namespace can still be fenced and deleted.
 pub type Logged = Result<Entry, Error>;
 
 /// The logs of a run of epochs.
@@ -190,7 +190,11 @@ impl EpochLog {
         let slots = Slots { host, bucket, name, room, lineage: None };
         let lone_entries = stream::iter(std::mem::take(&mut self.lone_entries));
         let repairs = lone_entries.map(|position| slots.repair(position));
-        repairs.buffer_unordered(CONCURRENT_REPAIRS).try_collect().await
+        match repairs.buffer_unordered(CONCURRENT_REPAIRS).try_collect().await {
+            Err(refusal @ Error::KeyRefused(_)) => self.entries[0] = Err(refusal),
+            repaired => return repaired,
+        }
+        Ok(())
     }
 
     async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
@@ -243,7 +247,9 @@ impl EpochLog {
                             .extend((empty.is_some() || has_seal).then_some(self.next));
                         self.entries.push(Ok(entry));
                     }
-                    Err(error @ Error::Damaged(_)) => self.entries.push(Err(error)),
+                    Err(error @ (Error::Damaged(_) | Error::KeyRefused(_))) => {
+                        self.entries.push(Err(error))
+                    }
                     Err(error) => return Err(error),
                     Ok(end) if self.is_too_soon(end.record.is_some()) => {
                         self.skip_loss(name, end);
@@ -288,7 +294,7 @@ impl EpochLog {
             }
             Ok(Reading { record: None, .. }) => self.next < self.confirmed,
             // It may have been damaged on its way. Once one is damaged for certain, that is of no use.
-            Err(Error::Damaged(_)) => self.entries.iter().all(Result::is_ok),
+            Err(Error::Damaged(_) | Error::KeyRefused(_)) => self.entries.iter().all(Result::is_ok),
             _ => false,
         }
     }
@@ -323,7 +329,9 @@ async fn read_slots<Read: Future<Output = Result<Reading, Error>>>(
     let (mut asked, mut pauses) = (slots.len(), 0);
     loop {
         let is_unanswered = |index: &usize| {
-            records[*index].as_ref().is_err_and(|error| !matches!(error, Error::Damaged(_)))
+            records[*index]
+                .as_ref()
+                .is_err_and(|error| !matches!(error, Error::Damaged(_) | Error::KeyRefused(_)))
         };
         let unanswered = Vec::from_iter((0..slots.len()).filter(is_unanswered));
         let Some(&first) = unanswered.first() else { return Ok(records) };

@@ -3,18 +3,17 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Object, Progress, Unreachable};
+use freshet_bucket::{Bucket, Object, Progress};
 use freshet_governor::{Governor, Lack, Step, StepCost};
 use freshet_host::Host;
 use freshet_model::Error;
 use tokio::sync::Mutex;
 
-use crate::errors::{damaged, unavailable, unreachable};
+use crate::errors::{unavailable, unreachable};
 
 /// A node that is full for other reasons still opens backlogs of about this size.
 const HARMLESS_BYTES: u64 = 4 << 20;
@@ -31,7 +30,6 @@ pub struct Room {
     asked_bytes: AtomicU64,
     has_run_out: AtomicBool,
     has_given_way: AtomicBool,
-    key_refusal: OnceLock<Error>,
 }
 
 /// Why a replay gave way to other backlogs. It may be tried again.
@@ -48,22 +46,6 @@ impl Room {
     /// Whether the backlog has proved too large for the node, even with no other beside it.
     pub fn has_run_out(&self) -> bool {
         self.has_run_out.load(Relaxed)
-    }
-
-    /// The true reason, if an entry has counted as damaged only because its key is refused.
-    pub fn key_refusal(&self) -> Option<Error> {
-        self.key_refusal.get().cloned()
-    }
-
-    /// What a failed read of the log's `key` means. An entry under a revoked key is there, but cannot be had, just like
-    /// a damaged one. So its epoch can still be sealed, and its namespace deleted.
-    pub(super) fn failure(&self, key: &str, error: Unreachable) -> Error {
-        match unreachable(error) {
-            refusal @ Error::KeyRefused(_) => {
-                damaged(key, self.key_refusal.get_or_init(|| refusal))
-            }
-            error => error,
-        }
     }
 
     /// Whether every further step will fail.
@@ -124,9 +106,9 @@ impl Room {
             watched.await
         };
         if let Some(found) = first_try {
-            return found.map_err(|error| self.failure(key, error));
+            return found.map_err(unreachable);
         }
         let _step = self.step(cost(progress.size_bytes())).await?;
-        Box::pin(bucket.get(key)).await.map_err(|error| self.failure(key, error))
+        Box::pin(bucket.get(key)).await.map_err(unreachable)
     }
 }

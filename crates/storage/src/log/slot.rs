@@ -4,6 +4,9 @@
 //! have, so the loss of one loses nothing, and one seal is enough to prevent that acknowledgment.
 //! No key is ever overwritten. So an entry with a seal beside it, which nobody has acknowledged but a successor
 //! is about to show, gets its second copy under a third key. That *spare* never decides whether a slot counts.
+//!
+//! No seal is under a customer's key. So a key that the store refuses to decrypt holds an entry, which cannot be had
+//! for now. That is [`Error::KeyRefused`], and never damage.
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created, Object};
@@ -15,7 +18,7 @@ use futures::future::{Either, select, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::entry::{Form, encode_seal};
-use super::{Entry, Record, Room, SEAL_BYTES};
+use super::{Entry, Measured, Record, Room, SEAL_BYTES};
 use crate::errors::{
     damaged, missing, read_twice_if_damaged, unavailable, unreachable, unreadable,
 };
@@ -71,7 +74,7 @@ impl Reading {
 
     /// Fails if either key could not be read, or both are damaged.
     fn of(keys: [Held; 2]) -> Result<Self, Error> {
-        let mut reading = Self::default();
+        let (mut reading, mut refusal) = (Self::default(), None);
         for (side, held) in Side::BOTH.into_iter().zip(keys) {
             reading.has_seal |= matches!(held, Ok(Some(Record::Seal(_))));
             match held {
@@ -82,10 +85,11 @@ impl Reading {
                     Some(first) => return Err(first),
                     None => reading.damage = Some(damage),
                 },
+                Err(error @ Error::KeyRefused(_)) => refusal = Some(error),
                 Err(error) => return Err(error),
             }
         }
-        Ok(reading)
+        refusal.filter(|_| !reading.has_entry()).map_or(Ok(reading), Err)
     }
 
     pub fn has_entry(&self) -> bool {
@@ -146,7 +150,9 @@ impl Slots<'_> {
         start: Option<Bytes>,
     ) -> Result<Reading, Error> {
         let mirror = match (&first, start) {
-            (Err(error), _) if !matches!(error, Error::Damaged(_)) => Ok(None),
+            (Err(error), _) if !matches!(error, Error::Damaged(_) | Error::KeyRefused(_)) => {
+                Ok(None)
+            }
             (_, None) => Ok(None),
             (_, Some(whole)) if whole.len() as u64 <= SEAL_BYTES => {
                 self.decode(position, Side::Mirror, whole).await.map(Some)
@@ -172,13 +178,39 @@ impl Slots<'_> {
             }
             first => first,
         };
-        match record? {
-            Some(Record::Entry(entry)) => Ok(entry),
-            Some(Record::Seal(_)) => Box::pin(self.read_spare(position))
-                .await?
-                .ok_or_else(|| lost_entry(self.name, position, true)),
-            None => Err(lost_entry(self.name, position, false)),
-        }
+        let loss = match record {
+            Ok(Some(Record::Entry(entry))) => return Ok(entry),
+            Ok(other) => lost_entry(self.name, position, other.is_some()),
+            Err(damage @ Error::Damaged(_)) => damage,
+            Err(error) => return Err(error),
+        };
+        Box::pin(self.read_spare(position)).await?.ok_or(loss)
+    }
+
+    /// Reads and checks all three keys. A damaged one with no entry beside it held none that was acknowledged, unless
+    /// the slot `is_committed`.
+    pub(super) async fn measure(
+        self,
+        position: Position,
+        is_committed: bool,
+    ) -> Result<Option<Measured>, Error> {
+        let read = |side: Side| async move {
+            let object = self.room.get(self.bucket, &side.key(self.name, position)).await?;
+            let Some(Object { body, .. }) = object else { return Ok(None) };
+            let bytes = body.len() as u64;
+            self.decode(position, side, body).await.map(|_| Some(bytes))
+        };
+        let size = |side| async move {
+            match read_twice_if_damaged(|| read(side)).await {
+                Err(Error::Damaged(_)) => Ok(None),
+                size => size,
+            }
+        };
+        let (first, mirror, spare) =
+            futures::try_join!(size(Side::Primary), size(Side::Mirror), size(Side::Spare))?;
+        let copies = [first, mirror, spare].into_iter().filter(|it| *it > Some(SEAL_BYTES)).count();
+        let bytes = first.max(mirror).max(spare.filter(|_| is_committed));
+        Ok(bytes.map(|bytes| Measured { bytes, is_settled: is_committed || copies != 1 }))
     }
 
     /// The copy of an entry that had a seal beside it, if there is a sound one.
@@ -287,8 +319,7 @@ pub async fn read_entries(
     let (bucket, room) = (&bucket.replaying(), &Room::default());
     let slots = Slots { host, bucket, name, room, lineage };
     let read = |position| slots.read_committed(position);
-    let entries = stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await;
-    entries.map_err(|error| room.key_refusal().unwrap_or(error))
+    stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await
 }
 
 /// Whether either key of the slot holds anything.
@@ -308,9 +339,9 @@ pub async fn holds_entry(
     if large != 1 {
         return Ok(large > 0);
     }
-    let room = &Room::default();
-    match read_record_within(host, bucket, name, position, room).await {
-        Err(Error::Damaged(_)) => Ok(room.key_refusal().is_some()),
+    match read_record(host, bucket, name, position).await {
+        Err(Error::Damaged(_)) => Ok(false),
+        Err(Error::KeyRefused(_)) => Ok(true),
         record => Ok(matches!(record?, Some(Record::Entry(_)))),
     }
 }

@@ -74,7 +74,6 @@ impl Round<'_> {
         let mut records = Box::pin(batches.flat_map(stream::iter));
         let (mut next, mut beyond_gap) = (start, Vec::new());
         while let Some((at, record)) = records.next().await {
-            room.key_refusal().map_or(Ok(()), Err)?;
             if let Ok(reading) = &record {
                 expects_mirror |= reading.empty != Some(Side::Mirror);
                 self.check_redundancy(at, reading, expects_mirror);

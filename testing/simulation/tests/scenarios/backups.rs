@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use freshet_backup::{Archive, Options, Restorer, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
+use freshet_governor::Governor;
 use freshet_model::Name;
+use freshet_storage::head::SavedHead;
 use freshet_storage::log::seal;
 use freshet_storage::position::Epoch;
+use freshet_storage::unloaded_log::read_unloaded_receipts;
 
 use super::*;
 
@@ -103,5 +106,29 @@ fn undelete_reads_an_entry_beside_a_seal_that_only_its_spare_key_still_holds() {
         client.perform(NAME, Operation::Delete).await;
         assert_eq!(client.perform(NAME, Operation::Undelete).await, Answer::Yes);
         assert_eq!(client.perform(NAME, READ).await, rows);
+    });
+}
+
+#[test]
+fn a_backup_has_an_entry_whose_spare_key_is_behind_two_seals() {
+    tell(without_indexers, async |client| {
+        let node = leave_only_the_spare_key(client, None).await;
+        let bucket = client.fleet.world.bucket(node, &client.fleet.computer(node).unwrap().host());
+        seal(&bucket, &Name::new(NAME).unwrap(), Epoch(1).start().next(), true).await.unwrap();
+        assert_eq!(back_up_and_restore(client, node).await, client.perform(NAME, READ).await);
+    });
+}
+
+#[test]
+fn the_receipts_of_an_unloaded_log_are_whole_though_an_entry_has_only_its_spare_key() {
+    tell(without_indexers, async |client| {
+        let (node, name) =
+            (leave_only_the_spare_key(client, None).await, &Name::new(NAME).unwrap());
+        let host = &client.fleet.computer(node).unwrap().host();
+        let (bucket, memory) =
+            (&client.fleet.world.bucket(node, host), &Governor::new(1 << 30, 1 << 28));
+        let head = SavedHead::read(bucket, name).await.unwrap().unwrap().head;
+        let read = read_unloaded_receipts((host, memory), bucket, name, &head).await.unwrap();
+        assert!(read.unread_entry.is_none());
     });
 }

@@ -3,6 +3,7 @@
 
 mod absences;
 mod backup_races;
+mod backup_stores;
 mod backups;
 mod bodies;
 mod caches;

@@ -115,7 +115,7 @@ impl Collector {
                     report_damage(name, &error);
                     return Err(error);
                 }
-                Ok(_) | Err(Error::Damaged(_)) => {}
+                Ok(_) | Err(Error::Damaged(_) | Error::KeyRefused(_)) => {}
                 Err(error) => return Err(error),
             }
         }

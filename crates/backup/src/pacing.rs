@@ -30,7 +30,7 @@ const RETRY_TIME: Duration = Duration::from_secs(5);
 const PAUSES: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(600));
 
 /// The PUTs of one command.
-pub(crate) struct Uploads {
+pub(crate) struct Pacer {
     host: Host,
     window: Mutex<Window>,
     /// Held by the PUT that goes next.
@@ -47,7 +47,7 @@ struct Window {
 
 /// One attempt's share of the window.
 struct Turn<'a> {
-    uploads: &'a Uploads,
+    uploads: &'a Pacer,
     bytes: u64,
     /// All that was in flight when it began, itself included.
     load_bytes: u64,
@@ -75,7 +75,7 @@ impl Window {
     }
 }
 
-impl Uploads {
+impl Pacer {
     pub fn new(host: Host) -> Self {
         let window =
             Window { limit_bytes: FIRST_WINDOW_BYTES, used_bytes: 0, puts: 0, patience: 1 };

@@ -1,0 +1,85 @@
+//! What a listing says of a log's slots, for the readers that need sizes, or the entries behind one that is lost.
+//!
+//! Sizes tell an entry from a seal. But two seals prove nothing in a slot that the head knows to be filled: its entry
+//! has then lost its key, and may still have its spare.
+
+use std::collections::BTreeMap;
+
+use freshet_bucket::{Bucket, Listed};
+use freshet_host::Host;
+use freshet_model::{Error, Name};
+
+use super::{Room, SEAL_BYTES, Slots};
+use crate::head::Head;
+use crate::paths::Side;
+use crate::position::Position;
+
+/// One slot in a listing.
+pub struct ListedSlot {
+    /// Which it is.
+    pub position: Position,
+    /// Of its first key and its mirror, as far as they were listed.
+    sizes: Vec<u64>,
+    spare: Option<u64>,
+    is_mirrored: bool,
+    /// Whether the head or its floor says that it has an entry.
+    is_committed: bool,
+}
+
+/// What counts in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Measured {
+    /// The size of its entry, or else of a seal.
+    pub bytes: u64,
+    /// False for an entry with one key, which nobody is known to have applied. It never counts if that key is lost.
+    pub is_settled: bool,
+}
+
+impl ListedSlot {
+    /// Those of the `listed` objects of the namespace that has this `head`, in order.
+    pub fn all(name: &Name, head: &Head, listed: impl IntoIterator<Item = Listed>) -> Vec<Self> {
+        let (mut slots, recorded) = (BTreeMap::new(), head.recorded_ends());
+        for Listed { key, bytes } in listed {
+            let Some((side, position)) = Side::parse(name, &key) else { continue };
+            let mut ends = recorded.of(position.epoch).into_iter().chain([head.stored_end()]);
+            let slot = slots.entry(position).or_insert_with(|| Self {
+                position,
+                sizes: Vec::new(),
+                spare: None,
+                is_mirrored: head.mirrors(position.epoch),
+                is_committed: ends.any(|end| end.epoch == position.epoch && position < end),
+            });
+            match side {
+                Side::Spare => slot.spare = Some(bytes),
+                Side::Primary | Side::Mirror => slot.sizes.push(bytes),
+            }
+        }
+        slots.into_values().collect()
+    }
+
+    /// The size of its entry, or else of a seal, if no object is damaged.
+    pub(crate) fn likely_bytes(&self) -> Option<u64> {
+        let sizes = self.sizes.iter().copied().chain(self.spare.filter(|_| self.is_committed));
+        sizes.max_by_key(|bytes| (*bytes != SEAL_BYTES, *bytes))
+    }
+
+    /// `None` if it has nothing sound. Its keys are read only if the listing leaves a doubt.
+    pub async fn measure(
+        &self,
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+    ) -> Result<Option<Measured>, Error> {
+        let bytes = match self.sizes[..] {
+            [only] if !self.is_mirrored => only,
+            [first, second] if first == second && !(first == SEAL_BYTES && self.is_committed) => {
+                first
+            }
+            _ => {
+                let slots = Slots { host, bucket, name, room: &Room::default(), lineage: None };
+                return slots.measure(self.position, self.is_committed || !self.is_mirrored).await;
+            }
+        };
+        Ok(Some(Measured { bytes, is_settled: true }))
+    }
+}

@@ -1,0 +1,226 @@
+//! Backups and restores on stores that are slow, fail, or have rules of their own.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_backup::{Archive, Line, Options, Restored, Restorer, Selection, Transfers};
+use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
+use freshet_host::Host;
+use freshet_model::Name;
+use freshet_storage::list::list_all;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde_json::{Value, json};
+
+use super::*;
+
+type Hook = dyn Fn(Verb, &str, usize) -> BoxFuture<'static, Result<(), StoreError>> + Send + Sync;
+
+/// A store that waits for a `hook` before each PUT and listing, and lists folder by folder, as SeaweedFS does.
+struct Front {
+    bucket: Bucket,
+    hook: Box<Hook>,
+}
+
+#[async_trait]
+impl Store for Front {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, StoreError> {
+        let Some(range) = range else { return Ok(self.bucket.get(key).await.unwrap()) };
+        let part = self.bucket.get_range(key, range).await.unwrap();
+        Ok(part.map(|body| Object { body, tag: Tag(String::new()) }))
+    }
+
+    async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
+        (self.hook)(Verb::Put, key, body.len()).await?;
+        self.bucket.put_plainly(key, body, when).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.bucket.delete(keys).await.map_err(|error| StoreError::Failed(error.reason))
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, StoreError> {
+        (self.hook)(Verb::List, prefix, 0).await?;
+        let mut listed = list_all(&self.bucket, prefix).await.unwrap();
+        listed.retain(|it| it.key.split('/').gt(after.unwrap_or("").split('/')));
+        listed.sort_by(|first, second| first.key.split('/').cmp(second.key.split('/')));
+        listed.truncate(limit);
+        Ok(listed)
+    }
+}
+
+struct Operator {
+    host: Host,
+    cluster: Bucket,
+    archive: Archive,
+}
+
+impl Operator {
+    fn new(client: &Client) -> Self {
+        let host = client.fleet.computer(0).unwrap().host();
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new()));
+        let cluster = client.fleet.world.bucket(0, &host);
+        Self { archive: Archive { host: host.clone(), bucket }, cluster, host }
+    }
+
+    fn front(&self, bucket: &Bucket, hook: Box<Hook>) -> Bucket {
+        Bucket::new(self.host.clone(), Arc::new(Front { bucket: bucket.clone(), hook }))
+    }
+
+    async fn back_up(&self) -> Vec<(Name, Line)> {
+        let (transfers, options) = (Transfers::new(self.host.clone(), 4 << 30), Options::default());
+        let taken =
+            freshet_backup::take(&self.cluster, &self.archive, &transfers, &options).await.unwrap();
+        assert_eq!(taken.failures, []);
+        Vec::from_iter(taken.catalog.namespaces)
+    }
+
+    async fn restore(&self, client: &Client, lines: &[(Name, Line)]) -> Restored {
+        let (archive, bucket) = (&self.archive, &self.cluster);
+        let (transport, transfers) =
+            (&*client.fleet.world.transport(0), &Transfers::new(self.host.clone(), 4 << 30));
+        let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
+        let results = restorer.restore(1, lines, |_| Name::new("restored").unwrap()).await;
+        results.unwrap().remove(0).unwrap()
+    }
+}
+
+#[test]
+fn a_restore_that_fails_after_its_swap_does_not_undo_a_deletion() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (mut operator, deleted) =
+                (Operator::new(client), Arc::new(std::sync::OnceLock::new()));
+            let (lines, is_deleted) = (operator.back_up().await, deleted.clone());
+            let fail_floors = move |_, key: &str, _| {
+                let fails = key.starts_with("floors/") && is_deleted.get().is_none();
+                async move { if fails { Err(StoreError::Failed("outage".into())) } else { Ok(()) } }
+                    .boxed()
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(fail_floors));
+            let delete = async {
+                sleep(ms(8_000)).await;
+                assert_eq!(
+                    client.insist(client.unique(), "restored", &Operation::Delete).await.0,
+                    Answer::Yes
+                );
+                sleep(ms(8_000)).await;
+                deleted.set(()).unwrap();
+            };
+            let (restored, ()) = futures::join!(operator.restore(client, &lines), delete);
+            assert_ne!(restored, Restored::NameInUse);
+            assert_eq!(client.insist(0, "restored", &READ).await.0, Answer::Absent);
+        },
+    );
+}
+
+#[test]
+fn a_backup_that_has_a_write_has_the_settings_that_were_made_before_it() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            create(client).await;
+            sleep(ms(3_000)).await;
+            let (mut operator, path) =
+                (Operator::new(client), |name| format!("/v1/namespaces/{name}/purge"));
+            let list_slowly = |verb, key: &str, _| {
+                let is_of_log = verb == Verb::List && key.contains(NAME);
+                sleep(ms(if is_of_log { 3_500 } else { 0 })).map(Ok).boxed()
+            };
+            let listing = Arc::new(tokio::sync::Notify::new());
+            let began = listing.clone();
+            let hook = move |verb, key: &str, bytes| {
+                key.contains(NAME).then(|| began.notify_one());
+                list_slowly(verb, key, bytes)
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(hook));
+            let change = async {
+                listing.notified().await;
+                client.manage("PATCH", path(NAME), json!({"within_seconds": 4000})).await;
+                client.perform(NAME, remove(1)).await;
+            };
+            let (lines, ()) = futures::join!(operator.back_up(), change);
+            operator.restore(client, &lines).await;
+            assert_eq!(
+                client.insist(0, "restored", &READ).await.0,
+                client.perform(NAME, READ).await
+            );
+            assert_eq!(
+                client.manage("GET", path("restored"), Value::Null).await["within_seconds"],
+                4000
+            );
+        },
+    );
+}
+
+#[test]
+fn a_backup_over_a_narrow_link_only_takes_longer() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            for number in 0..40 {
+                client
+                    .perform(&format!("t{number}"), upsert(client, BALLAST_ID..BALLAST_ID + 4, 0))
+                    .await;
+            }
+            let (mut operator, link) =
+                (Operator::new(client), Arc::new(tokio::sync::Mutex::new(())));
+            // The uploads take turns at 100 kB a second.
+            let share_link = move |_, _: &str, bytes| {
+                let link = link.clone();
+                let send = async move {
+                    for _ in 0..bytes / 1_000 {
+                        let _turn = link.lock().await;
+                        sleep(ms(10)).await;
+                    }
+                    Ok(())
+                };
+                send.boxed()
+            };
+            operator.archive.bucket =
+                operator.front(&operator.archive.bucket, Box::new(share_link));
+            let began = client.fleet.world.now();
+            let bytes: u64 = operator.back_up().await.iter().map(|(_, line)| line.bytes).sum();
+            let (took, needed) = (client.fleet.world.now() - began, ms(bytes / 100));
+            assert!(
+                needed > ms(20_000) && took < needed * 2,
+                "it took {took:?}, and needs {needed:?}"
+            );
+        },
+    );
+}
+
+#[test]
+fn an_erasure_leaves_nothing_on_a_store_that_lists_folder_by_folder() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            let names =
+                (0..170).flat_map(|it| ["", "-hold", "-notes"].map(|end| format!("t{it:03}{end}")));
+            for names in Vec::from_iter(names).chunks(30) {
+                join_all(names.iter().map(|name| client.perform(name, upsert(client, [1], 0))))
+                    .await;
+            }
+            let mut operator = Operator::new(client);
+            operator.archive.bucket = operator
+                .front(&operator.archive.bucket, Box::new(|_, _, _| async { Ok(()) }.boxed()));
+            assert_eq!(operator.back_up().await.len(), 510);
+            let selection = Selection { prefix: Some("t166".into()), ..Selection::default() };
+            freshet_backup::erase(&operator.archive, &selection, false).await.unwrap();
+            assert_eq!(list_all(&operator.archive.bucket, "data/t166").await.unwrap(), []);
+        },
+    );
+}
