@@ -55,7 +55,7 @@ impl Workload {
         }
     }
 
-    /// `None` if it was killed, or could not read every namespace.
+    /// `None` if it was killed, or its command would exit with 1.
     async fn try_backup(&self, bucket: &Bucket, archive: &Archive) -> Option<Catalog> {
         sleep(self.dice().span(ms(3_000))).await;
         let transfers = &Transfers::new(archive.host.clone(), 4 << 20);
@@ -76,7 +76,8 @@ impl Workload {
                 assert_eq!(damage, Ok(Vec::new()), "the backup of {time} is not whole");
             }
         }
-        taken.failures.is_empty().then_some(taken.catalog)
+        let is_settled = taken.catalog.namespaces.values().all(|line| !line.is_unsettled);
+        (taken.failures.is_empty() && is_settled).then_some(taken.catalog)
     }
 
     /// The new `name` may have been used and deleted, and a client may be asking for it meanwhile.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_backup::{Archive, Options, Restorer, Transfers};
+use freshet_backup::{Archive, Line, Options, Restorer, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_governor::Governor;
 use freshet_model::Name;
@@ -31,8 +31,8 @@ async fn store_one_key(client: &Client) -> (usize, usize, impl Sized) {
     (owner, (owner + 1) % 3, mirror)
 }
 
-/// The rows of a backup, which is taken and restored on the machine of `node`.
-async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
+/// Takes a backup on the machine of `node`.
+async fn back_up(client: &Client, node: usize) -> (Archive, Vec<(Name, Line)>) {
     let (world, host) = (&client.fleet.world, client.fleet.computer(node).unwrap().host());
     let (bucket, transfers) = (&world.bucket(node, &host), &Transfers::new(host.clone(), 4 << 20));
     let archive =
@@ -40,7 +40,16 @@ async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
     let taken =
         freshet_backup::take(bucket, archive, transfers, &Options::default()).await.unwrap();
     assert_eq!(taken.failures, []);
-    let (lines, transport) = (Vec::from_iter(taken.catalog.namespaces), &*world.transport(node));
+    (archive.clone(), Vec::from_iter(taken.catalog.namespaces))
+}
+
+/// The rows of such a backup, which must be settled.
+async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
+    let (world, (archive, lines)) = (&client.fleet.world, back_up(client, node).await);
+    assert!(lines.iter().all(|(_, line)| !line.is_unsettled));
+    let (archive, transport) = (&archive, &*world.transport(node));
+    let (bucket, transfers) =
+        (&world.bucket(node, &archive.host), &Transfers::new(archive.host.clone(), 4 << 20));
     let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
     let restored = restorer.restore(1, &lines, |_| Name::new("restored").unwrap()).await;
     restored.unwrap().remove(0).unwrap();
@@ -64,15 +73,14 @@ fn a_backup_leaves_out_a_write_whose_only_key_is_lost_while_it_is_under_way() {
 }
 
 #[test]
-#[should_panic(expected = "known bug backup_has_write_that_is_lost")]
-fn a_backup_holds_no_write_that_the_cluster_never_shows() {
+fn a_backup_holds_no_write_that_the_cluster_never_shows_unless_it_says_so() {
     tell(without_indexers, async |client| {
         let (owner, other, _mirror) = store_one_key(client).await;
-        let rows = back_up_and_restore(client, other).await;
+        assert!(back_up(client, other).await.1[0].1.is_unsettled);
         client.fleet.world.storage.spoil(SLOT, None);
         client.fleet.kill(owner);
         let shown = client.perform(NAME, READ).await;
-        assert_eq!(rows, shown, "known bug backup_has_write_that_is_lost");
+        assert_eq!(back_up_and_restore(client, other).await, shown);
     });
 }
 
