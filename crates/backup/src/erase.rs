@@ -13,9 +13,9 @@ use crate::image::File;
 use crate::inventory::{self, Folder};
 use crate::layout;
 use crate::lock::{Lock, is_archive, locked};
+use crate::pacing::Pacer;
 use crate::prune::{Pruned, prune};
 use crate::removal::{self, Inherited};
-use crate::pacing::Pacer;
 
 /// What an erasure did.
 #[derive(Debug, Default)]

@@ -17,6 +17,7 @@ mod image;
 mod inventory;
 mod layout;
 mod lock;
+mod pacing;
 mod passes;
 mod placeholder;
 mod prune;
@@ -27,7 +28,6 @@ mod restore;
 mod succession;
 mod take;
 mod transfer;
-mod pacing;
 mod verify;
 
 pub use archive::Archive;

@@ -23,9 +23,9 @@ use freshet_storage::errors::unavailable;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
+use crate::pacing::Pacer;
 use crate::placeholder;
 use crate::transfer::failure;
-use crate::pacing::Pacer;
 
 /// It is never deleted, and so also marks the place as an archive.
 const KEY: &str = "freshet-backups";

@@ -1,7 +1,7 @@
 //! Working through many namespaces, so that no failure of one holds up the others.
 //!
-//! Those that fail are tried again in a further *pass*, with fewer beside them. That covers an outage, a link
-//! that is too slow for so many at once, and an object that was collected before its turn came.
+//! Those that fail are tried again in a further *pass*, with fewer beside them. That covers an outage, and
+//! an object that was collected before its turn came.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub(crate) async fn run<'a, Item, T, Work: Future<Output = Result<T, Error>>>(
     for pass in 0..MAX_PASSES {
         let (before, mut waiting) = (done(), std::mem::take(&mut pending).into_iter());
         let mut running = stream::FuturesUnordered::new();
-        let (mut failures_in_a_row, mut has_timed_out) = (0, false);
+        let mut failures_in_a_row = 0;
         loop {
             // In an outage, each would take many seconds to fail.
             let is_out = failures_in_a_row >= CONCURRENT_NAMESPACES;
@@ -50,7 +50,6 @@ pub(crate) async fn run<'a, Item, T, Work: Future<Output = Result<T, Error>>>(
             let Some((index, result)) = running.next().await else { break };
             let is_unavailable = matches!(result, Err(Error::Unavailable(_)));
             failures_in_a_row = if is_unavailable { failures_in_a_row + 1 } else { 0 };
-            has_timed_out |= is_unavailable;
             if may_pass(&result, &results[index].1) {
                 pending.push(index);
             } else {
@@ -62,9 +61,6 @@ pub(crate) async fn run<'a, Item, T, Work: Future<Output = Result<T, Error>>>(
         idle_passes = if done() == before { idle_passes + 1 } else { 0 };
         if pending.is_empty() || idle_passes == MAX_IDLE_PASSES {
             break;
-        }
-        if has_timed_out {
-            transfers.slow_down();
         }
         progress.bytes.store(progress.bytes_done.load(Relaxed), Relaxed);
         transfers.host.sleep(PAUSE * idle_passes).await;

@@ -44,12 +44,11 @@ pub struct Transfers {
     /// For a progress bar.
     pub progress: Arc<Progress>,
     units: u64,
-    /// Multiplies what each object takes, so that fewer move at once.
-    caution: Arc<AtomicU64>,
     memory: Arc<Semaphore>,
     objects: Arc<Semaphore>,
     large_puts: Arc<Semaphore>,
     pub(crate) uploads: Arc<Pacer>,
+    downloads: Arc<Pacer>,
 }
 
 /// An object that is to be read and checked.
@@ -68,12 +67,12 @@ pub(crate) fn failure(error: Unreachable) -> Error {
 }
 
 /// The bytes of the `pieces`. Each part is let go once it has been appended, so none is held twice for long.
-async fn download(bucket: &Bucket, pieces: &Pieces) -> Result<Bytes, Error> {
+async fn download(pacer: &Pacer, bucket: &Bucket, pieces: &Pieces) -> Result<Bytes, Error> {
     let mut reads = Vec::new();
     for (key, bytes) in pieces {
         reads.extend((0..*bytes).step_by(PART_BYTES as usize).map(move |start| async move {
-            let part = bucket.get_range(key, start..(start + PART_BYTES).min(*bytes)).await;
-            part.map_err(failure)?.ok_or_else(|| missing(key))
+            let part = pacer.get(bucket, key, start..(start + PART_BYTES).min(*bytes)).await;
+            part?.ok_or_else(|| missing(key))
         }));
     }
     let mut parts = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
@@ -94,20 +93,22 @@ impl Transfers {
         let units = (memory_bytes / UNIT_BYTES).clamp(1, 1 << 24);
         let [memory, objects, large_puts] = [units as usize, MAX_OBJECTS, CONCURRENT_LARGE_PUTS]
             .map(|permits| Arc::new(Semaphore::new(permits)));
-        let (progress, caution) = (Arc::default(), Arc::new(1.into()));
-        let uploads = Arc::new(Pacer::new(host.clone()));
-        Self { host, progress, units, caution, memory, objects, large_puts, uploads }
-    }
-
-    /// Moves a quarter as much at once from now on. Uploads that share a slow link run out of time.
-    pub(crate) fn slow_down(&self) {
-        self.caution.store((self.caution.load(Relaxed) * 4).min(self.units), Relaxed);
+        let [uploads, downloads] = [(); 2].map(|()| Arc::new(Pacer::new(host.clone())));
+        Self {
+            host,
+            progress: Arc::default(),
+            units,
+            memory,
+            objects,
+            large_puts,
+            uploads,
+            downloads,
+        }
     }
 
     /// Waits for room to hold so many bytes.
     pub(crate) async fn reserve(&self, bytes: u64) -> impl Sized + use<> {
-        let charged = (bytes + bytes.min(PARTS_IN_FLIGHT as u64 * PART_BYTES))
-            .saturating_mul(self.caution.load(Relaxed));
+        let charged = bytes + bytes.min(PARTS_IN_FLIGHT as u64 * PART_BYTES);
         acquire(&self.memory, (charged / UNIT_BYTES).clamp(1, self.units)).await
     }
 
@@ -139,7 +140,7 @@ impl Transfers {
         let (check, mut damage) = (Arc::new(check), None);
         // Bytes can be damaged on their way too, so each key gets two tries.
         for pieces in [copies.clone(), copies].concat() {
-            let (body, check) = (download(&bucket, &pieces).await, check.clone());
+            let (body, check) = (download(&self.downloads, &bucket, &pieces).await, check.clone());
             let checked = move || {
                 let (body, (first_key, _)) = (body?, &pieces[0]);
                 check(first_key, &body).map(|found| (body, found))
