@@ -1,25 +1,24 @@
-# A backup can hold an unacknowledged write that the cluster never shows
+# A backup silently held an unacknowledged write that the cluster never showed
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_backup_holds_no_write_that_the_cluster_never_shows` in `testing/simulation/tests/scenarios/backups.rs`
-- **Left:** If only one of a write's two PUTs has landed, that lasts through the 10 s for which a backup waits, its owner then dies, and the store loses that one object, the backup has a write that the cluster lacks. It was never acknowledged, it is whole, and the backup has every write that was. `a_backup_holds_no_write_that_the_cluster_never_shows` is expected to fail.
+- **Found by:** the simulation, and then an independent tester of the known issues
+- **Test:** `a_backup_holds_no_write_that_the_cluster_never_shows_unless_it_says_so` in `testing/simulation/tests/scenarios/backups.rs`
 
 ## How it showed
 
-Seeds 9000000000000100374 and 9000000000000100630, which stage that race. The checker takes a restored backup for a read of its source, and found no history that has both it and the later replies.
+Seeds 9000000000000100374 and 9000000000000100630. Only one of a write's two PUTs had landed while a backup ran. Its owner then died, and the store lost that object. The backup had the write, and exited with 0.
 
 ## Cause
 
-A slot with one key is either a write that is under way, or an acknowledged one that has lost a key. Nothing in the bucket tells which, so a backup takes it.
+A slot with one key is either a write that is under way, or an acknowledged one that has lost a key. Nothing in the bucket tells which, so a backup must take it.
 
-## What was done
+## Fix
 
-We first left it, since including the write is the safe side. Then a change to the checker shifted the seeds, and one of the hundred that CI runs met it.
-A backup now waits up to 10 s for such a slot to get a second copy or to lose its first, which covers a slow PUT and a takeover.
-Writing that showed [another bug](backup_misses_spare.md).
+A backup waits up to 10 s for such a slot to get a second copy or to lose its first. Writing that showed [another bug](backup_misses_spare.md).
+If it is still unsettled, the backup is saved, but names the namespace and exits with 1. Its catalog keeps that mark, for `backups list` and `restore`.
 
-## Why the rest stays
+## Why such a backup still has the write
 
 | Option | What is wrong with it |
 |---|---|

@@ -40,3 +40,5 @@ A command that has lost the lock can leave a placeholder, whose key has an erase
 | Renew the lock again after the PUT | The pause can come just after that too |
 | Commit by naming the catalogs in the lock | That fences the catalogs, but not an upload of erased rows. And one damaged object would hide every backup |
 | Conditional deletions | Not every store has them, and the same bytes have the same tag |
+
+The tests were written with the fix, and were not seen to fail without it.

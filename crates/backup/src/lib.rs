@@ -25,6 +25,8 @@ mod readers;
 mod rekeying;
 mod removal;
 mod restore;
+#[cfg(test)]
+mod store_tests;
 mod succession;
 mod take;
 mod transfer;

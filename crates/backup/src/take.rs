@@ -296,7 +296,12 @@ impl Backup<'_> {
     }
 }
 
-async fn store(lock: Arc<Lock>, to: Bucket, pieces: Pieces, mut body: Bytes) -> Result<(), Error> {
+pub(crate) async fn store(
+    lock: Arc<Lock>,
+    to: Bucket,
+    pieces: Pieces,
+    mut body: Bytes,
+) -> Result<(), Error> {
     let mut puts = Vec::new();
     for (key, bytes) in &pieces {
         puts.push(lock.create(&to, key, body.split_to(*bytes as usize)));

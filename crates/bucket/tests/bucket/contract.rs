@@ -55,6 +55,14 @@ async fn seaweedfs_keeps_the_contract() {
     keeps_the_contract(connect(&server.bucket(), "/under/a-prefix")).await;
     an_unfinished_upload_is_listed_and_can_be_aborted(&*connect(&server.bucket(), "/uploads"))
         .await;
+    let store = connect(&server.bucket(), "/hidden");
+    for folder in ["namespaces/docs.versions/", "namespaces/.uploads/"] {
+        let key = format!("{folder}log/1/2");
+        store.put(&key, "rows".into(), Precondition::None).await.unwrap();
+        for prefix in [folder, &format!("{folder}log/")] {
+            assert_eq!(store.list(prefix, None, 9).await.unwrap().len(), 1, "{prefix}");
+        }
+    }
     let no_bucket = connect(&server.bucket(), "-absent").get("key", None).await;
     assert!(no_bucket.is_err(), "a missing bucket must not pass for an empty one");
 }

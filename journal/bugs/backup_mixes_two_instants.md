@@ -1,0 +1,20 @@
+# A backup had a write, but not a setting that was made before it
+
+- **Status:** fixed
+- **Harm:** wrong answer
+- **Found by:** an independent tester of the promises
+- **Test:** `a_backup_that_has_a_write_has_the_settings_that_were_made_before_it` in `testing/simulation/tests/scenarios/backup_stores.rs`
+
+## How it showed
+
+A restored namespace lacked a pin or a time to purge that had been set before one of its writes.
+
+## Cause
+
+The settings came from a head, and the log from a later listing. The second read of the head compared only its generation, which those settings do not raise.
+
+## Fix
+
+It compares by `Head::change_since`, as the nodes do.
+
+The test was written with the fix, and was not seen to fail without it.
