@@ -171,10 +171,13 @@ fn a_backup_over_a_narrow_link_only_takes_longer() {
     tell(
         |plan| plan.indexers = 0,
         async |client| {
+            let host = Operator::new(client).host;
             for number in 0..40 {
-                client
-                    .perform(&format!("t{number}"), upsert(client, BALLAST_ID..BALLAST_ID + 4, 0))
-                    .await;
+                let text =
+                    String::from_iter((0..12_000).map(|_| format!("{:016x}", host.random())));
+                let schema = json!({"text": {"type": "string", "filterable": false}});
+                let write = json!({"upsert_rows": [{"id": 1, "text": text}], "schema": schema});
+                client.manage("POST", format!("/v2/namespaces/t{number}"), write).await;
             }
             let (mut operator, link) =
                 (Operator::new(client), Arc::new(tokio::sync::Mutex::new(())));
