@@ -11,21 +11,33 @@
 mod archive;
 mod capture;
 mod catalog;
+mod erase;
+mod history;
 mod image;
+mod inventory;
+mod layout;
 mod lock;
+mod pacing;
 mod passes;
+mod placeholder;
 mod prune;
+mod readers;
 mod rekeying;
+mod removal;
 mod restore;
+#[cfg(test)]
+mod store_tests;
+mod succession;
 mod take;
 mod transfer;
-mod uneven_slot;
 mod verify;
 
 pub use archive::Archive;
 pub use catalog::{Catalog, Line, Selection};
-pub use prune::{Erased, Pruned, erase};
+pub use erase::{Erased, erase};
+pub use prune::Pruned;
 pub use rekeying::Rekey;
+pub use restore::job::{Job, Request};
 pub use restore::{Restored, Restorer};
 pub use take::{Options, Taken, take};
 pub use transfer::{Progress, Transfers};
