@@ -6,31 +6,31 @@ use serde_json::{Value, json};
 use super::copies::{KEY, adjust, choose_destination, segments, with_mark};
 use super::*;
 
-const MINUTE: Duration = ms(60_000);
-const HOUR: Duration = ms(3_600_000);
+pub(super) const MINUTE: Duration = ms(60_000);
+pub(super) const HOUR: Duration = ms(3_600_000);
 
-fn path(name: &str, what: &str) -> String {
+pub(super) fn path(name: &str, what: &str) -> String {
     format!("/v1/namespaces/{name}/{what}")
 }
 
-async fn metadata(client: &Client) -> Value {
+pub(super) async fn metadata(client: &Client) -> Value {
     client.manage("GET", path(NAME, "metadata"), Value::Null).await
 }
 
-async fn retain(client: &Client, time: Duration) {
+pub(super) async fn retain(client: &Client, time: Duration) {
     let body = json!({"retention_seconds": time.as_secs()});
     client.manage("PATCH", path(NAME, "metadata"), body).await;
 }
 
 /// The present rows, and their commit stamp.
-async fn look(client: &Client) -> (i64, Answer) {
+pub(super) async fn look(client: &Client) -> (i64, Answer) {
     let rows = client.perform(NAME, READ).await;
     let time = metadata(client).await["last_write_at"].clone();
     (freshet_model::request::parse_datetime(time.as_str().unwrap()).unwrap(), rows)
 }
 
 /// The rows of a branch as of that stamp, or its refusal.
-async fn rewind(client: &Client, as_of: i64) -> Answer {
+pub(super) async fn rewind(client: &Client, as_of: i64) -> Answer {
     let name = format!("rewound-{}", client.unique());
     let branch = Operation::Branch { source: NAME.into(), as_of, is_hold: false };
     match client.insist(KEY, &name, &branch).await.0 {
@@ -39,7 +39,7 @@ async fn rewind(client: &Client, as_of: i64) -> Answer {
     }
 }
 
-fn holding_row_7(client: &Client) -> Vec<String> {
+pub(super) fn holding_row_7(client: &Client) -> Vec<String> {
     with_mark(client, "namespaces/tenant/", b"/0007")
 }
 

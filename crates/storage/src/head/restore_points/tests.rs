@@ -91,3 +91,13 @@ fn a_date_in_the_future_is_brought_back_to_the_present() {
     points.expire(5);
     assert_eq!(points.next_expiry(5), Some(5 + PERIOD_MS));
 }
+
+#[test]
+fn a_point_keeps_its_period_when_the_next_has_another() {
+    let mut points = RestorePoints::default();
+    let retained = folded(1, 1).retained.map(|it| Retained { period: it.period * 100, ..it });
+    points.add(RestorePoint { retained, ..folded(1, 1) });
+    points.add(folded(2, 1));
+    assert!(matches!(points.at(0, 50 * PERIOD_MS), Moment::Kept(_)));
+    assert!(matches!(points.at(1, 50 * PERIOD_MS), Moment::Forgotten { .. }));
+}

@@ -155,3 +155,27 @@ fn a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node
 fn a_deletion_collects_an_entry_that_is_both_damaged_and_too_large() {
     assert!(is_large_entry_collected(true, 4 << 20), "known bug small_owner_collects_nothing");
 }
+
+#[test]
+fn a_namespace_that_was_deleted_without_being_loaded_comes_back_whole() {
+    let as_by_default = |plan: &mut Plan| plan.settings = Default::default();
+    let told = tell_adjusted(0, &Objects::new(), as_by_default, async |rig| {
+        rig.append(NAME, 1..2).await;
+        rig.index(NAME).await;
+        rig.kill_indexer();
+        rig.append(NAME, 2..5).await;
+        let rows = rig.rows(NAME).await;
+        let segment = &rig.keys("namespaces/tenant/segments/").pop_first().unwrap();
+        let body = rig.world.storage.read(segment);
+        rig.replace(segment, None);
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, Err(500));
+        assert_eq!(rig.delete(NAME).await, 200);
+        sleep(ms(300_000)).await;
+        rig.replace(segment, body);
+        let undelete = rig.call("POST", "/v1/namespaces/tenant/undelete", json!({}), None);
+        assert_eq!(undelete.await.0, 200);
+        assert_eq!(rig.rows(NAME).await, rows);
+    });
+    told.unwrap();
+}

@@ -1,0 +1,82 @@
+//! A purge is done only once nothing remains, and nothing can still land.
+
+use serde_json::{Value, json};
+
+use super::copies::with_mark;
+use super::undo::{HOUR, MINUTE, path};
+use super::*;
+
+pub(super) async fn purge_status(client: &Client, name: &str) -> Value {
+    client.manage("GET", path(name, "purge"), Value::Null).await
+}
+
+/// The first status which says that the purge is done.
+pub(super) async fn await_purge(client: &Client, name: &str) -> Value {
+    loop {
+        let status = purge_status(client, name).await;
+        if status["is_purging"] == false {
+            return status;
+        }
+        assert!(client.fleet.world.now() < HOUR, "the purge does not end");
+        sleep(ms(1_000)).await;
+    }
+}
+
+async fn hold(client: &Client) {
+    let body = json!({"branch_from_namespace": NAME, "read_only": true});
+    client.manage("POST", "/v2/namespaces/held".into(), body).await;
+}
+
+/// With no keys, whose receipts would be held back like any upload.
+async fn change(client: &Client, name: &str, changes: &[Operation]) {
+    for change in changes {
+        let attempt = client.attempt(0, name, change, None, CALM_PATIENCE).await;
+        assert_eq!(attempt, Attempt::Answered(Answer::Yes));
+    }
+}
+
+#[test]
+fn the_purge_of_a_lifted_hold_waits_for_the_segments_that_it_was_copying() {
+    tell(
+        |_| {},
+        async |client| {
+            let fleet = &client.fleet;
+            client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_uploads(it)));
+            hold(client).await;
+            let erase = [Operation::SetReadOnly(false), Operation::Delete, Operation::Purge];
+            change(client, "held", &erase).await;
+            sleep(ms(5_000)).await;
+            assert_eq!(purge_status(client, "held").await["purged_at"], Value::Null);
+            drop(stalls);
+            assert!(await_purge(client, "held").await["purged_at"].is_string());
+            assert_eq!(with_mark(client, "namespaces/held/", b""), [""; 0]);
+        },
+    );
+}
+
+#[test]
+fn a_purge_waits_for_a_loan_that_is_made_after_it_began() {
+    tell(
+        |_| {},
+        async |client| {
+            let fleet = &client.fleet;
+            succeed(client, 0, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            let _copies = Vec::from_iter((0..INDEXER).map(|it| fleet.world.hold_uploads(it)));
+            let fold = fleet.world.hold_uploads(INDEXER);
+            succeed(client, 0, upsert(client, [30], 0)).await;
+            tokio::join!(hold(client), async {
+                sleep(ms(3_000)).await;
+                succeed(client, 0, Operation::Delete).await;
+                succeed(client, 0, Operation::Purge).await;
+                sleep(ms(2_000)).await;
+                drop(fold);
+            });
+            sleep(MINUTE).await;
+            assert_ne!(with_mark(client, "namespaces/tenant/", b""), [""; 0]);
+            assert_eq!(purge_status(client, NAME).await["is_purging"], true);
+        },
+    );
+}

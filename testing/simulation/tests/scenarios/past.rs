@@ -1,0 +1,85 @@
+//! Which past is kept, and that a time names one state of it.
+
+use serde_json::{Value, json};
+
+use super::undo::{HOUR, MINUTE, look, path, retain, rewind};
+use super::*;
+
+/// Deletes every row, and fills the namespace by a copy. Gives its state before that.
+async fn refill_by_copy(client: &Client) -> (i64, Answer) {
+    create(client).await;
+    let before = look(client).await;
+    let deletion = Operation::Write(Batch { deletes: (0..20).collect(), ..Batch::default() });
+    client.perform(NAME, deletion).await;
+    // Both are empty, so the record of operations stays true.
+    for (name, source) in [("spare", NAME), (NAME, "spare")] {
+        let body = json!({"copy_from_namespace": source});
+        client.manage("POST", format!("/v2/namespaces/{name}"), body).await;
+    }
+    before
+}
+
+async fn is_branch_read_only(client: &Client, as_of: i64) -> bool {
+    let branch = Operation::Branch { source: NAME.into(), as_of, is_hold: false };
+    assert_eq!(client.insist(client.unique(), "branch", &branch).await.0, Answer::Yes);
+    client.manage("GET", path("branch", "metadata"), Value::Null).await["read_only"] == true
+}
+
+#[test]
+fn a_longer_retention_reaches_the_past_from_before_a_copy_refilled_the_namespace() {
+    tell(
+        |plan| plan.settings.retention = Some(MINUTE),
+        async |client| {
+            let (stamp, rows) = refill_by_copy(client).await;
+            retain(client, HOUR).await;
+            sleep(3 * MINUTE).await;
+            assert_eq!(rewind(client, stamp).await, rows);
+        },
+    );
+}
+
+#[test]
+fn a_retention_of_zero_spares_the_past_of_an_earlier_namespace_of_the_name() {
+    tell(
+        |plan| plan.settings.retention = Some(HOUR),
+        async |client| {
+            create(client).await;
+            let (stamp, rows) = look(client).await;
+            client.perform(NAME, Operation::Delete).await;
+            create(client).await;
+            retain(client, Duration::ZERO).await;
+            assert_eq!(rewind(client, stamp).await, rows);
+        },
+    );
+}
+
+#[test]
+fn a_branch_of_the_past_is_read_only_if_its_refilled_source_is() {
+    tell(
+        |plan| plan.settings.retention = Some(HOUR),
+        async |client| {
+            let (stamp, _) = refill_by_copy(client).await;
+            client.perform(NAME, Operation::SetReadOnly(true)).await;
+            assert!(is_branch_read_only(client, stamp).await);
+        },
+    );
+}
+
+#[test]
+fn a_branch_of_a_deleted_namespace_does_not_inherit_a_hold_that_was_lifted() {
+    tell(
+        |plan| plan.settings.retention = Some(HOUR),
+        async |client| {
+            let stall = client.fleet.world.hold_uploads(INDEXER);
+            create(client).await;
+            let (stamp, _) = look(client).await;
+            client.perform(NAME, remove(7)).await;
+            client.perform(NAME, Operation::SetReadOnly(true)).await;
+            drop(stall);
+            client.await_index(NAME).await;
+            client.perform(NAME, Operation::SetReadOnly(false)).await;
+            client.perform(NAME, Operation::Delete).await;
+            assert!(!is_branch_read_only(client, stamp).await);
+        },
+    );
+}
