@@ -22,7 +22,7 @@ const LATE_WINDOW_MS: u64 = 3000;
 
 /// Short times, so that collection, purges and releases race the faults; and a small memory cache,
 /// so that the disk is read.
-const NODE_FLAGS: &str = "--grace 2000 --purge-within 20000 --idle-release 3000 \
+const NODE_FLAGS: &str = "--grace 2000 --purge-within 20s --idle-release 3000 \
     --cache-memory 16MiB --cache-disk 256MiB --threads 4";
 /// Less than any corpus.
 const SPREAD_FLAGS: &str = "--part-limit 1MiB";

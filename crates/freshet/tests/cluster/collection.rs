@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::fixture::{Cluster, settled, until_true};
 use crate::table::Table;
 
-const PROMPTLY: &[&str] = &["--grace=500", "--purge-within=5000"];
+const PROMPTLY: &[&str] = &["--grace=500", "--purge-within=5s"];
 
 /// Whether any object under `prefix` contains `text`.
 async fn bucket_holds(cluster: &Cluster, prefix: &str, text: &str) -> bool {
