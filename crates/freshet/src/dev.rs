@@ -66,10 +66,10 @@ struct NodeFlags {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     grace: Option<Duration>,
     /// How soon deleted rows leave the bucket.
-    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    #[arg(long, value_name = "DURATION", value_parser = units::lease)]
     purge_within: Option<Duration>,
     /// How long each namespace's past is kept, so that a copy can be taken as of any time in it.
-    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    #[arg(long, value_name = "DURATION", value_parser = units::lease)]
     retention: Option<Duration>,
     /// How long a node keeps an idle namespace.
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]

@@ -32,8 +32,8 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     }
 }
 
-/// A [`duration`] that must have a unit unless it is 0. A lease of `1` would be a millisecond: too
-/// short to spare a query its wait, and long enough to make freshness depend on the clock.
+/// A [`duration`] that must have a unit unless it is 0, for a flag at which a few milliseconds would do harm
+/// unnoticed. A lease of `1` would make freshness depend on the clock, and a retention of `30` would keep nothing.
 pub fn lease(text: &str) -> Result<Duration, String> {
     match text.parse::<f64>() {
         Ok(number) if number != 0.0 => Err(format!("`{text}` needs a unit, as in 500ms or 1s")),

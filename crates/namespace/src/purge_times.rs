@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_search::Snapshot;
-use freshet_storage::retention::purging::{AT_ONCE, Purging};
+use freshet_storage::retention::purging::{AT_ONCE, PurgeRequest, Purging};
 
 /// The segments that hold deleted rows, or ids that they may not need, each with its time of day.
 pub(crate) fn purge_times(
@@ -26,4 +26,17 @@ pub(crate) fn purge_times(
         is_any_row_hidden |= hidden > 0;
     }
     times
+}
+
+/// Whether no segment or entry has anything left that a purge on request is to remove.
+pub(crate) fn is_rewritten(snapshot: &Snapshot, purging: &Purging) -> bool {
+    match purging.request {
+        None => true,
+        Some(PurgeRequest::Index(_)) => false,
+        Some(PurgeRequest::Rewrite(_)) => {
+            let times = purge_times(snapshot, purging, Duration::MAX, i64::MAX);
+            times.iter().all(|(_, due)| *due != AT_ONCE)
+                && !snapshot.segments().any(|(it, _)| it.holds_dropped_values(snapshot.schema()))
+        }
+    }
 }

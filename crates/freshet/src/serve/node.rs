@@ -60,12 +60,12 @@ pub struct NodeArguments {
     #[arg(default_value = units::duration_text(Settings::default().grace))]
     grace: Duration,
     /// How soon deleted rows leave the bucket.
-    #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "DURATION", value_parser = units::duration)]
+    #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "DURATION", value_parser = units::lease)]
     #[arg(default_value = units::duration_text(Settings::default().purge_within))]
     purge_within: Duration,
     /// How long each namespace's past is kept, so that a copy can be taken as of any time in it. Deleted rows
     /// then stay for that much longer. Without it, only a namespace's deletion can be undone, for 15 minutes.
-    #[arg(long, env = "FRESHET_RETENTION", value_name = "DURATION", value_parser = units::duration)]
+    #[arg(long, env = "FRESHET_RETENTION", value_name = "DURATION", value_parser = units::lease)]
     retention: Option<Duration>,
     /// How long the node keeps a namespace that nobody uses.
     #[arg(long, env = "FRESHET_IDLE_RELEASE", value_name = "DURATION", value_parser = units::duration)]

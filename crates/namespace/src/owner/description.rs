@@ -19,6 +19,9 @@ use crate::state::{State, TailEntry};
 /// A fold of the tail is no larger than this, unless a single entry is.
 const FULL_FOLD_BYTES: u64 = 64 << 20;
 
+/// A job's time limit counts only bytes, while a restore point may have any number of tiny entries.
+const MAX_FOLD_ENTRIES: usize = 2048;
+
 /// A namespace at one instant.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Description {
@@ -96,7 +99,7 @@ fn divide(tail: &VecDeque<TailEntry>) -> Vec<Vec<&TailEntry>> {
         vectors = vectors.max(entry.vectors);
         let fits = run_bytes + entry.backlog_bytes <= FULL_FOLD_BYTES;
         match runs.last_mut() {
-            Some(run) if !adds_vector && fits => run.push(entry),
+            Some(run) if !adds_vector && fits && run.len() < MAX_FOLD_ENTRIES => run.push(entry),
             _ => {
                 runs.push(vec![entry]);
                 run_bytes = 0;

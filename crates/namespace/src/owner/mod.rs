@@ -6,6 +6,7 @@
 pub(crate) mod backlog;
 pub(crate) mod collect;
 pub(crate) mod copy;
+mod deletion;
 pub(crate) mod description;
 pub(crate) mod early_receipts;
 pub(crate) mod ending;

@@ -1,22 +1,23 @@
 //! Which of its namespace's past an owner keeps in [restore points](freshet_storage::head::restore_points),
 //! and for how long.
 //!
-//! Purging always wins. A purge that is asked for ends every retention, and nothing is retained until it is done.
-//! The time for undoing a deletion comes out of the deadline for purging, unless a retention was set.
+//! A purge that is asked for ends every retention, and until it is done only a deletion is retained. A deletion
+//! always is, for its whole time, unless the retention is 0. It [prepares](super::deletion) for that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_model::{Error, Properties};
+use freshet_model::{Error, Properties, ScalarType, Schema};
 use freshet_storage::features::FORMAT_6;
-use freshet_storage::head::Head;
-use freshet_storage::head::past::Past;
+use freshet_storage::head::past::{Past, Positions};
 use freshet_storage::head::restore_points::{RestorePoint, Retained, SPANS_PER_RETENTION};
+use freshet_storage::head::{Contents, Head};
 use freshet_storage::retention::copies::CopyId;
 
 use crate::context::Context;
 use crate::owner::tenure::Tenure;
+use crate::purge_times::is_rewritten;
 use crate::state::State;
 
 /// Reading an entry takes about as long as indexing this much, however small it is.
@@ -34,8 +35,8 @@ pub(crate) fn chosen_period(context: &Context, properties: &Properties) -> Optio
 
 /// For how long the states under `head` are kept once they are left behind. `None` if they are not.
 pub(crate) fn period(context: &Context, head: &Head, is_deletion: bool) -> Option<Duration> {
-    let is_purging = head.purging.request.is_some();
-    let by_default = || is_deletion.then(|| time_to_undelete(context, head));
+    let is_purging = head.purging.request.is_some() && !is_deletion;
+    let by_default = || is_deletion.then(|| context.settings.collect_within() / 4);
     let period = chosen_period(context, &head.properties).or_else(by_default)?;
     let is_on = context.cluster.view().roster.is_on(FORMAT_6);
     (is_on && !is_purging && !period.is_zero()).then_some(period)
@@ -57,27 +58,43 @@ pub(crate) fn check_room(tenure: &Tenure, head: &Head) -> Result<(), Error> {
     })
 }
 
-/// A quarter of the time for collecting. Rows whose purge is overdue shorten it, since the last quarter of
-/// their time is for a sweep to come.
-fn time_to_undelete(context: &Context, head: &Head) -> Duration {
-    let (settings, purging, now) = (&context.settings, &head.purging, context.host.wall_time());
-    let dates = purging.hidden_since.iter().chain(&purging.tombstones_since);
-    let oldest = dates.map(|(_, since)| *since).fold(now, i64::min);
-    let allowed = purging.within(settings.purge_within) / 4 * 3;
-    let left = allowed.saturating_sub(Duration::from_millis(now.abs_diff(oldest)));
-    left.min(settings.collect_within() / 4)
-}
-
 /// What `head` keeps by itself, given the `state` that follows it. `None` if there is nothing to read.
 pub(crate) fn past_of(head: &Head, state: &State) -> Option<Past> {
     state.documents.snapshot()?;
-    Some(Past {
-        contents: Arc::new(head.contents.clone()?),
-        log: state.tail.iter().map(|entry| entry.position).collect(),
+    let log = state.tail.iter().map(|entry| entry.position).collect();
+    Some(past_with(head, head.contents.clone()?, log))
+}
+
+fn past_with(head: &Head, contents: Contents, log: Positions) -> Past {
+    Past {
+        contents: Arc::new(contents),
+        log,
         properties: head.properties.clone(),
         purging: head.purging.clone(),
         old_entries: head.old_entries.clone(),
-    })
+    }
+}
+
+/// The same for a namespace that could not be loaded, and that is deleted with this commit `stamp`.
+fn unloaded_past(tenure: &Tenure, head: &Head, stamp: i64) -> Option<Past> {
+    // If only its log says that it exists, the first entry brings the schema.
+    let created = || {
+        let schema = Schema::new(ScalarType::Uint, Vec::new(), Vec::new());
+        Contents::created(schema.into(), stamp.saturating_sub(1))
+    };
+    let log = tenure.unloaded_log.get()?.clone();
+    Some(past_with(head, head.contents.clone().unwrap_or_else(created), log))
+}
+
+/// Settings have no commit stamps, so a copy of the `past` inherits those of the present. If that namespace
+/// is gone, any hold on it had been lifted. `point` keeps that past, unless the head itself does.
+pub(crate) fn inherit_settings(past: &mut Past, point: Option<u64>, head: &Head) {
+    let mut own = head.contents.iter().flat_map(|it| head.restore_points.leading_to(it));
+    if point.is_none_or(|id| own.any(|it| it.id == id)) {
+        past.properties = head.properties.clone();
+    } else {
+        past.properties.read_only = false;
+    }
 }
 
 /// Has the `new` head keep what is still wanted of the `old` one. The caller holds the head's lock.
@@ -86,7 +103,9 @@ pub(crate) fn keep_what_is_wanted(
     old: &Head,
     new: &mut Head,
 ) -> Result<(), Error> {
-    if old.contents.is_none() || (old.position, &old.contents) == (new.position, &new.contents) {
+    let is_unloaded = tenure.replica.read(|it| it.documents.existing().is_err()) == Ok(true);
+    let is_unchanged = (old.position, &old.contents) == (new.position, &new.contents);
+    if is_unchanged || old.contents.is_none() && !is_unloaded {
         return Ok(());
     }
     let (context, points) = (&tenure.context, &old.restore_points);
@@ -103,7 +122,13 @@ pub(crate) fn keep_what_is_wanted(
     }
 
     let state = tenure.replica.read(State::clone)?;
-    let Some(past) = past_of(old, &state) else { return Ok(()) };
+    let past =
+        if is_unloaded { unloaded_past(tenure, old, new.stamp()) } else { past_of(old, &state) };
+    let Some(mut past) = past else { return Ok(()) };
+    // A request stays in a point only while that has some of what was to be purged.
+    if state.documents.snapshot().is_some_and(|it| is_rewritten(it, &old.purging)) {
+        past.purging.request = None;
+    }
     let indexed = state.tail.iter().take_while(|entry| entry.position < new.position);
     let log_bytes = indexed.map(|entry| entry.backlog_bytes.max(MIN_ENTRY_BYTES)).sum();
     let (until_stamp, now) = (new.stamp(), context.host.wall_time());

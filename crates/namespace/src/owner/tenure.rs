@@ -11,8 +11,8 @@
 //!
 //! Locks are taken in this order: the sequencer's, then the head's, then any other.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
@@ -25,6 +25,7 @@ use freshet_storage::head::claims::{Claims, LogEnds};
 use freshet_storage::head::failed_opens::FailedOpens;
 use freshet_storage::head::hints::SizeHint;
 use freshet_storage::head::old_entries::OldEntries;
+use freshet_storage::head::past::Positions;
 use freshet_storage::head::{Aspect, Head, SavedHead, Unloaded};
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
@@ -65,6 +66,8 @@ pub struct Tenure {
     log_ends: LogEnds,
     /// If the claim could not load the namespace: the age since which no owner has added to its log.
     pub(crate) unloaded_since: Age,
+    /// And the places of that log's entries, once a deletion has looked for them.
+    pub(crate) unloaded_log: OnceLock<Positions>,
     pub(crate) clock: AgeClock,
     pub(crate) replica: Arc<Replica>,
     /// Held across a swap and the update of the replica that follows it.
@@ -124,6 +127,7 @@ impl Tenure {
             floor,
             log_ends,
             unloaded_since: unloaded.map_or(saved.head.age, |it| it.since),
+            unloaded_log: OnceLock::new(),
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
             name: replica.name().clone(),

@@ -68,17 +68,14 @@ impl Head {
     pub fn delete(&mut self, stamp: i64) {
         self.clear();
         self.deleted_at = Some(stamp);
-        // A purge that is running may have looked for garbage already, so it begins again.
-        if let Some(request) = &mut self.purging.request {
-            *request = PurgeRequest::Index(self.position);
-        }
     }
 
     /// Starts the next generation, with nothing of the namespace that was there.
     fn clear(&mut self) {
         (self.contents, self.checkpoint, self.erasure, self.size) = (None, None, None, None);
-        // A purge that was asked for is not done until the old contents have been collected.
-        self.purging = Purging { request: self.purging.request.take(), ..Purging::default() };
+        // A purge that is running may have looked at the segments or for garbage already, so it begins again.
+        let request = self.purging.request.as_ref().map(|_| PurgeRequest::Index(self.position));
+        self.purging = Purging { request, ..Purging::default() };
         self.pinned_replicas = 0;
         self.effort_hint = None;
         self.properties = Properties::default();

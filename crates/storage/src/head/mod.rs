@@ -460,7 +460,8 @@ impl Head {
     /// Ends the purge on request, whose garbage has gone. One that was made meanwhile has yet to be indexed, and stays.
     pub fn finish_purge(&mut self, now: i64) {
         let ended = self.purging.request.take_if(|it| matches!(it, PurgeRequest::Rewrite(_)));
-        if ended.is_some() && self.is_deleted() && self.overview().purged_at.is_none() {
+        let is_gone = self.is_deleted() && self.restore_points.is_empty();
+        if ended.is_some() && is_gone && self.overview().purged_at.is_none() {
             let purged_at = now.max(self.stamp());
             self.erasure = Some(Erasure { generation: self.generation, purged_at });
         }

@@ -112,6 +112,24 @@ impl Replay {
         ends.seal_all(host, bucket, name).await.map(|log| !log.is_empty())
     }
 
+    /// The places of the entries in the sealed epochs before `head`'s, those that are lost included. It loads none.
+    pub async fn positions_unread(
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+        head: &Head,
+    ) -> Result<Vec<Position>, Error> {
+        let Self(logs) = Self::find_ends(host, bucket, name, (head.position, head), None).await?;
+        let places = |(epoch, log): (u32, EpochLog)| {
+            let start = head.position.max(Epoch(epoch).start());
+            let reached = Some(log.next).filter(|it| it.epoch == start.epoch);
+            let counted = start.advance(log.entries.len() as u64);
+            let end = log.recorded_end.max(reached).map_or(counted, |it| it.max(counted));
+            (0..end.slot.0 - start.slot.0).map(move |index| start.advance(index))
+        };
+        Ok((head.position.epoch.0..).zip(logs).flat_map(places).collect())
+    }
+
     async fn find_ends(
         host: &Host,
         bucket: &Bucket,

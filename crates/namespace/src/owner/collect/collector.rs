@@ -174,6 +174,15 @@ impl Collector {
         self.ledger.lock().open_outputs.contains(&output)
     }
 
+    pub(super) fn open_outputs(&self) -> BTreeSet<ObjectId> {
+        self.ledger.lock().open_outputs.clone()
+    }
+
+    /// What is to be deleted once its grace period is over.
+    pub(super) fn pending_garbage(&self) -> BTreeSet<Part> {
+        self.ledger.lock().garbage.iter().filter_map(|(_, it)| it.part()).collect()
+    }
+
     pub(crate) fn discard(&self, due: Instant, parts: impl IntoIterator<Item = Part>) {
         self.schedule(due, parts.into_iter().map(Garbage::Part));
     }

@@ -12,6 +12,7 @@ use freshet_bucket::{Listed, parse_upload_note};
 use freshet_model::Error;
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::needs::OwnersWork;
+use freshet_storage::head::restore_points::RestorePoint;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
@@ -25,8 +26,8 @@ use crate::owner::tenure::Tenure;
 /// Ample for one request that deletes garbage.
 const DELETION_TIME: Duration = Duration::from_secs(2);
 
-/// The pause between a purge's looks at the restore points that it waits for.
-const POINTS_POLL: Duration = Duration::from_secs(1);
+/// The pause between a purge's looks at what it waits for.
+const WORK_POLL: Duration = Duration::from_secs(1);
 
 impl Collector {
     /// Lists the namespace, and makes its orphans the owner's garbage, under the owner's own marker.
@@ -125,9 +126,11 @@ impl Collector {
     /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.
     pub(crate) async fn collect_all(&self) -> Result<(), Error> {
         let Tenure { context, name, .. } = &*self.tenure;
-        let ended = context.host.timeout(context.settings.collect_within(), self.outlast_points());
+        let ended = context.host.timeout(context.settings.collect_within(), self.outlast_work());
         ended.await.map_err(|_| unavailable("a copy still needs some deleted rows"))?;
-        let garbage = self.adopt_orphans().await?;
+        // An output that was abandoned may still be on its way to the bucket.
+        let mut garbage = self.pending_garbage();
+        garbage.append(&mut self.adopt_orphans().await?);
         if garbage.is_empty() {
             return Ok(());
         }
@@ -142,13 +145,25 @@ impl Collector {
         Ok(())
     }
 
-    /// Waits until the restore points that there are now have ended.
-    async fn outlast_points(&self) {
+    /// Waits for all that now keeps deleted rows, or may yet store some: restore points, and open outputs.
+    async fn outlast_work(&self) {
         let Tenure { context, head, .. } = &*self.tenure;
-        let revision = head.lock().await.head.revision;
-        let has_any = |head: &Head| head.restore_points.all().iter().any(|it| it.id < revision);
-        while has_any(&head.lock().await.head) {
-            context.host.sleep(POINTS_POLL).await;
+        let first = head.lock().await.head.clone();
+        let outputs = self.open_outputs();
+        let mut present = first.clone();
+        present.restore_points = Default::default();
+        // A loan makes a new point out of an old one.
+        let is_doomed = |part| first.needs(part) && !present.needs(part);
+        let is_awaited = |point: &RestorePoint| {
+            let mut segments = point.past.contents.segments.iter();
+            point.delays_purge()
+                && (point.id < first.revision
+                    || segments.any(|info| is_doomed(Part::Segment(info.object))))
+        };
+        while outputs.iter().any(|output| self.is_open(*output))
+            || head.lock().await.head.restore_points.all().iter().any(is_awaited)
+        {
+            context.host.sleep(WORK_POLL).await;
         }
     }
 }

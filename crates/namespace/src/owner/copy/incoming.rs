@@ -85,10 +85,13 @@ impl StagedCopy {
         let Tenure { context, name, .. } = tenure;
         let (source, is_undelete) = (&request.source, request.kind == CopyKind::Undelete);
         self.rest = None;
+        let mut within = tenure.purge_within();
         let (size, undoes, description) = match described {
             Source::Present(description) => (Some(description.size), None, description),
-            Source::Past(rewind) => {
-                let undoes = is_undelete.then_some(rewind.as_of);
+            Source::Past(mut rewind) => {
+                // An owner that had not loaded the log may have given the deletion an earlier stamp than an entry's.
+                let undoes = is_undelete.then(|| std::mem::replace(&mut rewind.as_of, i64::MAX));
+                within = if is_undelete { rewind.past.purging.within } else { within };
                 (None, undoes, Box::pin(rewind.describe(context, source)).await?)
             }
         };
@@ -144,10 +147,12 @@ impl StagedCopy {
         if live.snapshot.size().rows != size.rows {
             return Err(damaged(&paths::prefix(source), "its copy has another number of rows"));
         }
-        // The destination has the usual wait, so its dates are set back by as much as the source's was shorter.
-        let wait = wait_ms(context.settings.purge_within);
-        let date =
-            |(segment, due): (_, i64)| (rename(segment), due.saturating_sub(wait).max(AT_ONCE));
+        // Each is dated so that the destination's own wait ends when the source's would have.
+        let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
+        let wait = wait_ms(within.map_or(ceiling, |own| own.min(ceiling)));
+        let date = |(segment, due): (_, i64)| {
+            (rename(segment), due.saturating_sub(wait).min(now).max(AT_ONCE))
+        };
         let mut hidden_since = Vec::from_iter(purge_times.into_iter().map(date));
         let dirty =
             live.snapshot.segments().filter(|(it, hidden)| *hidden > 0 || it.info().tombstones > 0);

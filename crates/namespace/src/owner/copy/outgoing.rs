@@ -30,6 +30,7 @@ use crate::owner::collect::Collector;
 use crate::owner::description::Description;
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::retention::inherit_settings;
 use crate::owner::tenure::Tenure;
 use crate::state::State;
 
@@ -112,14 +113,10 @@ impl OutgoingCopies {
             self.record(&mut saved, copy, choice.point()).await?;
             self.renew(copy);
         }
-        let Choice::Past(mut past, _) = choice else {
+        let Choice::Past(mut past, point) = choice else {
             return Description::of(tenure, state, &saved.head.purging).map(Source::Present);
         };
-        // Settings have no commit stamps, so a copy inherits those of the present.
-        if saved.head.contents.as_ref().is_some_and(|it| it.created_at == past.contents.created_at)
-        {
-            past.properties = state.properties;
-        }
+        inherit_settings(&mut past, point, &saved.head);
         let (as_of, claims) = (asker.as_of.unwrap_or(i64::MAX), tenure.claims.clone());
         Ok(Source::Past(Rewind { past: *past, as_of, claims }))
     }

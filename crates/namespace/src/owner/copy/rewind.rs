@@ -71,7 +71,8 @@ impl Rewind {
         let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
         let (segments, purging) = (past.contents.segments.clone(), &past.purging);
         let due = |segment| {
-            let for_rows = purging.due(segment, ceiling, since.min(now));
+            let since = purging.since(segment, now).unwrap_or(since.min(now));
+            let for_rows = purging.due(segment, ceiling, since);
             let due = purging.tombstones_due(segment, ceiling, now).unwrap_or(for_rows);
             (segment, if purging.request.is_some() { AT_ONCE } else { due.min(for_rows) })
         };

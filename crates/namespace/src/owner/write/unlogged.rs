@@ -10,15 +10,11 @@
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Deletion;
-use freshet_storage::lineage::newer_objects::has_foreign_entry;
-use freshet_storage::log::Room;
 use freshet_storage::receipts::{Gap, Receipt};
 use freshet_storage::retention::purging::PurgeRequest;
 use futures::future::OptionFuture;
@@ -29,6 +25,7 @@ use super::replacement::Replacement;
 use super::writer::Writer;
 use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
+use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
@@ -43,9 +40,6 @@ use crate::receipts::identity::Identity;
 use crate::replica::Update;
 use crate::state::{Documents, State};
 
-/// How long a deletion waits to see whether its log is still its own.
-const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
-
 enum Change {
     Replace(Box<Replacement>),
     Metadata(MetadataUpdate),
@@ -57,6 +51,7 @@ impl Writer {
     /// that cannot be read, which would fail every later write that has to be judged by them.
     /// A [gap](Receipt::gap) takes their place.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        Box::pin(deletion::prepare(&self.tenure, call.deadline)).await?;
         let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
         let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
         // A damaged namespace is soon released, and its receipts age only while it has an owner.
@@ -240,17 +235,6 @@ impl Writer {
     }
 }
 
-/// Whether the bucket has put another cluster's entry in the place of one that we hold. A deletion is
-/// the repair for that, but must not depend on the log, so it goes on if this cannot be found out.
-async fn is_log_foreign(tenure: &Tenure) -> bool {
-    let Tenure { context, name, claims, replica, .. } = tenure;
-    let (host, room) = (&context.host, Room::new(&context.host, &context.memory));
-    let tail = |state: &State| Vec::from_iter(state.tail.iter().map(|entry| entry.position));
-    let tail = replica.read(tail).unwrap_or_default();
-    let found = has_foreign_entry(host, &context.bucket, name, (&tail, claims), &room);
-    matches!(host.timeout(LOG_CHECK_LIMIT, found).await, Ok(Ok(true)))
-}
-
 async fn swap(
     mut paused: PausedWrites,
     (change, identity): (Change, Identity),
@@ -290,7 +274,7 @@ async fn swap(
             head.update_metadata(update);
             if let (Some(_), Some(contents)) = (update.retention, &head.contents) {
                 let period = chosen_period(&tenure.context, &head.properties).unwrap_or_default();
-                head.restore_points.set_period(contents.created_at, period);
+                head.restore_points.set_period(contents, period);
             }
             (Update::Publish(Vec::new()), Vec::new())
         }
@@ -316,7 +300,9 @@ async fn swap(
     let stored = OptionFuture::from(
         (!receipts.is_empty()).then(|| collector.store_receipts_under(&encryption, receipts)),
     );
-    let is_foreign = async { is_deletion && Box::pin(is_log_foreign(tenure)).await };
+    let tail = |state: &State| Vec::from_iter(state.tail.iter().map(|entry| entry.position));
+    let tail = tenure.replica.read(tail).unwrap_or_default();
+    let is_foreign = async { is_deletion && Box::pin(is_log_foreign(tenure, &tail)).await };
     let (marked, stored, is_foreign) =
         futures::join!(collector.ensure_marker(), stored, is_foreign);
     marked?;

@@ -13,12 +13,15 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use freshet_model::LifeId;
 use serde::{Deserialize, Serialize};
 
 pub use self::point::{RestorePoint, Retained, SPANS_PER_RETENTION};
 use self::stored::StoredPoints;
+use crate::head::contents::Contents;
 use crate::paths::Part;
 use crate::retention::copies::CopyId;
 use crate::retention::purging::AT_ONCE;
@@ -142,8 +145,10 @@ impl RestorePoints {
 
     /// What they know of the moment with this `stamp`.
     pub fn at(&self, stamp: i64, now: i64) -> Moment<'_> {
-        let earlier = self.retained(now).rfind(|(point, _)| point.past.first_stamp() <= stamp);
-        let later = self.retained(now).find(|(point, _)| point.past.first_stamp() > stamp);
+        // One with rows that are being purged serves only to undo its deletion, which brings none of those back.
+        let kept = || self.retained(now).filter(|(point, _)| !point.delays_purge());
+        let earlier = kept().rfind(|(point, _)| point.past.first_stamp() <= stamp);
+        let later = kept().find(|(point, _)| point.past.first_stamp() > stamp);
         let later = later.map(|(point, _)| &point.past);
         match earlier {
             Some((point, retained)) if stamp < retained.until_stamp => Moment::Kept(point),
@@ -178,10 +183,32 @@ impl RestorePoints {
         });
     }
 
-    /// Gives a new `period` to the points of the namespace that was `created_at`.
-    pub fn set_period(&mut self, created_at: i64, period: Duration) {
-        let own = self.0.iter_mut().filter(|it| it.past.contents.created_at == created_at);
-        own.filter_map(|point| point.retained.as_mut()).for_each(|it| it.period = period);
+    /// The points of the namespace that has the `present` contents: those of its life, and of any life that
+    /// a copy has refilled without a deletion. They share its settings. Newest first.
+    pub fn leading_to(&self, present: &Contents) -> Vec<&RestorePoint> {
+        let (mut lives, mut began) = (vec![present.life()], present.created_at);
+        let is_own = |point: &&RestorePoint| {
+            let contents = &point.past.contents;
+            // A restored life has the creation of another, and refills nothing.
+            let was_refilled = point.deleted.is_none()
+                && point.retained.is_some_and(|it| it.until_stamp == began)
+                && lives.contains(&LifeId::of(None, began));
+            if was_refilled {
+                lives.push(contents.life());
+                began = contents.created_at;
+            }
+            lives.contains(&contents.life())
+        };
+        self.0.iter().rev().filter(is_own).collect()
+    }
+
+    /// Gives a new `period` to the points that [lead to](Self::leading_to) the `present` contents.
+    pub fn set_period(&mut self, present: &Contents, period: Duration) {
+        let ids = BTreeSet::from_iter(self.leading_to(present).iter().map(|point| point.id));
+        let own = self.0.iter_mut().filter(|point| ids.contains(&point.id));
+        for retained in own.filter_map(|point| point.retained.as_mut()) {
+            (retained.period, retained.is_by_default) = (period, false);
+        }
     }
 }
 

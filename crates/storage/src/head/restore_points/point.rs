@@ -123,6 +123,12 @@ impl<C> RestorePoint<C> {
 }
 
 impl RestorePoint {
+    /// Whether a purge on request must wait for its end. That ends every retention, so a point which is retained
+    /// was taken since, and says whether the rewriting was done.
+    pub fn delays_purge(&self) -> bool {
+        self.retained.is_none() || self.past.purging.request.is_some()
+    }
+
     pub(super) fn keeps(&self, part: Part) -> bool {
         self.past.needs(part) || self.reserves == Some(part.epoch())
     }
@@ -134,6 +140,7 @@ impl RestorePoint {
         let may_join = first.until_stamp == next.past.first_stamp()
             && self.past.contents.life() == next.past.contents.life()
             && self.deleted.or(next.deleted).is_none()
+            && first.period == second.period
             && span <= second.period / SPANS_PER_RETENTION;
         let log_bytes = first.log_bytes.saturating_add(second.log_bytes);
         may_join.then_some(Retained { taken_at: first.taken_at, log_bytes, ..second })

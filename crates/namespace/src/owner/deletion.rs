@@ -1,0 +1,109 @@
+//! What a deletion does first, so that it leaves a [restore point](super::retention) from which it can be undone.
+
+use std::time::Duration;
+
+use freshet_cluster::{FORMAT_6, read_roster};
+use freshet_host::Instant;
+use freshet_model::Error;
+use freshet_storage::errors::unavailable;
+use freshet_storage::head::Head;
+use freshet_storage::lineage::newer_objects::has_foreign_entry;
+use freshet_storage::log::{Replay, Room};
+use freshet_storage::position::Position;
+
+use crate::context::Context;
+use crate::failure::no_longer_owner;
+use crate::owner::retention::period;
+use crate::owner::tenure::Tenure;
+use crate::purge_times::{is_rewritten, purge_times};
+use crate::state::State;
+
+/// How long a deletion waits for segments to be rewritten, and the pause between its looks.
+const REWRITING_LIMIT: Duration = Duration::from_secs(5);
+const REWRITING_POLL: Duration = Duration::from_millis(100);
+
+/// How long it waits for this node to learn of a feature that is on.
+const FEATURE_LIMIT: Duration = Duration::from_secs(10);
+
+/// How long it waits to see whether its log is still its own.
+const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
+
+/// Writes go on meanwhile.
+pub(crate) async fn prepare(tenure: &Tenure, deadline: Instant) -> Result<(), Error> {
+    tokio::select! {
+        biased;
+        _ = tenure.ended() => Err(no_longer_owner()),
+        done = tenure.context.host.until(deadline, prepare_point(tenure)) => {
+            done.unwrap_or_else(|_| Err(unavailable("the namespace's past could not be kept")))
+        }
+    }
+}
+
+async fn prepare_point(tenure: &Tenure) -> Result<(), Error> {
+    learn_whether_undo_is_on(&tenure.context).await?;
+    let head = tenure.saved_head().await.head;
+    if period(&tenure.context, &head, true).is_none() {
+        return Ok(());
+    }
+    if let Err(failure) = tenure.replica.documents()?.existing() {
+        return find_unloaded_log(tenure, &head, failure).await;
+    }
+    // No indexer rewrites a restore point. If none comes in time, the live rows matter more than the deleted ones.
+    let host = &tenure.context.host;
+    let limit = host.now() + REWRITING_LIMIT;
+    while !head.properties.read_only && host.now() < limit && would_delay_purge(tenure).await? {
+        host.sleep(REWRITING_POLL).await;
+    }
+    Ok(())
+}
+
+/// The operator may have been told that it is, while this node has yet to read the roster again.
+async fn learn_whether_undo_is_on(
+    Context { host, bucket, cluster, .. }: &Context,
+) -> Result<(), Error> {
+    if cluster.view().roster.is_on(FORMAT_6)
+        || !read_roster(bucket).await.map_err(unavailable)?.0.is_on(FORMAT_6)
+    {
+        return Ok(());
+    }
+    let mut views = cluster.watch();
+    let learnt = async { views.wait_for(|view| view.roster.is_on(FORMAT_6)).await.is_ok() };
+    match host.timeout(FEATURE_LIMIT, learnt).await {
+        Ok(true) => Ok(()),
+        _ => Err(unavailable("a feature is being turned on")),
+    }
+}
+
+/// Whether a restore point that was taken now would keep what a purge was asked to remove, or what is due to go.
+async fn would_delay_purge(tenure: &Tenure) -> Result<bool, Error> {
+    let (context, saved) = (&tenure.context, tenure.head.lock().await);
+    let (purging, now) = (&saved.head.purging, context.host.wall_time());
+    tenure.replica.read(|state: &State| {
+        state.documents.snapshot().is_some_and(|snapshot| {
+            let times = purge_times(snapshot, purging, context.settings.purge_within, now);
+            !is_rewritten(snapshot, purging) || times.iter().any(|(_, due)| *due <= now)
+        })
+    })
+}
+
+/// A restore point needs only the places of the entries, and the claim has sealed those.
+async fn find_unloaded_log(tenure: &Tenure, head: &Head, failure: Error) -> Result<(), Error> {
+    let Context { host, bucket, .. } = &*tenure.context;
+    if tenure.unloaded_log.get().is_none() {
+        let log = Replay::positions_unread(host, bucket, &tenure.name, head).await?;
+        // Another cluster's rows must never be brought back as this namespace's.
+        if !(matches!(failure, Error::Damaged(_)) && is_log_foreign(tenure, &log).await) {
+            let _ = tenure.unloaded_log.set(log.into_iter().collect());
+        }
+    }
+    Ok(())
+}
+
+/// Whether the bucket has put another cluster's entry at one of these places. A deletion is the repair for
+/// that, so it goes on if this cannot be found out.
+pub(crate) async fn is_log_foreign(tenure: &Tenure, log: &[Position]) -> bool {
+    let Tenure { context, name, claims, .. } = tenure;
+    let (host, room) = (&context.host, Room::new(&context.host, &context.memory));
+    let found = has_foreign_entry(host, &context.bucket, name, (log, claims), &room);
+    matches!(host.timeout(LOG_CHECK_LIMIT, found).await, Ok(Ok(true)))
+}
