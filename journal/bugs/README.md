@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
+There are 401: 11 open, 21 partly fixed, 368 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -14,7 +14,6 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
-| [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | open | wrong answer | A backup can hold an unacknowledged write that the cluster never shows |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
@@ -46,6 +45,7 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
 | [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
+| [damaged_catalog_drops_namespaces](damaged_catalog_drops_namespaces.md) | fixed | lost data | After one damaged catalog, a partial backup destroyed the other namespaces' backups |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
 | [damaged_put](damaged_put.md) | fixed | lost data | A PUT that was damaged on its way was saved and acknowledged |
 | [data_folder_loses_files](data_folder_loses_files.md) | fixed | lost data | `freshet dev` and `freshet emulator` deleted and overwrote other programs' files in their `--data` folder |
@@ -55,6 +55,7 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
+| [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
 | [fuzzy_in_a_delete](fuzzy_in_a_delete.md) | fixed | lost data | A delete of all but a short fuzzy text deleted everything |
@@ -69,12 +70,15 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [import_says_success](import_says_success.md) | fixed | lost data | `freshet import` lost or changed values in five more ways, and reported success |
 | [import_second_csv_changes_values](import_second_csv_changes_values.md) | fixed | lost data | An import stored `1.10` as `1.1` from a second CSV file |
 | [import_takes_a_page_for_success](import_takes_a_page_for_success.md) | fixed | lost data | An import took a load balancer's own 200 for a saved batch |
+| [keep_destroys_another_clusters_backup](keep_destroys_another_clusters_backup.md) | fixed | lost data | `--keep` destroyed the only backup of a lost cluster |
 | [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
 | [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
+| [ordering_against_null_takes_every_row](ordering_against_null_takes_every_row.md) | fixed | lost data | A delete from infinity on took every row |
+| [paused_backup_reports_a_damaged_backup](paused_backup_reports_a_damaged_backup.md) | fixed | lost data | A command that had lost the archive's lock could still harm it |
 | [peer_stays_in_doubt](peer_stays_in_doubt.md) | fixed | lost data | After an ordinary outage a sound node stayed in doubt for ever, so it caught no copy |
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
@@ -87,6 +91,10 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
 | [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
+| [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | fixed | wrong answer | A backup silently held an unacknowledged write that the cluster never showed |
+| [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
+| [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
+| [backup_tools_accept_a_mistyped_name](backup_tools_accept_a_mistyped_name.md) | fixed | wrong answer | A name that matched nothing was a success |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
@@ -97,6 +105,7 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [flipped_peer_frame](flipped_peer_frame.md) | fixed | wrong answer | Frames between peers had no checksum, so one flipped bit stored a wrong value or reached another tenant |
 | [folding_after_stemming](folding_after_stemming.md) | fixed | wrong answer | With `ascii_folding`, a word without its accents could miss the word with them |
+| [follower_misses_nearest_row](follower_misses_nearest_row.md) | fixed | wrong answer | A follower that was cut off left out the nearest row, if its distance was tiny |
 | [follower_of_a_lost_head](follower_of_a_lost_head.md) | fixed | wrong answer | A new follower said that a namespace did not exist, when its head and floor were lost |
 | [foreign_head_over_one_entry](foreign_head_over_one_entry.md) | fixed | wrong answer | Another cluster's head and floor over a log of one entry were never noticed |
 | [fraction_joins_number](fraction_joins_number.md) | fixed | wrong answer | Under the legal tokenizer, `59½` has the word `591⁄2` |
@@ -118,6 +127,7 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [initials_after_single_quote](initials_after_single_quote.md) | fixed | wrong answer | Under the legal tokenizer, initials after an opening single quote were not found |
 | [initials_by_case](initials_by_case.md) | fixed | wrong answer | The legal tokenizer joined two letters before any capitalised word, so a phrase could miss its own text |
 | [large_integer](large_integer.md) | fixed | wrong answer | A float attribute rounded large integers |
+| [legal_misses_listed_spellings](legal_misses_listed_spellings.md) | fixed | wrong answer | The `legal` tokenizer missed four kinds of spelling that it promises |
 | [listing_leaves_its_prefix](listing_leaves_its_prefix.md) | fixed | wrong answer | On SeaweedFS 4.18, a listing that started before its prefix gave keys without it |
 | [long_integers_tie](long_integers_tie.md) | fixed | wrong answer | A score could not tell apart integers above 2^53 that round to one float |
 | [long_number](long_number.md) | fixed | wrong answer | The number 1, spelled with 700,000 zeros and an exponent, was stored as 0 |
@@ -128,10 +138,14 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
 | [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
 | [not_of_no_tokens](not_of_no_tokens.md) | fixed | wrong answer | `Not` of a text with no tokens left nothing out |
+| [old_sdk_is_told_not_found](old_sdk_is_told_not_found.md) | fixed | wrong answer | A 404 for a path made a live namespace seem absent |
+| [one_restore_undoes_a_deletion](one_restore_undoes_a_deletion.md) | fixed | wrong answer | One restore brought a namespace back again after its deletion |
 | [other_receipts](other_receipts.md) | fixed | wrong answer | Receipts were accepted under another object's name, so a keyed write was applied twice |
 | [pages_across_a_merge](pages_across_a_merge.md) | fixed | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [pages_across_warming](pages_across_warming.md) | fixed | wrong answer | Two ANN pages by offset can share or skip a row if only one of them finds a sieve in memory |
 | [paging](paging.md) | fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
+| [partial_patch_never_ends](partial_patch_never_ends.md) | fixed | wrong answer | A partial patch by filter took the same rows for ever |
+| [partly_composed_word_is_missed](partly_composed_word_is_missed.md) | fixed | wrong answer | A word was missed if only some of its accents were composed |
 | [percentile_takes_next_rank](percentile_takes_next_rank.md) | fixed | wrong answer | `ApproxPercentile` gave the next value for some shares |
 | [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
 | [possessive_ends_no_sentence](possessive_ends_no_sentence.md) | fixed | wrong answer | Under the legal tokenizer, a sentence that ended in `'s.` or `n't.` ran into the next |
@@ -141,6 +155,7 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [probe_ends_too_soon](probe_ends_too_soon.md) | fixed | wrong answer | A follower took a false 404, or a lost entry beside an old floor, for the end of the log |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
+| [revoked_past_is_called_damage](revoked_past_is_called_damage.md) | fixed | wrong answer | A refused key in the log was taken for damage |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
 | [same_word_other_token](same_word_other_token.md) | fixed | wrong answer | Keyword search missed words that a reader could see |
 | [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
@@ -155,6 +170,7 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
+| [times_are_cut](times_are_cut.md) | fixed | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [true_resets_text_options](true_resets_text_options.md) | fixed | wrong answer | `"full_text_search": true` reset an attribute's options |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
@@ -164,19 +180,30 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [versus_joined_to_initials](versus_joined_to_initials.md) | fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
+| [word_with_empty_stem_is_lost](word_with_empty_stem_is_lost.md) | fixed | wrong answer | Words whose stem is empty were never indexed |
 | [wrapped_line_ends_sentence](wrapped_line_ends_sentence.md) | fixed | wrong answer | A line break ends a sentence, though the line was only wrapped |
+| [zero_query_ends_after_one_page](zero_query_ends_after_one_page.md) | fixed | wrong answer | A cursor ended after one page for a query of zeros |
+| [backup_gets_clusters_token](backup_gets_clusters_token.md) | fixed | security | The cluster's session token went to the backups' store |
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
+| [erase_misses_folders](erase_misses_folders.md) | fixed | security | `backups erase` left rows on a store that lists folder by folder |
+| [failed_log_line_kills_its_task](failed_log_line_kills_its_task.md) | fixed | security | A log that failed ended vital loops, and one that stalled hung the node |
 | [first_write_drops_key](first_write_drops_key.md) | fixed | security | A first write with a customer's key and no rows threw the key away |
+| [gap_revives_revoked_key](gap_revives_revoked_key.md) | fixed | security | A gap in the key file gave a revoked key the next entry's rights |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |
 | [nested_prefixes](nested_prefixes.md) | fixed | security | One tenant's prefix silently covered another's |
+| [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
+| [revoked_key_leaves_prefix_open](revoked_key_leaves_prefix_open.md) | fixed | security | A revoked read key opened another tenant's prefix to its tenant's write key |
+| [revoked_prefix_is_given_away](revoked_prefix_is_given_away.md) | fixed | security | A new tenant silently got a revoked tenant's prefix and rows |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
+| [unlisted_name_is_not_erased](unlisted_name_is_not_erased.md) | fixed | security | On SeaweedFS, a purge or an erasure of `docs.versions` left its rows |
 | [abandoned_reads_stay](abandoned_reads_stay.md) | fixed | crash or hang | What an indexer's abandoned job had read stayed in memory beside the next job's |
 | [arriving_messages_fill_memory](arriving_messages_fill_memory.md) | fixed | crash or hang | Bodies that several routers forwarded at once killed their owner |
 | [azure_branches_fill_memory](azure_branches_fill_memory.md) | fixed | crash or hang | On Azure, one key's branches took the node past its memory |
 | [backlog_outgrows_memory](backlog_outgrows_memory.md) | fixed | crash or hang | A backlog of deletes took four times its charge, and stopped the queries of other namespaces |
+| [backup_hangs_on_folder](backup_hangs_on_folder.md) | fixed | crash or hang | A folder that refused a file held a backup up for minutes |
 | [cache_fills_a_full_node](cache_fills_a_full_node.md) | fixed | crash or hang | Open namespaces took the room of an empty cache, which then filled and killed the node |
 | [copy_folds_null_vectors](copy_folds_null_vectors.md) | fixed | crash or hang | A copy or a branch just after a nullable vector was added killed an indexer, or the node |
 | [costly_pattern](costly_pattern.md) | fixed | crash or hang | One request of 1.5 KB with a regular expression or a glob hung nodes |
@@ -195,6 +222,7 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [highlights_copy_the_score](highlights_copy_the_score.md) | fixed | crash or hang | Each highlight copied its query's score, and one query killed a node |
 | [inherited_receipts_fill_memory](inherited_receipts_fill_memory.md) | fixed | crash or hang | Inherited receipts took a node past its memory |
 | [job_outgrows_a_late_indexer](job_outgrows_a_late_indexer.md) | fixed | crash or hang | A merge that was planned before a small indexer joined took all of that indexer's memory |
+| [large_segment_never_reaches_folder](large_segment_never_reaches_folder.md) | fixed | crash or hang | On a slow disk, a large segment was begun again for ever |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
 | [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |
@@ -220,6 +248,8 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [unfinished_requests_fill_memory](unfinished_requests_fill_memory.md) | fixed | crash or hang | A few keys killed a node with small requests that they never finished |
 | [work_that_counted_nothing](work_that_counted_nothing.md) | fixed | crash or hang | Empty gzip blocks, long comparisons and nested scores could not be stopped |
 | [article_reads_many_rows](article_reads_many_rows.md) | fixed | lost service | A legal token filter with the word `a` read thousands of rows, and could time out |
+| [backup_name_too_long](backup_name_too_long.md) | fixed | lost service | A name of 128 capitals failed every backup to a folder |
+| [backup_rewrites_one_canary](backup_rewrites_one_canary.md) | fixed | lost service | A backup rewrote one object for each namespace |
 | [blank_page_is_damage](blank_page_is_damage.md) | fixed | lost service | A proxy's blank page passed for a damaged object, so a sound namespace answered 500 for a while |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
@@ -272,6 +302,8 @@ There are 369: 12 open, 21 partly fixed, 335 fixed, 1 refuted.
 | [misread_listing_rules_out_head](misread_listing_rules_out_head.md) | fixed | lost service | One flipped bit in a listing made a sound namespace answer 500 for good |
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [modest_keys_fill_the_node](modest_keys_fill_the_node.md) | fixed | lost service | Many keys with small backlogs made a node short of memory |
+| [narrow_link_backs_up_nothing](narrow_link_backs_up_nothing.md) | fixed | lost service | Over a narrow link a backup stored nothing, or lost its lock |
+| [newer_backup_derails_resumed_restore](newer_backup_derails_resumed_restore.md) | fixed | lost service | A killed restore could not be finished once another backup had run |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
 | [overtime_misjudged](overtime_misjudged.md) | fixed | lost service | A long query was cut off if it went through a third node, and one that stood still got its 503 late |
 | [padded_requests_uncharged](padded_requests_uncharged.md) | fixed | lost service | A long request other than a query or a write was charged for its length alone |
