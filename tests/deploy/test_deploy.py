@@ -26,7 +26,7 @@ MOST = LEAST | {
     "keys": {"secret": "keys", "hasFile": True},
     "tls": {"secret": "tls"},
     "env": {"FRESHET_LEASE": 0},
-    "node": {"settings": {"purge-within": 86_400_000, "backlog-limit": "64MiB"}, "cache": {"fill": "64MiB"}},
+    "node": {"settings": {"idle-release": 86_400_000, "backlog-limit": "64MiB"}, "cache": {"fill": "64MiB"}},
     "indexer": {"settings": {"threads": 2}},
     "monitoring": {"enabled": True, "dashboard": True},
 }
