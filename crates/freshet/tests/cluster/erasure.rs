@@ -111,3 +111,13 @@ async fn erasing_names_a_deleted_branch_until_that_is_purged() {
     call(&cluster, "POST", "/v1/namespaces/trial/purge", "").await;
     assert_eq!(plan().await, "would erase acme-a\n");
 }
+
+#[tokio::test]
+async fn a_retention_or_a_time_to_purge_needs_a_unit() {
+    let cluster = Cluster::start(1, &[]).await;
+    for command in ["node", "dev"] {
+        for flag in ["--retention", "--purge-within"] {
+            tool(&cluster, &format!("{command} {flag} 30 --help")).await.failed("needs a unit");
+        }
+    }
+}
