@@ -26,16 +26,8 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 
 | Bug | What happens |
 |---|---|
-| **`set_aside_cannot_be_undeleted`** | A namespace that its node cannot load is deleted with no past, under a week's retention. |
-| **`second_undelete_finds_nothing`** | Delete, undelete, delete: the rows are gone for good. |
-| **`purge_ends_undelete`** | A deletion during a purge silently cannot be undone. |
-| **`idle_namespace_cannot_be_undeleted`** | So is one of an idle namespace that has a deleted row, under a short time to purge. |
 | **`restored_cannot_be_undeleted`** | So is one of a restored namespace. |
-| **`retention_without_a_unit_ends_undo`** | `--retention 30` means 30 ms. |
-| **`longer_retention_misses_past`** | A longer retention does not save the past of a namespace that a copy refilled. |
-| **`shorter_flag_cuts_earlier_past`** | A shorter `--retention` cuts history that was kept under the longer one. |
 | **`restored_namespace_is_not_listed`** | Listings, queries by prefix and exports silently leave a restored namespace out. |
-| **`purge_misses_open_outputs`** | `erase` certifies a lifted hold while its segments are in the bucket, or still to land. |
 | **`removal_by_hand_destroys_hold`** | The manual's removal by hand destroys a legal hold that borrows those files. |
 | `feature_is_on_before_nodes_know` | Deletions just after `features --enable format-6` cannot be undone. |
 | `adopt_turns_features_off` | The repair of a lost roster turns `format-6` off, and so undo. |
@@ -49,7 +41,6 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 | `stamp_across_namespaces_is_too_late` | A branch as of the stamp of a query across namespaces has rows that it never saw. |
 | `past_of_refilled_hold_is_writable` | A branch of the past gets the wrong `read_only`, either way. |
 | `long_past_cannot_be_copied` | A past of many small writes is kept, but every copy of it times out. |
-| `late_loan_outlives_purge` | `erase` succeeds beside a new hold, with the source's segment still there. |
 | `erase_misses_unfinished_creation` | `erase` succeeds, and a query still returns a row. |
 | `erase_misses_restore_of_purged_name` | `erase` succeeds, and a killed restore's rows stay. |
 | `erase_misses_abandoned_copy` | `erase` does not reach the destination of an abandoned copy. |

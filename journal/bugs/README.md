@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 401: 11 open, 21 partly fixed, 368 fixed, 1 refuted.
+There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -61,6 +61,7 @@ There are 401: 11 open, 21 partly fixed, 368 fixed, 1 refuted.
 | [fuzzy_in_a_delete](fuzzy_in_a_delete.md) | fixed | lost data | A delete of all but a short fuzzy text deleted everything |
 | [glob_and_accents](glob_and_accents.md) | fixed | lost data | In a glob, `?` and classes matched bytes, so a delete removed rows with accents that it should have kept |
 | [head_of_another_cluster](head_of_another_cluster.md) | fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
+| [idle_namespace_cannot_be_undeleted](idle_namespace_cannot_be_undeleted.md) | fixed | lost data | One deleted row that was due to be purged ended the time to undelete |
 | [import_believes_forged_metadata](import_believes_forged_metadata.md) | fixed | lost data | An import took a gateway's JSON for a namespace's metadata, and then cut times without a word |
 | [import_changes_values](import_changes_values.md) | fixed | lost data | `freshet import` cut times to milliseconds and made NaN null, and reported success |
 | [import_drops_rows](import_drops_rows.md) | fixed | lost data | `freshet import` dropped rows and columns of a CSV file, and reported success |
@@ -73,6 +74,7 @@ There are 401: 11 open, 21 partly fixed, 368 fixed, 1 refuted.
 | [keep_destroys_another_clusters_backup](keep_destroys_another_clusters_backup.md) | fixed | lost data | `--keep` destroyed the only backup of a lost cluster |
 | [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
 | [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
+| [longer_retention_misses_past](longer_retention_misses_past.md) | fixed | lost data | Settings did not reach the past from before a copy refilled the namespace |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
@@ -80,12 +82,17 @@ There are 401: 11 open, 21 partly fixed, 368 fixed, 1 refuted.
 | [ordering_against_null_takes_every_row](ordering_against_null_takes_every_row.md) | fixed | lost data | A delete from infinity on took every row |
 | [paused_backup_reports_a_damaged_backup](paused_backup_reports_a_damaged_backup.md) | fixed | lost data | A command that had lost the archive's lock could still harm it |
 | [peer_stays_in_doubt](peer_stays_in_doubt.md) | fixed | lost data | After an ordinary outage a sound node stayed in doubt for ever, so it caught no copy |
+| [purge_ends_undelete](purge_ends_undelete.md) | fixed | lost data | A deletion during a purge could not be undone |
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
+| [retention_without_a_unit_ends_undo](retention_without_a_unit_ends_undo.md) | fixed | lost data | `--retention 30` meant 30 milliseconds |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
 | [schema_first](schema_first.md) | fixed | lost data | A first write of only a schema was acknowledged and thrown away |
+| [second_undelete_finds_nothing](second_undelete_finds_nothing.md) | fixed | lost data | A namespace that had been undeleted could not be undeleted again |
 | [serves_on_unsafe_store](serves_on_unsafe_store.md) | fixed | lost data | A node served on a store that the doctor calls unsafe |
+| [set_aside_cannot_be_undeleted](set_aside_cannot_be_undeleted.md) | fixed | lost data | A namespace that its node could not load was deleted with no past |
+| [shorter_flag_cuts_earlier_past](shorter_flag_cuts_earlier_past.md) | fixed | lost data | A shorter `--retention` cut a past that was kept under the longer one |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
@@ -374,6 +381,7 @@ There are 401: 11 open, 21 partly fixed, 368 fixed, 1 refuted.
 | [import_keeps_dropped_column](import_keeps_dropped_column.md) | fixed | broken promise | A misspelt `--drop-column` failed an import of NDJSON only after the column was in |
 | [import_metric_drops_recall_target](import_metric_drops_recall_target.md) | fixed | broken promise | `--metric` made an import discard a recall target |
 | [large_deletions_time_out](large_deletions_time_out.md) | fixed | broken promise | On Azure and Google, a deletion of many objects could time out every time |
+| [late_loan_outlives_purge](late_loan_outlives_purge.md) | fixed | broken promise | A purge was done while a new hold read the purged segment |
 | [late_purge_after_a_storm](late_purge_after_a_storm.md) | fixed | broken promise | On crowded nodes, a purge waited for visits to namespaces that had nothing to purge |
 | [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |
 | [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
@@ -390,6 +398,7 @@ There are 401: 11 open, 21 partly fixed, 368 fixed, 1 refuted.
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
+| [purge_misses_open_outputs](purge_misses_open_outputs.md) | fixed | broken promise | A purge was done while segments were still being copied into the namespace |
 | [purge_of_nothing_kept](purge_of_nothing_kept.md) | fixed | broken promise | A deleted namespace that kept no past seemed purged while its rows were in the bucket |
 | [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
