@@ -22,7 +22,10 @@ fn lines(table: &mut Table, ids: impl IntoIterator<Item = u64> + Clone, version:
 pub async fn exported(cluster: &Cluster, namespace: &str) -> (Value, Vec<Value>) {
     let text = tool(cluster, &format!("export {namespace}")).await.ok().stdout;
     let mut lines = text.lines().map(|line| line.parse::<Value>().unwrap());
-    (lines.next().unwrap()["$schema"].take(), lines.collect())
+    let (schema, last) = (lines.next().unwrap()["$schema"].take(), lines.next_back().unwrap());
+    let rows = Vec::from_iter(lines);
+    assert_eq!(last, json!({"$schema": schema, "$export": {"rows": rows.len()}}));
+    (schema, rows)
 }
 
 pub fn save(folder: &Folder, name: &str, bytes: impl AsRef<[u8]>) -> String {
@@ -52,9 +55,10 @@ async fn an_export_imports_back_exactly() {
     table.write(&client, &write).await;
 
     let original = tool(&cluster, "export original").await.ok().stdout;
-    assert_eq!(original.lines().count(), 1501);
+    assert_eq!(original.lines().count(), 1502);
     let packed = tool(&cluster, "export original --base64").await.ok().stdout;
-    let header = original.lines().next().unwrap();
+    let (first, last) = (original.lines().next().unwrap(), original.lines().last().unwrap());
+    let header = &format!("{first}\n{}", last.replace(r#""rows":1500"#, r#""rows":0"#));
     for (name, text, expected) in [
         ("copy", &*original, &*original),
         ("unpacked", &packed, &original),

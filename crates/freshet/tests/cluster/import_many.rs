@@ -98,7 +98,7 @@ async fn a_folder_that_is_not_whole_or_not_new_is_refused_and_a_failure_spares_t
     let (before, path) = (contents(&cluster, "m-1").await, folder.0.path().display());
     let run =
         async |line: &str| tool(&cluster, &format!("{line} {path} --url {}", proxy.url)).await;
-    let (export, import) = ("export --prefix m- --to", "import --all");
+    let (export, import) = ("export --prefix m- --to", "import --into-existing --all");
     run("export --prefix misspelt --to").await.failed("there is no namespace misspelt*");
     run(import).await.failed("has no _export.jsonl");
 
