@@ -267,6 +267,12 @@ pub(crate) fn is_absence(reply: &Reply) -> bool {
     reply.status == 404 && is_a_nodes(json_of(reply))
 }
 
+/// What tells the namespace of this `metadata` from any other that has had its name, or was restored
+/// in its place. Older nodes give only the time.
+pub(crate) fn life_of(metadata: &Value) -> Value {
+    serde_json::json!([metadata["life_id"], metadata["created_at"]])
+}
+
 /// Null if the body is not JSON.
 fn json_of(reply: &Reply) -> Value {
     serde_json::from_slice(&reply.body).unwrap_or_default()

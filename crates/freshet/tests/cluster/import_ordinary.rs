@@ -16,6 +16,10 @@ const READ: &str = r#"
     csv   |                 | id,a,b¶1,True,FALSE¶             | {"id":1,"a":true,"b":false}
     csv   |                 | id;a;b¶1;x, y;2.5¶               | {"id":1,"a":"x, y","b":2.5}
     tsv   |                 | id→a, b¶1→2¶                     | {"id":1,"a, b":2}
+    tsv   | --quotes text   | id→a¶1→"x¶2→"y" z"¶              | {"id":2,"a":"\"y\" z\""}
+    tsv   | --quotes csv    | id→a¶1→"x¶2→y"¶                  | {"id":1,"a":"x\n2\ty"}
+    tsv   |                 | id→a→b¶1→"x¶y"→"5"" nail"¶       | {"id":1,"a":"x\ny","b":"5\" nail"}
+    tsv   |                 | "id"→"a"¶1→"x"¶                  | {"id":1,"a":"x"}
     csv   | --delimiter :   | id:a¶1:2¶                        | {"id":1,"a":2}
     csv   | --trim          | id, a, b¶1, 2, x¶                | {"id":1,"a":2,"b":"x"}
     csv   | --null n/a      | id,a,b¶1,n/a,3¶2,2,n/a¶          | {"id":2,"a":2}
@@ -36,6 +40,10 @@ const REFUSED: &str = r#"
     csv   | --trim                   | id, a¶1, "x"¶                | a space comes before
     csv   |                          | id;a¶1;2,5¶                  | `a` has "2,5"
     csv   |                          | id,a¶x,y¶id,a¶               | line 3 repeats the header
+    tsv   |                          | id→a¶1→"x¶2→y¶3→z"¶          | --quotes text
+    tsv   |                          | id→a¶1→"Whole quote."        | --quotes text
+    tsv   | --first-id 0             | a¶"x¶y"¶                     | --quotes text
+    csv   |                          | id,a¶1,"{1.10,1.1}"¶         | as it is written
     csv   | --first-id 0             | Leases,¶id,a¶1,2¶            | column 2 has no name
     csv   |                          | ID,a¶1,2¶                    | `ID`
     csv   | --metric cosine_distance | id,vector¶1,[0.1 ... 0.9]¶   | [0.1 ... 0.9]

@@ -38,7 +38,7 @@ const REFUSED: &str = r#"
     ndjson |                   | drop `n` before                             | {"$schema":{"n":{"drop":true}}}¶{"id":1,"n":1}"#;
 
 /// A `.npy` file of two vectors.
-fn vectors(folder: &Folder) -> String {
+pub fn vectors(folder: &Folder) -> String {
     let header = "{'descr': '<f4', 'fortran_order': False, 'shape': (2, 1), }\n";
     let start = [b"\x93NUMPY\x01\x00", &[header.len() as u8, 0][..], header.as_bytes()].concat();
     let path = save(folder, "v.npy", [start, vec![0; 8]].concat());
@@ -168,7 +168,7 @@ async fn the_last_row_of_a_uuid_wins_however_it_is_spelled() {
 
 /// Makes a `change` after the export's first page. That must be more than a pipe holds, so that the
 /// export waits until it is read.
-async fn export_around(cluster: &Cluster, name: &str, change: impl Future<Output = ()>) -> Ran {
+pub async fn export_around(cluster: &Cluster, name: &str, change: impl Future<Output = ()>) -> Ran {
     let mut export = tokio::process::Command::new(BINARY);
     export.args(["export", name, "--url", &cluster.node(0).url()]).kill_on_drop(true);
     export.env("FRESHET_API_KEY", cluster.api_key()).stdout(Stdio::piped()).stderr(Stdio::piped());

@@ -28,6 +28,7 @@ mod import_export;
 mod import_many;
 mod import_ordinary;
 mod import_refusals;
+mod import_whole;
 mod key_lifecycle;
 mod large_rows;
 mod location;

@@ -92,11 +92,13 @@ impl Folder {
             return self.manifest.append(&Line::Gone(name));
         };
         let (mut export, mut bytes) = (Export::new(&metadata), 0);
-        if let Some(Exported { bytes: written, next: Some(next), .. }) = earlier {
-            let begun: Export = serde_json::from_value(next)?;
-            if begun.is_of(&metadata) && written <= file.metadata()?.len() {
-                (export, bytes) = (begun, written);
-            }
+        // A file that an earlier release began is begun again.
+        if let Some(Exported { bytes: written, next: Some(next), .. }) = earlier
+            && let Ok(begun) = serde_json::from_value::<Export>(next)
+            && begun.can_resume(&metadata)
+            && written <= file.metadata()?.len()
+        {
+            (export, bytes) = (begun, written);
         }
         file.set_len(bytes)?;
         let mut output = BufWriter::new(&file);

@@ -15,8 +15,8 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::many::folder::Settings;
-use crate::remote::{Remote, accepted};
-use crate::source::SCHEMA_KEY;
+use crate::remote::{Remote, accepted, life_of};
+use crate::source::{EXPORT_KEY, ExportMark, SCHEMA_KEY};
 
 /// Pages start small, and then take as many rows as come to about this size.
 const PAGE_BYTES: usize = 16 << 20;
@@ -40,7 +40,8 @@ struct Page<'a> {
 /// How far an export has come. Between two pages it can be stored, and taken up by another process.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Export {
-    created_at: Value,
+    life: Value,
+    rows: u64,
     schemas: Schemas,
     last_id: Option<Value>,
     page_rows: usize,
@@ -61,7 +62,8 @@ pub(super) fn settings_of(metadata: &Value) -> Settings {
 impl Export {
     pub fn new(metadata: &Value) -> Self {
         Self {
-            created_at: metadata["created_at"].clone(),
+            life: life_of(metadata),
+            rows: 0,
             schemas: Schemas::default(),
             last_id: None,
             page_rows: FIRST_PAGE_ROWS,
@@ -69,14 +71,26 @@ impl Export {
         }
     }
 
-    /// Whether `metadata` is that of the same namespace, and not of another by its name.
-    pub fn is_of(&self, metadata: &Value) -> bool {
-        self.created_at == metadata["created_at"]
+    /// Whether it can go on in the namespace that now has this `metadata`.
+    pub fn can_resume(&self, metadata: &Value) -> bool {
+        self.life == life_of(metadata)
+            && self.schemas.clone().update(&metadata["schema"], &mut std::io::sink()).is_ok()
     }
 
     /// Writes the schema, unless the last such line still holds.
     pub fn begin(&mut self, metadata: &Value, output: &mut impl Write) -> Result<()> {
-        self.schemas.update(&metadata["schema"], output).map(drop)
+        self.schemas.update(&metadata["schema"], output)?;
+        self.end_if_whole(output)
+    }
+
+    /// The last line is a schema line, which readers of the rows pass over anyway.
+    fn end_if_whole(&self, output: &mut impl Write) -> Result<()> {
+        if self.is_whole {
+            let line =
+                json!({SCHEMA_KEY: self.schemas.latest, EXPORT_KEY: ExportMark::Rows(self.rows)});
+            writeln!(output, "{line}")?;
+        }
+        Ok(())
     }
 
     /// Writes the next page, if there is one, and gives its count of rows.
@@ -106,7 +120,7 @@ impl Export {
             let body = accepted(reply)?;
             let latest =
                 remote.metadata(name).await?.context(format!("there is no namespace {name}"))?;
-            ensure!(self.is_of(&latest), "{name} was replaced meanwhile");
+            ensure!(self.life == life_of(&latest), "{name} was replaced meanwhile");
             let Page { rows } = serde_json::from_slice(&body)?;
             // Attributes come and go, so the schema must be the same before and after a page. Even so
             // the page may have one that came and went in between.
@@ -118,7 +132,9 @@ impl Export {
                 continue;
             }
             write_rows(&rows, packs_here.then_some(&self.schemas.latest), output)?;
+            self.rows += rows.len() as u64;
             self.is_whole = rows.len() < self.page_rows;
+            self.end_if_whole(output)?;
             if let Some(last) = rows.last() {
                 self.last_id =
                     Some(serde_json::to_value(last.get("id").context("a row has no id")?)?);
@@ -133,7 +149,7 @@ impl Export {
 }
 
 /// The schema lines so far.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Schemas {
     latest: Value,
     /// Of every attribute that any of them had.
@@ -161,8 +177,17 @@ impl Schemas {
             self.types.keys().filter(is_counted).count() <= MAX_ATTRIBUTES,
             "with those dropped meanwhile, there are more than {MAX_ATTRIBUTES} attributes"
         );
-        self.latest = schema.clone();
-        writeln!(output, "{}", json!({SCHEMA_KEY: schema}))?;
+        for (name, earlier) in self.latest.as_object().into_iter().flatten() {
+            // An import would ask every later row for it.
+            let is_required = |it: &Value| is_vector(it) && it["nullable"] != true;
+            let is_gone = is_required(earlier) && !is_required(&schema[name]);
+            ensure!(!is_gone, "the vector `{name}` was dropped meanwhile");
+        }
+        let mut line = json!({SCHEMA_KEY: schema});
+        if std::mem::replace(&mut self.latest, schema.clone()).is_null() {
+            line[EXPORT_KEY] = json!(ExportMark::Begun);
+        }
+        writeln!(output, "{line}")?;
         Ok(true)
     }
 }

@@ -17,7 +17,7 @@ use super::split::Split;
 use crate::many::Jobs;
 use crate::many::folder::{Exported, Manifest, file_of};
 use crate::many::journal::Journal;
-use crate::remote::Remote;
+use crate::remote::{Remote, life_of};
 use crate::source::{Declarations, open_export};
 
 const PROGRESS_FILE: &str = "_import.jsonl";
@@ -25,8 +25,9 @@ const PROGRESS_FILE: &str = "_import.jsonl";
 /// How far one namespace has come.
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    /// It tells that namespace from one of the same name in another cluster, or made again.
-    created_at: Value,
+    /// See [`life_of`]. It is null until the first write has been answered.
+    #[serde(alias = "created_at")]
+    life: Value,
     /// So many of the file's first rows are in.
     rows: u64,
     /// Only the settings may be left, after which the namespace may refuse writes.
@@ -38,6 +39,7 @@ struct Folder {
     remote: Remote,
     options: Options,
     journal: Journal,
+    may_overwrite: bool,
 }
 
 /// Imports every namespace of the export in `path`.
@@ -47,6 +49,7 @@ pub(super) async fn of_folder(
     jobs: Jobs,
     path: &Path,
     progress_file: Option<&Path>,
+    may_overwrite: bool,
 ) -> Result<()> {
     let (started, mut files) = (Instant::now(), Manifest::read(path)?.namespaces);
     for (name, Exported { bytes, .. }) in &files {
@@ -58,11 +61,11 @@ pub(super) async fn of_folder(
     let (journal, lines) = Journal::open(&progress_file)
         .context("keeping the progress, which --progress-file can put elsewhere")?;
     let mut earlier: BTreeMap<Name, Progress> = lines.into_iter().collect();
-    let folder = Arc::new(Folder { path: path.into(), remote, options, journal });
+    let folder = Arc::new(Folder { path: path.into(), remote, options, journal, may_overwrite });
     let (count, names) = (files.len(), Vec::from_iter(files.keys().cloned()));
     let job = |name, rows| {
         let file = files.remove(&name).expect("each name has a file");
-        let progress = earlier.remove(&name).unwrap_or_default();
+        let progress = earlier.remove(&name);
         folder.clone().import(name, file, progress, rows)
     };
     let rows = HumanCount(jobs.run("importing", names, job).await?);
@@ -72,17 +75,31 @@ pub(super) async fn of_folder(
 }
 
 impl Folder {
+    async fn present_life(&self, name: &Name) -> Result<Value> {
+        Ok(life_of(&self.remote.metadata(name).await?.context("it was deleted meanwhile")?))
+    }
+
     async fn import(
         self: Arc<Self>,
         name: Name,
         Exported { mut settings, .. }: Exported,
-        mut progress: Progress,
+        earlier: Option<Progress>,
         counter: ProgressBar,
     ) -> Result<()> {
         let mut import = Import::new(&self.remote, &name, &self.options).await?;
-        if import.metadata["created_at"] != progress.created_at {
-            progress = Progress::default();
+        let is_unused = import.metadata.is_null() || import.metadata["awaits_first_upsert"] == true;
+        let own = earlier.filter(|it| it.life.is_null() || it.life == life_of(&import.metadata));
+        if own.is_none() {
+            ensure!(
+                is_unused || self.may_overwrite,
+                "it exists, and this import did not make it: delete it, or give --into-existing to \
+                 keep its other rows"
+            );
+            // Before the first write, so that a later run knows the namespace for its own.
+            self.journal.append(&(&name, Progress::default()))?;
+            tokio::task::block_in_place(|| self.journal.sync())?;
         }
+        let mut progress = own.unwrap_or_default();
         let fixed = ["sharding", "encryption"].iter().filter_map(|it| settings.remove_entry(*it));
         (import.skip, import.fixed) = (progress.rows, fixed.collect());
         if !progress.has_all_rows {
@@ -92,18 +109,18 @@ impl Folder {
                 records,
                 ids: Ids::own(),
                 may_cut_times: false,
+                has_guessed_ids: false,
             };
             let mut sender = import.sender(rows)?;
             while sender.advance().await? {
-                if progress.created_at.is_null() {
-                    let mut metadata =
-                        self.remote.metadata(&name).await?.context("it was deleted meanwhile")?;
-                    progress.created_at = metadata["created_at"].take();
+                if progress.life.is_null() {
+                    progress.life = self.present_life(&name).await?;
                 }
                 counter.inc(sender.done_rows - progress.rows);
                 progress.rows = sender.done_rows;
                 self.journal.append(&(&name, &progress))?;
             }
+            ensure!(progress.life == self.present_life(&name).await?, "it was replaced meanwhile");
             progress.has_all_rows = true;
             self.journal.append(&(&name, &progress))?;
         }

@@ -52,7 +52,10 @@ pub struct Arguments {
     /// Where --all notes its progress until it has finished [default: in its folder].
     #[arg(long, value_name = "FILE", conflicts_with = "namespace")]
     progress_file: Option<PathBuf>,
-    /// Number the rows from this id [default for a .npy file with no ids: 0].
+    /// Let --all write into namespaces that exist. They keep the rows that the export lacks.
+    #[arg(long, conflicts_with = "namespace")]
+    into_existing: bool,
+    /// Number the rows from this id [default for a .npy file with no ids, in an empty namespace: 0].
     #[arg(long, value_name = "ID")]
     first_id: Option<u64>,
     /// Pass over this many rows first, to go on after a failure.
@@ -76,7 +79,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if let Some(folder) = &arguments.all {
         let progress_file = arguments.progress_file.as_deref();
         return arguments.connection.run(async |remote| {
-            many::of_folder(remote, options, jobs, folder, progress_file).await
+            many::of_folder(remote, options, jobs, folder, progress_file, arguments.into_existing)
+                .await
         });
     }
     if let Some(column) = &arguments.namespace_column {
@@ -153,5 +157,6 @@ fn open(arguments: &Arguments, existing: Declarations, bar: &ProgressBar) -> Res
         may_count && id_column == "id" && start.row.is_some_and(|it| !it.contains_key("id"));
     let first_id = arguments.first_id.or(counts.then_some(0));
     let ids = first_id.map_or_else(|| Ids::Column(id_column.clone()), Ids::CountedFrom);
-    Ok(Rows { implied, records, ids, may_cut_times: arguments.input.lossy })
+    let has_guessed_ids = counts && arguments.first_id.is_none();
+    Ok(Rows { implied, records, ids, has_guessed_ids, may_cut_times: arguments.input.lossy })
 }

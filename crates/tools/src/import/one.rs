@@ -1,6 +1,6 @@
 //! The import of one namespace's rows, wherever they come from.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use freshet_model::Name;
 use serde_json::Value;
 use tokio::sync::mpsc;
@@ -45,6 +45,8 @@ pub(super) struct Rows {
     pub implied: Declarations,
     pub records: Records,
     pub ids: Ids,
+    /// Whether they are numbered from 0 though nobody asked for that.
+    pub has_guessed_ids: bool,
     pub may_cut_times: bool,
 }
 
@@ -86,8 +88,14 @@ impl<'a> Import<'a> {
     /// Starts a thread that stays one batch ahead of the sender.
     fn start_reading(
         &self,
-        Rows { mut implied, records, ids, may_cut_times }: Rows,
+        Rows { mut implied, records, ids, has_guessed_ids, may_cut_times }: Rows,
     ) -> Result<(Preamble, mpsc::Receiver<Result<Batch>>)> {
+        let has_rows = self.metadata["approx_row_count"].as_u64() > Some(0);
+        ensure!(
+            !has_guessed_ids || !has_rows || self.skip > 0,
+            "{} has rows, which ids from 0 could replace: say where to start with --first-id",
+            self.name
+        );
         let existing = self.typed();
         // What a namespace already says of an attribute is better than a guess from the format.
         implied.retain(|name, _| !existing.contains_key(name));

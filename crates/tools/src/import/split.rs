@@ -24,6 +24,7 @@ const EXTENT_BYTES: usize = 1 << 20;
 
 pub(super) struct Split {
     implied: Declarations,
+    has_guessed_ids: bool,
     may_cut_times: bool,
     /// They apply to every namespace.
     schema_lines: Vec<Record>,
@@ -41,7 +42,7 @@ struct Part {
 impl Split {
     /// Each row goes to the namespace whose name is `prefix` and then its `column`.
     pub fn new(
-        Rows { implied, records, ids, may_cut_times }: Rows,
+        Rows { implied, records, ids, has_guessed_ids, may_cut_times }: Rows,
         prefix: &str,
         column: &str,
     ) -> Result<Self> {
@@ -70,7 +71,14 @@ impl Split {
             }
         }
         parts.values_mut().try_for_each(|part| part.write(&file))?;
-        Ok(Self { implied, may_cut_times, schema_lines, parts, file: Arc::new(file) })
+        Ok(Self {
+            implied,
+            has_guessed_ids,
+            may_cut_times,
+            schema_lines,
+            parts,
+            file: Arc::new(file),
+        })
     }
 
     pub fn names(&self) -> Vec<Name> {
@@ -88,6 +96,7 @@ impl Split {
             implied: self.implied.clone(),
             records,
             ids: Ids::own(),
+            has_guessed_ids: self.has_guessed_ids,
             may_cut_times: self.may_cut_times,
         }
     }

@@ -1,5 +1,6 @@
 //! From the paths that the user gave to the files that are read, and their bytes.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -16,6 +17,8 @@ use super::record::Record;
 const BUFFER_BYTES: usize = 256 << 10;
 /// What Hive, Spark and Arrow name the folder of the rows that have no value.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+/// Where Delta Lake and Hudi say which of a table's files still count.
+const TABLE_LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Format {
@@ -51,7 +54,10 @@ pub(super) fn find(paths: &[PathBuf], chosen: Option<Format>) -> Result<(Vec<Fil
         if path != "-" && path.is_dir() {
             files.extend(find_in(path, chosen)?);
         } else {
-            files.push(File { path: path.clone(), partition: Record::new() });
+            files.push(File {
+                path: path.clone(),
+                partition: partition(path.parent().unwrap_or(path), Path::new(""))?,
+            });
         }
     }
     let format_of = |File { path, .. }: &File| {
@@ -67,7 +73,23 @@ pub(super) fn find(paths: &[PathBuf], chosen: Option<Format>) -> Result<(Vec<Fil
             bail!("{one} and {other} differ in format: name the files of one format");
         }
     }
+    if format == Format::Parquet {
+        check_are_no_table(&files)?;
+    }
     Ok((files, format))
+}
+
+fn check_are_no_table(files: &[File]) -> Result<()> {
+    let folders = BTreeSet::from_iter(files.iter().flat_map(|file| file.path.ancestors().skip(1)));
+    for log in folders.iter().flat_map(|folder| TABLE_LOGS.map(|name| folder.join(name))) {
+        ensure!(
+            !log.is_dir(),
+            "{} shows a table whose files still hold deleted and replaced rows: write its present \
+             rows to plain Parquet, and import that",
+            log.display()
+        );
+    }
+    Ok(())
 }
 
 /// Passes over hidden files, markers such as `_SUCCESS`, and Markdown. Any other file is read or named.
@@ -86,14 +108,21 @@ fn find_in(folder: &Path, chosen: Option<Format>) -> Result<Vec<File>> {
             eprintln!("passing over {}, which is of another format", path.display());
             continue;
         }
-        files.push(File { partition: partition(path.strip_prefix(folder)?)?, path });
+        files.push(File { partition: partition(folder, path.strip_prefix(folder)?)?, path });
     }
     ensure!(!files.is_empty(), "{} holds no file to import", folder.display());
     Ok(files)
 }
 
-fn partition(path: &Path) -> Result<Record> {
-    let folders = path.parent().into_iter().flatten().filter_map(OsStr::to_str);
+/// That of the file at `path` within `folder`, whose own last names may be a part of it.
+fn partition(folder: &Path, path: &Path) -> Result<Record> {
+    let is_partition = |name: &&OsStr| name.as_encoded_bytes().contains(&b'=');
+    let outer = Vec::from_iter(folder.iter().rev().take_while(is_partition));
+    let folders = outer
+        .into_iter()
+        .rev()
+        .chain(path.parent().into_iter().flatten())
+        .filter_map(OsStr::to_str);
     let column = |(name, value): (&str, &str)| {
         let [name, value] = [name, value].map(|text| percent_decode_str(text).decode_utf8());
         Ok((name?.into_owned(), to_raw_value(&Some(value?).filter(|it| it != NULL_PARTITION))?))

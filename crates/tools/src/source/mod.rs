@@ -17,7 +17,8 @@ use serde_json::value::to_raw_value;
 use self::files::{File, Format};
 pub use self::npy::Npy;
 pub(crate) use self::record::{
-    Declarations, Declared, EXPORT_FAILED, Record, Records, SCHEMA_KEY, Source, vector_declaration,
+    Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Record, Records, SCHEMA_KEY,
+    Source, vector_declaration,
 };
 use self::record::{
     Reader, check_columns, check_is_plain_file, encode_vector, reading, repeated_column,
@@ -111,7 +112,7 @@ impl Input {
         dropped.retain(|name| files.iter().all(|file| !file.partition.contains_key(name)));
         ensure!(
             format == Format::Csv || self.dialect == csv::Dialect::default(),
-            "--delimiter, --null and --trim go only with CSV"
+            "--delimiter, --quotes, --null and --trim go only with CSV"
         );
         let vectors = self.vector_names();
         match format {

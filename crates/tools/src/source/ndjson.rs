@@ -9,8 +9,8 @@ use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 
 use super::files::{Text, buffered, open_text};
 use super::record::{
-    Declarations, EXPORT_FAILED, Reader, Record, SCHEMA_KEY, nested_column, no_column, reading,
-    repeated_column,
+    Declarations, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY, nested_column,
+    no_column, reading, repeated_column,
 };
 
 /// Twice the longest write that a node takes by default. A longer line is a file of some other kind.
@@ -34,16 +34,48 @@ pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Res
         };
         check().with_context(|| reading(path))?;
     }
-    let dropped = dropped.to_vec();
+    let (dropped, is_alone) = (dropped.to_vec(), paths.len() == 1);
     Ok(Reader::new(Declarations::new(), move |path, bar| {
         let (mut input, dropped) = (open_text(path, bar)?, dropped.clone());
+        let is_empty = is_alone && input.fill_buf()?.is_empty();
+        ensure!(!is_empty, "it is empty, as if the program that writes it had been stopped");
         if is_pipe(path)? && !dropped.is_empty() {
             input = check_start_of_pipe(input, &dropped)?;
         }
-        Ok(Box::new(objects(input)?.map(move |object| {
+        Ok(Box::new(checking_exports(objects(input)?).map(move |object| {
             flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))
         })))
     }))
+}
+
+/// Takes the marks out of `objects`, and fails unless each export among them is whole.
+fn checking_exports(
+    mut objects: impl Iterator<Item = Result<Record>>,
+) -> impl Iterator<Item = Result<Record>> {
+    const STOPPED: &str = "the file is incomplete: its export was stopped, or it was cut short";
+    // The rows so far of an export that has not ended.
+    let mut rows: Option<u64> = None;
+    let mut next = move || {
+        while let Some(mut record) = objects.next().transpose()? {
+            let mark = record.remove(EXPORT_KEY).map(|it| serde_json::from_str(it.get()));
+            match mark.transpose().with_context(|| format!("in `{EXPORT_KEY}`"))? {
+                Some(ExportMark::Begun) => ensure!(rows.replace(0).is_none(), STOPPED),
+                Some(ExportMark::Rows(exported)) => {
+                    ensure!(
+                        rows.take() == Some(exported),
+                        "the file lacks its first line, or has other than the {exported} rows that were \
+                         exported: if that is meant, remove `{EXPORT_KEY}` from its first and last lines"
+                    );
+                    continue;
+                }
+                None => rows = rows.map(|it| it + u64::from(!record.contains_key(SCHEMA_KEY))),
+            }
+            return Ok(Some(record));
+        }
+        ensure!(rows.take().is_none(), STOPPED);
+        Ok(None)
+    };
+    std::iter::from_fn(move || next().transpose())
 }
 
 fn is_pipe(path: &Path) -> Result<bool> {

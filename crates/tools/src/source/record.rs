@@ -107,3 +107,16 @@ pub(super) fn check_is_plain_file(path: &Path) -> Result<()> {
     ensure!(is_file, "{} is read twice, so it cannot be a pipe", path.display());
     Ok(())
 }
+
+/// An export's first and last lines are schema lines that also have this key.
+pub(crate) const EXPORT_KEY: &str = "$export";
+
+/// Its value. Exports of earlier releases have none.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ExportMark {
+    /// A last line is to come.
+    Begun,
+    /// It ends here, and has so many.
+    Rows(u64),
+}

@@ -48,7 +48,11 @@ impl Column {
         let (found, before) = (type_of(cell), self.narrowest);
         let widened = *self.narrowest.insert(widen(before, found));
         self.letters[["t", "f"].iter().position(|letter| *letter == cell).unwrap_or(2)] = true;
-        if found == "float" && !is_spelt_as_a_float(cell) {
+        // Braces show no type, so their elements may be codes too.
+        let elements = (found == "[]float").then(|| in_braces(cell)).flatten().unwrap_or_default();
+        let mut numbers =
+            elements.iter().filter_map(|it| it.as_str()).chain((found == "float").then_some(cell));
+        if !numbers.all(is_spelt_as_a_float) {
             self.respelt.get_or_insert_with(&cite);
         }
         if found.starts_with("[]") && found != "[]" && !self.has_plain_list {
@@ -97,7 +101,8 @@ impl Column {
                 self.narrowest.unwrap_or_default()
             );
         }
-        let is_number = matches!(existing.or(self.narrowest), Some("float" | "int" | "uint"));
+        let is_number =
+            matches!(existing.or(self.narrowest), Some("float" | "int" | "uint" | "[]float"));
         let Some(respelt) = self.respelt.as_ref().filter(|_| is_number) else { return Ok(()) };
         let advice = match existing {
             None => "declare the column as `string` or `float` with --schema".into(),

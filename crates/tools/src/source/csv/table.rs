@@ -20,6 +20,10 @@ pub(crate) struct Dialect {
     /// The character between cells, or `tab` [default: the header's comma, tab, semicolon or bar].
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
+    /// What a quotation mark at the start of a cell means [default: `csv`, but between tabs the
+    /// import stops where both readings are possible].
+    #[arg(long)]
+    quotes: Option<Quotes>,
     /// Take a cell with just this text for null, as an empty one is. May be repeated.
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     null: Vec<String>,
@@ -28,6 +32,14 @@ pub(crate) struct Dialect {
     // changes text. Turn it on when such spaces mean nothing. See journal/reading-files.md.
     #[arg(long)]
     trim: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Quotes {
+    /// It encloses the cell.
+    Csv,
+    /// It is part of the text.
+    Text,
 }
 
 fn parse_delimiter(text: &str) -> Result<u8> {
@@ -44,6 +56,7 @@ pub(super) struct Table {
     pub names: Vec<Option<String>>,
     header: StringRecord,
     delimiter: u8,
+    quotes: Option<Quotes>,
     null: Vec<String>,
     reader: Reader<Text>,
     row: StringRecord,
@@ -54,6 +67,7 @@ impl Table {
         let delimiter = dialect.delimiter.map_or_else(|| delimiter_of_header(path), Ok)?;
         let mut reader = ReaderBuilder::new()
             .delimiter(delimiter)
+            .quoting(dialect.quotes != Some(Quotes::Text))
             .trim(if dialect.trim { Trim::All } else { Trim::None })
             .from_reader(open_text(path, bar)?);
         let header = reader.headers().map_err(explain)?.clone();
@@ -69,6 +83,7 @@ impl Table {
             names,
             header,
             delimiter,
+            quotes: dialect.quotes,
             null: dialect.null.clone(),
             reader,
             row: StringRecord::new(),
@@ -77,7 +92,12 @@ impl Table {
 
     /// Reads the file at `path` once more, for its quoting alone.
     pub fn check_quotes(&self, path: &Path) -> Result<()> {
-        check_quotes(open_text(path, &ProgressBar::hidden())?, self.delimiter)
+        if self.quotes == Some(Quotes::Text) {
+            return Ok(());
+        }
+        let may_be_text = self.quotes.is_none() && self.delimiter == b'\t';
+        let input = open_text(path, &ProgressBar::hidden())?;
+        check_quotes(input, self.delimiter, may_be_text, self.names.len())
     }
 
     /// Moves to the next row, and gives its line.
@@ -136,7 +156,14 @@ fn explain(error: csv::Error) -> anyhow::Error {
 }
 
 /// The library takes any quoting, so one stray quote would make a single cell of many rows.
-fn check_quotes(mut input: impl BufRead, delimiter: u8) -> Result<()> {
+/// Many writers of TSV never quote, so there a mark `may_be_text`.
+fn check_quotes(
+    mut input: impl BufRead,
+    delimiter: u8,
+    mut may_be_text: bool,
+    columns: usize,
+) -> Result<()> {
+    const ADVICE: &str = "; if no cell is quoted, give --quotes text";
     #[derive(Clone, Copy, PartialEq)]
     enum Cell {
         Empty,
@@ -149,18 +176,34 @@ fn check_quotes(mut input: impl BufRead, delimiter: u8) -> Result<()> {
         input.consume('\u{feff}'.len_utf8());
     }
     let (mut cell, mut line, mut column, mut first_line) = (Cell::Empty, 1u64, 1u64, 1);
-    for byte in input.bytes() {
+    let mut held = Held::default();
+    for byte in input.bytes().chain([Ok(b'\n')]) {
         let byte = byte?;
+        let ends_cell = [delimiter, b'\r', b'\n'].contains(&byte);
+        match (cell, byte) {
+            (Cell::Quoted, b'"') => {}
+            (Cell::Quoted, _) | (Cell::Closed, b'"') => held.note(byte),
+            (Cell::Closed, _) if ends_cell => {
+                // A writer that quotes its header means its other marks too.
+                may_be_text &= first_line > 1;
+                ensure!(
+                    !may_be_text || std::mem::take(&mut held).shows_quoting(columns),
+                    "line {first_line}, column {column}: the quotation marks may enclose one cell, or \
+                     be part of the text: say which with --quotes csv or --quotes text"
+                );
+            }
+            _ => {}
+        }
         line += u64::from(byte == b'\n');
         cell = match (cell, byte) {
             (Cell::Quoted, b'"') => Cell::Closed,
             (Cell::Quoted, _) | (Cell::Empty | Cell::Closed, b'"') => Cell::Quoted,
-            _ if [delimiter, b'\r', b'\n'].contains(&byte) => {
+            _ if ends_cell => {
                 (column, first_line) = (if byte == delimiter { column + 1 } else { 1 }, line);
                 Cell::Empty
             }
             (Cell::Closed, _) => {
-                bail!("line {line}, column {column}: text follows a closing quote")
+                bail!("line {line}, column {column}: text follows a closing quote{ADVICE}")
             }
             (Cell::Blank, b'"') => {
                 bail!("line {line}, column {column}: a space comes before an opening quote")
@@ -169,6 +212,35 @@ fn check_quotes(mut input: impl BufRead, delimiter: u8) -> Result<()> {
             (Cell::Empty | Cell::Blank | Cell::Plain, _) => Cell::Plain,
         };
     }
-    ensure!(cell != Cell::Quoted, "line {first_line}, column {column}: the quote is never closed");
+    ensure!(
+        cell != Cell::Quoted,
+        "line {first_line}, column {column}: the quote is never closed{ADVICE}"
+    );
     Ok(())
+}
+
+/// What stands between the quotation marks of a cell of TSV.
+#[derive(Default)]
+struct Held {
+    anything: bool,
+    tab: bool,
+    line_break: bool,
+    doubled_quote: bool,
+}
+
+impl Held {
+    fn note(&mut self, byte: u8) {
+        self.anything = true;
+        self.tab |= byte == b'\t';
+        self.line_break |= matches!(byte, b'\r' | b'\n');
+        self.doubled_quote |= byte == b'"';
+    }
+
+    /// Whether it needs its marks, and cannot be several rows of so many `columns`.
+    fn shows_quoting(self, columns: usize) -> bool {
+        match self.line_break {
+            true => !self.tab && columns > 1,
+            false => self.tab || self.doubled_quote || !self.anything,
+        }
+    }
 }
