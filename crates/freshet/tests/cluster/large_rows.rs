@@ -50,6 +50,8 @@ async fn an_export_asks_for_fewer_rows_when_a_page_is_too_large() {
     let cluster = Cluster::start(1, &SMALL_POOL).await;
     load(&cluster.client(0), 10).await;
     let text = tool(&cluster, "export large").await.ok().stdout;
+    let (text, last) = text.trim_end().rsplit_once('\n').unwrap();
+    assert!(last.contains(&format!(r#""$export":{{"rows":{}}}"#, ROWS / 10)), "{last}");
     let starts = text.lines().skip(1).map(|line| line[..line.find(',').unwrap()].to_owned());
     let expected = (0..ROWS / 10).map(|id| format!(r#"{{"id":{id}"#));
     assert_eq!(Vec::from_iter(starts), Vec::from_iter(expected));
