@@ -35,8 +35,8 @@ pub struct Arguments {
     #[arg(long, value_name = "MIN-MAX", default_value_t = Latency::NONE)]
     latency: Latency,
     /// The API key. By default one is made up on the first run, and kept. Prefer the variable:
-    /// other users of a machine can see flags.
-    #[arg(long, env = "FRESHET_API_KEY", hide_env_values = true)]
+    /// other users of a machine can see flags. Without a key file, FRESHET_API_KEY serves too.
+    #[arg(long, env = "FRESHET_ADMIN_KEY", hide_env_values = true)]
     api_key: Option<String>,
     /// One more argument for every indexer, such as --indexer-flag=--threads=4. May be repeated.
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
@@ -80,16 +80,21 @@ struct NodeFlags {
 }
 
 impl NodeFlags {
+    fn is_given(&self, flag: &str, variable: &str) -> bool {
+        self.others.iter().any(|it| it.starts_with(flag)) || std::env::var_os(variable).is_some()
+    }
+
+    fn may_have_key_file(&self) -> bool {
+        self.is_given("--keys-file", "FRESHET_KEYS_FILE")
+            || self.is_given("--config", "FRESHET_CONFIG")
+    }
+
     /// Each node would otherwise take all of the machine's memory for its own limit. So their caches share
     /// a quarter of it, and their other work a half, which leaves a quarter for an indexer.
     fn memory_and_cache(&self, nodes: u64, machine_bytes: u64) -> (Option<u64>, Option<u64>) {
-        let is_given = |flag: &str, variable: &str| {
-            self.others.iter().any(|it| it.starts_with(flag))
-                || std::env::var_os(variable).is_some()
-        };
-        if is_given("--memory", "FRESHET_MEMORY")
-            || is_given("--cache-memory", "FRESHET_CACHE_MEMORY")
-            || is_given("--config", "FRESHET_CONFIG")
+        if self.is_given("--memory", "FRESHET_MEMORY")
+            || self.is_given("--cache-memory", "FRESHET_CACHE_MEMORY")
+            || self.is_given("--config", "FRESHET_CONFIG")
         {
             return (None, self.cache_memory);
         }
@@ -124,7 +129,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         indexers: arguments.indexers.into(),
         port: arguments.port,
         latency: arguments.latency,
-        api_key: arguments.api_key,
+        api_key: crate::admin_key::choose(arguments.api_key, arguments.node.may_have_key_file())?,
         has_exclusive_names: true,
         node_flags: arguments.node.into_arguments(arguments.nodes.into(), memory_bytes()),
         indexer_flags: arguments.indexer_flag,

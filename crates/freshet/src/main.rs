@@ -2,6 +2,7 @@
 //! function, which builds whatever runtime it needs.
 #![allow(clippy::disallowed_methods, reason = "the binary never runs under simulation")]
 
+mod admin_key;
 mod adopt;
 mod allocator;
 mod backup;

@@ -82,6 +82,10 @@ spec:
           value: "{{ ternary "[::]" "0.0.0.0" $values.ipv6 }}:{{ $values.port }}"
         - name: FRESHET_LOG_FORMAT
           value: json
+        - name: FRESHET_ADMIN_KEY
+          valueFrom:
+            secretKeyRef: {name: {{ required "keys.secret is required" $values.keys.secret | quote }}, key: api-key}
+        # For the tools, when they are run in the pod.
         - name: FRESHET_API_KEY
           valueFrom:
             secretKeyRef: {name: {{ required "keys.secret is required" $values.keys.secret | quote }}, key: api-key}

@@ -356,6 +356,8 @@ impl LocalCluster {
         let flags = ["--name", &name, "--bucket", &bucket.location];
         recipe.arguments.extend(flags.map(OsString::from));
         let variables = [
+            ("FRESHET_ADMIN_KEY", self.api_key.as_str()),
+            // Older builds know only this one.
             ("FRESHET_API_KEY", self.api_key.as_str()),
             ("AWS_REGION", "us-east-1"),
             ("AWS_ALLOW_HTTP", "true"),

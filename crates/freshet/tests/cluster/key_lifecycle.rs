@@ -134,3 +134,22 @@ async fn a_renewed_certificate_is_used_without_a_restart_and_a_broken_one_is_not
     let (_, second) = secure(&folder);
     until_true("it has the second", async || is_trusted_by(&second).await).await;
 }
+
+#[test]
+fn a_clients_key_in_the_environment_does_not_become_the_admins() {
+    let folder = Folder::new();
+    std::fs::write(folder.0.path().join("keys.toml"), "").unwrap();
+    // A process that accepts its keys goes on to refuse this address.
+    let flags = ["--bucket=s3://none", "--listen=0.0.0.0:0", "--keys-file=keys.toml"];
+    let refusal = |role: &str, variables: &[(&str, &str)]| {
+        let mut command = Command::new(BINARY);
+        command.arg(role).args(flags).current_dir(folder.0.path()).envs(variables.iter().copied());
+        String::from_utf8(command.output().unwrap().stderr).unwrap()
+    };
+    let (clients, admins) = (("FRESHET_API_KEY", "a reader's"), ("FRESHET_ADMIN_KEY", "ours"));
+    for role in ["node", "indexer"] {
+        let said = refusal(role, &[clients]);
+        assert!(said.contains("may hold a client's key") && !said.contains(clients.1), "{said}");
+        assert!(refusal(role, &[clients, admins]).contains("--advertise"));
+    }
+}
