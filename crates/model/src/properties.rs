@@ -17,6 +17,9 @@ pub struct Properties {
     /// For how long its past is kept, if that was set for it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention: Option<Duration>,
+    /// Whether it was made as a [hold](Self::is_hold), and has not been lifted since. It needs `format-7`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub made_as_hold: bool,
 }
 
 /// Where a branch came from. It is only a record: the two share nothing.
@@ -79,8 +82,14 @@ impl Properties {
         Ok(())
     }
 
+    /// Whether it is a legal hold, which keeps another namespace's past, and is not merely read-only. A read-only
+    /// branch that `is_unwritten` since it was made is one, whichever build made it.
+    pub fn is_hold(&self, is_unwritten: bool) -> bool {
+        self.read_only && (self.made_as_hold || self.branching.is_some() && is_unwritten)
+    }
+
     /// Those of the copy that `request` makes of a namespace with these.
-    pub fn of_copy(&self, request: &CopyRequest) -> Self {
+    pub fn of_copy(&self, request: &CopyRequest, marks_holds: bool) -> Self {
         if request.kind == CopyKind::Undelete {
             return self.clone();
         }
@@ -91,6 +100,7 @@ impl Properties {
             read_only: request.read_only.unwrap_or(self.read_only),
             branching: (request.kind == CopyKind::Branch).then_some(branching),
             retention: None,
+            made_as_hold: marks_holds && request.read_only.unwrap_or(self.made_as_hold),
         }
     }
 }

@@ -18,6 +18,9 @@ pub(crate) struct Step {
     /// The schema of all the parts together, if the query does not fit this part's own.
     pub(crate) joint: Option<Arc<Schema>>,
     pub(crate) task: Task,
+    /// Whether a legal hold counts as missing. It has rows that were deleted, and readers who were removed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) skips_hold: bool,
 }
 
 /// Names a snapshot that a node keeps for later steps. Each attempt at a first step gets its own, so

@@ -393,7 +393,11 @@ fn across(mut query: Value) -> Value {
     let names = with(with(array(named("Name")), "minItems", 1), "maxItems", MAX_QUERIED_NAMESPACES);
     let fields = [
         ("namespaces", names, "The namespaces to search. This or `prefix` is required."),
-        ("prefix", string(), "Search all that start with this, and that the key may read."),
+        (
+            "prefix",
+            string(),
+            "Search all that start with this and that the key may read, but no hold.",
+        ),
         ("ignore_missing", boolean(), "Take a namespace that does not exist for an empty one."),
     ];
     let mut described = object(&[], fields.clone());

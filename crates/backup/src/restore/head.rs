@@ -85,6 +85,10 @@ pub(super) fn fill(
     // Commit stamps go on from those of the name in this cluster, and from those of the backup.
     let updated_at = now.max(head.stamp().max(restored.contents.updated_at).saturating_add(1));
     let created_at = if life.is_some() { restored.contents.created_at } else { updated_at };
+    // The new stamps no longer show that a branch has never been written.
+    let mut properties = restored.properties.clone();
+    let is_unwritten = restored.contents.updated_at == restored.contents.created_at;
+    properties.made_as_hold = life.is_some() && properties.is_hold(is_unwritten);
     head.fill(Filling {
         contents: Contents {
             created_at,
@@ -92,7 +96,7 @@ pub(super) fn fill(
             given_life: life,
             ..restored.contents.clone()
         },
-        properties: restored.properties.clone(),
+        properties,
         pinned_replicas: restored.pinned_replicas,
         purge_within: restored.purging.within,
         hidden_since: restored.purging.hidden_since.clone(),

@@ -588,3 +588,40 @@ fn a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant() {
         assert_eq!([output.status.success(), is_added, !is_advised], [is_made; 3], "{flags}");
     }
 }
+
+#[tokio::test]
+async fn a_prefix_leaves_out_legal_holds_but_not_what_is_merely_read_only() {
+    let tenants = Tenants::start().await;
+    let admin = tenants.cluster.client(0);
+    let call = async |method, path: &str, body: Value| {
+        settled(async || Ok(send(&admin, method, path, &body.to_string()).await))
+            .await
+            .ok()
+            .unwrap()
+    };
+    let write = async |name, body| call("POST", &format!("/v2/namespaces/{name}"), body).await;
+    let lock = async |name, is_locked: bool| {
+        let path = format!("/v1/namespaces/{name}/metadata");
+        call("PATCH", &path, json!({"read_only": is_locked})).await
+    };
+    let searched = async |mut query: Value| {
+        query["top_k"] = 9.into();
+        let rows = call("POST", "/v2/query", query).await["rows"].take();
+        Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["$namespace"].clone()))
+    };
+    tenants.create(&["a-matter"]).await;
+    write("a-hold", json!({"branch_from_namespace": "a-matter", "read_only": true})).await;
+    write("a-copied", json!({"copy_from_namespace": "a-matter", "read_only": true})).await;
+    write("a-moved", json!({"copy_from_namespace": "a-hold"})).await;
+    for name in ["a-appeal", "a-locked-later"] {
+        write(name, json!({"branch_from_namespace": "a-matter"})).await;
+    }
+    write("a-appeal", serde_json::from_str(ROWS).unwrap()).await;
+    for name in ["a-appeal", "a-locked-later", "a-matter"] {
+        lock(name, true).await;
+    }
+    assert_eq!(searched(json!({"prefix": "a-"})).await, ["a-appeal", "a-matter"]);
+    assert_eq!(searched(json!({"namespaces": ["a-hold"]})).await, ["a-hold"]);
+    lock("a-hold", false).await;
+    assert_eq!(searched(json!({"prefix": "a-"})).await, ["a-appeal", "a-hold", "a-matter"]);
+}

@@ -49,6 +49,12 @@ impl Part {
         &self.live
     }
 
+    /// Whether its namespace is a legal hold.
+    pub fn is_hold(&self) -> Result<bool, Error> {
+        let is_unwritten = self.live.updated_at == self.live.created_at;
+        self.replica.read(|state| state.properties.is_hold(is_unwritten))
+    }
+
     /// Does `task`, and also gives the share of the blocks that did not come from the bucket. With a
     /// `joint` schema, the attributes that only other parts have are null here. A task may be repeated.
     pub async fn run(

@@ -94,7 +94,8 @@ impl Merging {
     pub fn step(&self, run: u64, number: usize, task: Task) -> Step {
         let part = self.parts.get(&number);
         let joint = self.bound.as_ref().filter(|_| part.is_some_and(|it| it.needs_schema));
-        Step { run, handle: part.map(|it| it.handle), joint: joint.map(|it| it.0.clone()), task }
+        let (handle, joint) = (part.map(|it| it.handle), joint.map(|it| it.0.clone()));
+        Step { run, handle, joint, task, skips_hold: false }
     }
 
     /// Takes in the `body` of a reply from the part with that `number`.

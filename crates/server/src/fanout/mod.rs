@@ -84,14 +84,15 @@ async fn answer(
         usage.count_more(grant.tenant, rate, names.len().saturating_sub(1) as u32);
     }
 
-    // One that has been deleted since it was listed no longer has the prefix.
-    let skips_missing = ignore_missing || matches!(namespaces, Selection::Prefix(_));
+    let is_by_prefix = matches!(namespaces, Selection::Prefix(_));
     let plan = Plan {
         template,
         request: Arc::new(request),
         names,
         cursors,
-        skips_missing,
+        // One that has been deleted since it was listed no longer has the prefix.
+        skips_missing: ignore_missing || is_by_prefix,
+        skips_holds: is_by_prefix,
         stages: Default::default(),
     };
     let reserve = || {
@@ -114,7 +115,8 @@ async fn answer(
     let outcome = match (outcome, namespaces) {
         (Some(outcome), _) => outcome,
         (None, Selection::Prefix(prefix)) if !ignore_missing => {
-            let message = format!("no namespace starts with '{}'", excerpt(&prefix));
+            let message =
+                format!("no namespace starts with '{}', legal holds aside", excerpt(&prefix));
             return Err(Reply::refusal(StatusCode::NOT_FOUND, &message));
         }
         (None, _) => merging::outcome_of_nothing(&plan.request),

@@ -42,6 +42,7 @@ pub(super) struct Plan {
     /// For each query that has a cursor, the namespace of that row.
     pub cursors: Vec<Option<Name>>,
     pub skips_missing: bool,
+    pub skips_holds: bool,
     /// The times of all the steps so far, added up.
     pub stages: Mutex<Stages>,
 }
@@ -140,6 +141,7 @@ impl<'a> Run<'a> {
     async fn call(&self, part: usize, step: Step) -> Result<Option<Bytes>, Setback> {
         let Plan { template, names, skips_missing, .. } = self.plan;
         let (host, handle) = (&self.router.owner.host, step.handle);
+        let step = Step { skips_hold: self.plan.skips_holds, ..step };
         let (id, name, step) = (host.random(), names[part].clone(), Some(Box::new(step)));
         let request = Request { id, name, step, ..template.clone() };
         // Each step has the time of a whole query, since it may have waited long for its turn.

@@ -7,6 +7,7 @@ use freshet_cluster::Wire;
 use freshet_host::{Account, Lane};
 use freshet_model::Error;
 use freshet_namespace::{Call, Failure, Part, no_longer_owner};
+use freshet_storage::errors::not_found;
 use futures::FutureExt;
 
 use super::held::Visit;
@@ -73,6 +74,9 @@ impl Owner {
         visit: &Visit<'_>,
     ) -> Result<Done, Failure> {
         let (part, was_cold) = self.namespaces.part(call, &visit.request).await?;
+        if step.skips_hold && part.is_hold()? {
+            return Err(not_found(&call.name).into());
+        }
         let node = self.cluster.view().me.ok_or_else(no_longer_owner)?;
         let (live, token) = (part.live(), self.host.random());
         let opened = Opened {

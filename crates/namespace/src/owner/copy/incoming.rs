@@ -20,7 +20,7 @@ use freshet_model::{
 };
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
-use freshet_storage::features::FORMAT_6;
+use freshet_storage::features::{FORMAT_6, FORMAT_7};
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::paths::{self, Part};
@@ -158,12 +158,13 @@ impl StagedCopy {
             live.snapshot.segments().filter(|(it, hidden)| *hidden > 0 || it.info().tombstones > 0);
         let dirty = Vec::from_iter(dirty.map(|(segment, _)| segment.info().object));
         hidden_since.retain(|(segment, _)| dirty.contains(segment));
+        let marks_holds = context.cluster.view().roster.is_on(FORMAT_7);
         self.rest = Some(Replacement {
             hidden_since,
             documents: Documents::Live(live),
             outputs,
             unloaded_receipts: Vec::new(),
-            properties: properties.of_copy(request),
+            properties: properties.of_copy(request, marks_holds),
             outcome: outcome(request, size),
             undoes,
             loan: None,
