@@ -2,7 +2,7 @@
 
 - **Status:** refuted
 - **Harm:** wrong answer
-- **Test:** `a_time_is_cut_in_a_row_and_not_in_a_filter` in `crates/api/tests/wire/values.rs`
+- **Test:** `a_time_in_a_filter_is_cut_as_it_is_in_a_row` in `crates/api/tests/wire/values.rs`
 
 ## How it showed
 
@@ -24,5 +24,3 @@ None.
 ## Attempts to break it
 
 It was judged again, and stands. An exact operand would make `delete_by_filter` with `Lt` of a row's own time remove that row, and a refusal would turn away every filter that is made from a clock.
-
-Filters no longer cut a time: see [times_are_cut](times_are_cut.md).

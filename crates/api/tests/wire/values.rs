@@ -159,12 +159,14 @@ fn a_number_too_long_to_be_read_exactly_is_refused() {
 }
 
 #[test]
-fn a_time_is_cut_in_a_row_and_not_in_a_filter() {
+fn a_time_in_a_filter_is_cut_as_it_is_in_a_row() {
     let time = r#""2024-03-02T00:00:00.0005Z""#;
     let namespace = Namespace::with(&format!(
         r#"{{"schema": {{"at": "datetime"}}, "upsert_rows": [{{"id": 1, "at": {time}}}]}}"#
     ));
-    for (operator, expected) in [("Gte", false), ("Lte", true), ("Lt", true), ("Gt", false)] {
+    for (operator, expected) in
+        [("Eq", true), ("Gte", true), ("Lte", true), ("Lt", false), ("Gt", false)]
+    {
         let query = format!(r#"{{"top_k": 1, "filters": ["at", "{operator}", {time}]}}"#);
         let filter = namespace.query(query).unwrap().remove(0).filter.unwrap();
         assert_eq!(filter.matches(&namespace.documents[0]), expected, "{operator}");
