@@ -50,12 +50,20 @@ impl Workload {
             assert!(rows.iter().all(|(_, row)| row.stamp < first_later_stamp), "{rows:?}");
             let frozen = Contents { rows: rows.iter().copied().collect(), ..Contents::default() };
             self.frozen.lock().push((restored, Arc::new(frozen)));
-            client.record_early_sight(EarlySight { namespace: source, began, ended, rows: answer });
+            // The command names such a namespace, and exits with 1.
+            if !line.is_unsettled {
+                client.record_early_sight(EarlySight {
+                    namespace: source,
+                    began,
+                    ended,
+                    rows: answer,
+                });
+            }
             metrics::counter!("restores from a backup").increment(1);
         }
     }
 
-    /// `None` if it was killed, or its command would exit with 1.
+    /// `None` if it was killed, or could not read every namespace.
     async fn try_backup(&self, bucket: &Bucket, archive: &Archive) -> Option<Catalog> {
         sleep(self.dice().span(ms(3_000))).await;
         let transfers = &Transfers::new(archive.host.clone(), 4 << 20);
@@ -76,8 +84,7 @@ impl Workload {
                 assert_eq!(damage, Ok(Vec::new()), "the backup of {time} is not whole");
             }
         }
-        let is_settled = taken.catalog.namespaces.values().all(|line| !line.is_unsettled);
-        (taken.failures.is_empty() && is_settled).then_some(taken.catalog)
+        taken.failures.is_empty().then_some(taken.catalog)
     }
 
     /// The new `name` may have been used and deleted, and a client may be asking for it meanwhile.
