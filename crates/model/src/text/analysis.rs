@@ -37,7 +37,7 @@ pub struct Analysis {
 
 impl Analysis {
     /// Stored beside the name, and raised when a few words get other tokens. Unlike a new version, it
-    /// leaves the index of use to the build before. [`super::earlier`] must allow for the change.
+    /// leaves the index of use to the build before. The module `earlier` must allow for the change.
     pub const REVISION: u32 = 1;
 
     /// Raised whenever the same options would give other tokens, or an index's lists are laid out

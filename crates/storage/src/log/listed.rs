@@ -9,7 +9,7 @@ use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 
-use super::{Room, SEAL_BYTES, Slots};
+use super::{Measured, Room, SEAL_BYTES, Slots};
 use crate::head::Head;
 use crate::paths::Side;
 use crate::position::Position;
@@ -24,15 +24,6 @@ pub struct ListedSlot {
     is_mirrored: bool,
     /// Whether the head or its floor says that it has an entry.
     is_committed: bool,
-}
-
-/// What counts in a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Measured {
-    /// The size of its entry, or else of a seal.
-    pub bytes: u64,
-    /// False for an entry with one key, which nobody is known to have applied. It never counts if that key is lost.
-    pub is_settled: bool,
 }
 
 impl ListedSlot {

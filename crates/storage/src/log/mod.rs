@@ -16,12 +16,12 @@ mod slot;
 
 pub(crate) use entry::ends_with_claim;
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES};
-pub use listed::{ListedSlot, Measured};
+pub use listed::ListedSlot;
 pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, ends_too_soon};
 pub use room::{Room, short_of_memory};
 pub use slot::{
-    Lineage, holds_entry, is_filled, lost_entry, read_entries, read_entry_within, read_record,
-    read_record_within, seal,
+    Lineage, Measured, holds_entry, is_filled, lost_entry, read_entries, read_entry_within,
+    read_record, read_record_within, seal,
 };
 pub(crate) use slot::{Reading, Slots};

@@ -18,7 +18,7 @@ use futures::future::{Either, select, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::entry::{Form, encode_seal};
-use super::{Entry, Measured, Record, Room, SEAL_BYTES};
+use super::{Entry, Record, Room, SEAL_BYTES};
 use crate::errors::{
     damaged, missing, read_twice_if_damaged, unavailable, unreachable, unreadable,
 };
@@ -41,6 +41,15 @@ type Held = Result<Option<Record>, Error>;
 
 /// What tells a namespace's own entries from those of another history. See [`Entry::check_claim`].
 pub type Lineage<'a> = (&'a Claims, &'a OldEntries);
+
+/// What counts in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Measured {
+    /// The size of its entry, or else of a seal.
+    pub bytes: u64,
+    /// False for an entry with one key, which nobody is known to have applied. It never counts if that key is lost.
+    pub is_settled: bool,
+}
 
 /// Reads the slots of one namespace.
 #[derive(Clone, Copy)]
