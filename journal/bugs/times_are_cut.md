@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_bound_that_is_finer_than_a_millisecond_is_compared_exactly` and `a_comparison_that_would_cut_a_time_is_refused` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_write_is_refused_only_if_it_depends_on_what_was_cut_from_a_time` in `testing/simulation/tests/scenarios/conditions.rs`
 
 ## How it showed
 
@@ -14,10 +14,17 @@ An operand was read as a stored value is, and so cut to milliseconds.
 
 ## Fix
 
-An ordering with a finer bound is exact. Any other comparison with such a time gets a 400, also through `$ref_new`.
+What was cut from a stored time is unknown, so a row in the same millisecond as a finer operand may be on either side of it.
+A write's filter or condition with such an operand is bound twice: for what surely matches, and for what possibly does. A row between the two gets the write a 400. Every other write goes ahead.
 
-Stored times are still whole milliseconds, as the manual says and as turbopuffer's are. To refuse finer ones would fail every client that writes the present time. To keep them is a change of format, which was not attempted.
+Queries still cut their operands, as the manual has always said. Stored times are still whole milliseconds. To keep finer ones is a change of format, which was not attempted.
+
+## What failed
+
+The first fix compared orderings exactly against the stored value, and refused `Eq` and `$ref_new` with any finer time.
+It broke the Python SDK's own test, which looks a row up by the time that it wrote. It refused every versioned upsert made from a clock.
+And it made `delete_by_filter` with `Lt` of a row's own time remove that row, as [an earlier report](datetime_in_filter.md) had warned.
 
 ## Cost
 
-A row that was written with a finer time is not at or after that very time. Clients that compare such times must cut them first.
+A write by filter with a finer time searches once more. A conditional write that is replayed with its own finer version gets a 400, where it was skipped.

@@ -10,8 +10,8 @@ use freshet_governor::spend;
 
 use crate::filter::comparing_nanos;
 use crate::{
-    AttributeId, Document, Field, Filter, Id, Operator, Scalar, Schema, Value, ValueTest, Vector,
-    VectorId, Vectors,
+    AttributeId, Document, Error, Field, Filter, Id, Operator, Scalar, Schema, Value, ValueTest,
+    Vector, VectorId, Vectors,
 };
 
 /// Roughly what it takes to make one value an operand.
@@ -48,6 +48,8 @@ pub struct Batch {
 pub struct Selection {
     /// Which.
     pub filter: Filter,
+    /// Those whose times are [too close to tell](too_close_to_tell). If one exists, the write is refused.
+    pub undecidable: Option<Filter>,
     /// At most how many.
     pub row_limit: usize,
     /// Whether more matches than that mean doing a part, rather than refusing.
@@ -187,16 +189,42 @@ pub enum Condition {
         /// In the incoming row, with the same type of element as `field`.
         source: Field,
     },
+    /// A whole condition, for which a row's time can be [too close to tell](too_close_to_tell).
+    Uncertain {
+        /// Holds whatever was cut from the stored time.
+        surely: Box<Condition>,
+        /// Holds for some of what may have been cut.
+        possibly: Box<Condition>,
+    },
+}
+
+/// Why a write is refused whose effect depends on what was cut from a stored time.
+pub fn too_close_to_tell() -> Error {
+    let problem = "this write compares a time that is finer than a millisecond with a stored one \
+                   in the same millisecond, and times are stored without such digits: cut it to \
+                   milliseconds";
+    Error::Invalid(problem.into())
 }
 
 impl Condition {
     /// Whether the write of `incoming` (none for a delete) over `stored` goes ahead.
+    pub fn decide(&self, stored: &Document, incoming: Option<&Document>) -> Result<bool, Error> {
+        match (self.holds(stored, incoming), self) {
+            (false, Self::Uncertain { possibly, .. }) if possibly.holds(stored, incoming) => {
+                Err(too_close_to_tell())
+            }
+            (verdict, _) => Ok(verdict),
+        }
+    }
+
+    /// Whether it surely does.
     pub fn holds(&self, stored: &Document, incoming: Option<&Document>) -> bool {
         match self {
             Self::And(parts) => parts.iter().all(|part| part.holds(stored, incoming)),
             Self::Or(parts) => parts.iter().any(|part| part.holds(stored, incoming)),
             Self::Not(part) => !part.holds(stored, incoming),
             Self::Stored(filter) => filter.matches(stored),
+            Self::Uncertain { surely, .. } => surely.holds(stored, incoming),
             Self::Incoming { field, operator, source } => {
                 let operand = incoming.and_then(|row| row.field(*source)).unwrap_or_default();
                 spend(searching_nanos(operand, operand.len()));

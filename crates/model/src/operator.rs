@@ -71,17 +71,6 @@ impl Operator {
         }
     }
 
-    /// For an operand between two values of its type, the operator that means the same of the lower one.
-    pub(crate) fn for_operand_rounded_down(self) -> Option<Self> {
-        match self {
-            Self::Lt | Self::Lte => Some(Self::Lte),
-            Self::Gt | Self::Gte => Some(Self::Gt),
-            Self::AnyLt | Self::AnyLte => Some(Self::AnyLte),
-            Self::AnyGt | Self::AnyGte => Some(Self::AnyGt),
-            _ => None,
-        }
-    }
-
     /// The comparison with an operand of the field's type, in which null is no elements.
     pub(crate) fn filter(self, field: Field, mut operand: Vec<Scalar>) -> Filter {
         let not = |filter| Filter::Not(Box::new(filter));

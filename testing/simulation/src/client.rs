@@ -175,10 +175,17 @@ impl Client {
 
     /// A request that changes no document, and so is not recorded. It must succeed at once.
     pub async fn manage(&self, method: &str, path: String, body: Value) -> Value {
+        let (status, reply) = self.try_to_manage(method, path, body).await;
+        assert_eq!(status, 200, "a request failed: {reply}");
+        reply
+    }
+
+    /// Likewise, but it may be refused. Gives the status too.
+    pub async fn try_to_manage(&self, method: &str, path: String, body: Value) -> (u16, Value) {
         let method = method.parse().expect("the method is valid");
         let call = Call { method, path, body: (!body.is_null()).then_some(body) };
         match self.send(self.any_node(), call, None, CALM_PATIENCE).await {
-            Attempt::Answered((200, reply)) => reply,
+            Attempt::Answered(answer) => answer,
             attempt => panic!("a request failed: {attempt:?}"),
         }
     }

@@ -643,45 +643,6 @@ fn the_size_of_a_filter_is_bounded() {
 }
 
 #[test]
-fn a_bound_that_is_finer_than_a_millisecond_is_compared_exactly() {
-    let time = r#""1969-12-31T23:59:59.001Z""#;
-    let namespace = Namespace::with(&format!(
-        r#"{{"schema": {{"at": "datetime", "all": "[]datetime"}},
-            "upsert_rows": [{{"id": 1, "at": {time}, "all": [{time}]}}]}}"#
-    ));
-    for (fraction, is_later) in [("0009", false), ("001000001", true), ("0019", true)] {
-        for (name, any) in [("at", ""), ("all", "Any")] {
-            for operator in ["Lt", "Lte", "Gt", "Gte"] {
-                let text =
-                    format!(r#"["{name}", "{any}{operator}", "1969-12-31T23:59:59.{fraction}Z"]"#);
-                let batch = namespace.bind(format!(r#"{{"delete_by_filter": {text}}}"#));
-                let in_write = batch.unwrap().unwrap().delete_by_filter.unwrap().filter;
-                for filter in [bind(&namespace, &text).unwrap(), in_write] {
-                    let expected = operator.starts_with('L') == is_later;
-                    assert_eq!(filter.matches(&namespace.documents[0]), expected, "{text}");
-                }
-            }
-        }
-    }
-}
-
-#[test]
-fn a_comparison_that_would_cut_a_time_is_refused() {
-    let table = r#"
-        400 | finer than a millisecond | {"delete_by_filter": ["at", "NotEq", FINE]}
-        400 | finer than a millisecond | {"delete_by_filter": ["at", "In", ["2020-01-01", FINE]]}
-        400 | finer than a millisecond | {"deletes": [1], "delete_condition": ["at", "Eq", FINE]}
-        400 | finer than a millisecond | {"patch_rows": [{"id": 1, "at": FINE}], "patch_condition": ["Not", NEWER]}
-        400 | finer than a millisecond | {"upsert_rows": [{"id": 1, "vector": [1, 0], "at": FINE}], "upsert_condition": NEWER}
-        accepted | | {"patch_rows": [{"id": 1, "at": "2020-01-01T00:00:00.001000Z"}], "patch_condition": NEWER}"#;
-    let library = Namespace::with(LIBRARY);
-    assert_refusals(table, |body| {
-        let body = body.replace("FINE", r#""2020-01-01T00:00:00.0009Z""#);
-        library.bind(body.replace("NEWER", r#"["at", "Lt", {"$ref_new": "at"}]"#))
-    });
-}
-
-#[test]
 fn a_write_cannot_order_against_null() {
     let table = r#"
         400 | infinity | {"delete_by_filter": ["score", "Gte", null]}

@@ -224,6 +224,20 @@ fn a_fusion_cannot_give_one_name_to_an_attribute_and_to_a_computed_value() {
 }
 
 #[test]
+fn a_fusion_cannot_give_one_name_to_two_computed_values() {
+    let namespace = Namespace::with(r#"{"upsert_rows": [{"id": 1}]}"#);
+    let query =
+        |id: &str| format!(r#"{{"top_k": 1, "compute_attributes": {{"a": ["id", "Eq", {id}]}}}}"#);
+    assert_refusals("400 | two different | 2 \n accepted | | 1", |id| {
+        namespace.query(format!(
+            r#"{{"queries": [{}, {}], "rerank_by": ["RRF"]}}"#,
+            query("1"),
+            query(id)
+        ))
+    });
+}
+
+#[test]
 fn a_given_token_may_be_stored_at_any_length_but_searched_for_only_up_to_the_limit() {
     let schema =
         r#"{"type": "[]string", "full_text_search": {"tokenizer": "pre_tokenized_array"}}"#;

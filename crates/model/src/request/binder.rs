@@ -21,6 +21,9 @@ pub(super) struct Binder<'a> {
     pub fragment: Cell<Option<AttributeId>>,
     patterns: Cell<usize>,
     is_negated: Cell<bool>,
+    /// Whether a row whose time is too close to tell is taken to match the whole expression.
+    ties_match: Cell<bool>,
+    has_ties: Cell<bool>,
 }
 
 impl<'a> Binder<'a> {
@@ -31,6 +34,8 @@ impl<'a> Binder<'a> {
             fragment: Cell::new(None),
             patterns: Cell::new(0),
             is_negated: Cell::new(false),
+            ties_match: Cell::new(false),
+            has_ties: Cell::new(false),
         }
     }
 
@@ -49,6 +54,29 @@ impl<'a> Binder<'a> {
         let bound = bind();
         self.is_negated.update(|it| !it);
         bound
+    }
+
+    /// What surely matches, and also what possibly does, if a row's time can be too close to tell.
+    pub fn surely_and_possibly<T>(
+        &self,
+        bind: impl Fn() -> Result<T, Error>,
+    ) -> Result<(T, Option<T>), Error> {
+        let patterns = self.patterns.get();
+        self.has_ties.set(false);
+        self.ties_match.set(false);
+        let surely = bind()?;
+        if !self.has_ties.get() {
+            return Ok((surely, None));
+        }
+        self.patterns.set(patterns);
+        self.ties_match.set(true);
+        Ok((surely, Some(bind()?)))
+    }
+
+    /// Whether rows that are too close to tell pass the comparison that is being bound.
+    pub fn lets_ties_pass(&self) -> bool {
+        self.has_ties.set(true);
+        self.ties_match.get() != self.is_negated.get()
     }
 
     /// Whether a test that cannot be made may just match nothing. In a write that would change other

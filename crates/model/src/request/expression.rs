@@ -67,7 +67,13 @@ impl Expression {
                 return Err(in_key(name, problem));
             }
             Self::Compare(name, operator, Operand::Literal(literal)) => {
-                Comparison::new(binder.schema, name, *operator)?.with_literal(literal)?
+                let comparison = Comparison::new(binder.schema, name, *operator)?;
+                let filter = comparison.with_literal(literal)?;
+                match comparison.ties_with(literal).filter(|_| binder.purpose == Purpose::Write) {
+                    None => filter,
+                    Some(ties) if binder.lets_ties_pass() => Filter::Or(vec![filter, ties]),
+                    Some(ties) => Filter::And(vec![filter, Filter::Not(Box::new(ties))]),
+                }
             }
             Self::Tokens(name, request) => {
                 TextField::find(binder, name, "filter")?.bind_filter(request)?
@@ -92,13 +98,15 @@ impl Expression {
         Ok(match self {
             Self::And(parts) => Condition::And(all(parts)?),
             Self::Or(parts) => Condition::Or(all(parts)?),
-            Self::Not(part) => Condition::Not(Box::new(part.bind_condition(binder, incoming)?)),
+            Self::Not(part) => {
+                Condition::Not(Box::new(binder.negated(|| part.bind_condition(binder, incoming))?))
+            }
             Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) | Self::Pattern(..) => {
                 Condition::Stored(self.bind(binder)?)
             }
             Self::Compare(name, operator, Operand::New(source)) => {
                 Comparison::new(schema, name, *operator)?
-                    .with_reference(schema, source, incoming)?
+                    .with_reference(binder, source, incoming)?
             }
         })
     }
@@ -154,14 +162,6 @@ impl<'a> Comparison<'a> {
 
     fn with_literal_as(&self, literal: &Literal, element: ScalarType) -> Result<Filter, Error> {
         let mismatch = || self.mismatch(format!("{literal}{}", literal.hint(element)));
-        let is_cut = element == ScalarType::Datetime && literal.has_fine_time();
-        let operator = match is_cut {
-            true => self
-                .operator
-                .for_operand_rounded_down()
-                .ok_or_else(|| too_fine(self.name, literal))?,
-            false => self.operator,
-        };
         let one = || literal.to_scalar(element).map(|scalar| vec![scalar]);
         let operand: Option<Vec<Scalar>> = match self.expects() {
             Expects::ScalarOrNull | Expects::ArrayOrNull if matches!(literal, Literal::Null) => {
@@ -176,7 +176,19 @@ impl<'a> Comparison<'a> {
             Expects::ListOrScalar => literal.to_elements(element).or_else(one),
         };
         let operand = operand.ok_or_else(mismatch)?;
-        Ok(operator.filter(self.field, operand))
+        Ok(self.operator.filter(self.field, operand))
+    }
+
+    /// The rows in the same millisecond as a time of `literal` that is finer than that. What was cut
+    /// from theirs is unknown, so they may be before it, at it or after it.
+    fn ties_with(&self, literal: &Literal) -> Option<Filter> {
+        let element = ScalarType::Datetime;
+        if self.field_type.element != element || !literal.has_fine_time() {
+            return None;
+        }
+        let times =
+            literal.to_elements(element).or_else(|| Some(vec![literal.to_scalar(element)?]));
+        Some(Operator::In.filter(self.field, times?))
     }
 
     fn with_whole_array(&self, elements: Vec<Scalar>) -> Filter {
@@ -189,10 +201,11 @@ impl<'a> Comparison<'a> {
 
     fn with_reference(
         &self,
-        schema: &Schema,
+        binder: &Binder,
         name: &str,
         incoming: Option<&Table>,
     ) -> Result<Condition, Error> {
+        let schema = binder.schema;
         let (source, source_type) = find_field(schema, name).map_err(|it| in_key(name, it))?;
         let shape_fits = match self.expects() {
             Expects::ArrayOrNull => false,
@@ -205,12 +218,18 @@ impl<'a> Comparison<'a> {
             return Err(self.mismatch(format!("`{name}`, which is {source_type}")));
         }
         let column = incoming.and_then(|table| table.find(name));
-        if source_type.element == ScalarType::Datetime
-            && let Some(time) = column.and_then(|it| it.values().find(|it| it.has_fine_time()))
-        {
-            return Err(too_fine(name, time));
-        }
-        Ok(Condition::Incoming { field: self.field, operator: self.operator, source })
+        let is_cut = source_type.element == ScalarType::Datetime
+            && column.is_some_and(|it| it.values().any(Literal::has_fine_time));
+        let [condition, ties] = [self.operator, Operator::In].map(|operator| Condition::Incoming {
+            field: self.field,
+            operator,
+            source,
+        });
+        Ok(match is_cut {
+            false => condition,
+            true if binder.lets_ties_pass() => Condition::Or(vec![condition, ties]),
+            true => Condition::And(vec![condition, Condition::Not(Box::new(ties))]),
+        })
     }
 
     fn expects(&self) -> Expects {
@@ -226,10 +245,4 @@ impl<'a> Comparison<'a> {
         };
         in_key(name, format!("type mismatch, {operator} expects {expected}, but got {got}"))
     }
-}
-
-fn too_fine(name: &str, time: &Literal) -> Error {
-    let problem =
-        "is finer than a millisecond, which no stored time is: cut it before you compare it";
-    in_key(name, format!("{time} {problem}"))
 }

@@ -1,5 +1,7 @@
 //! Queries as clients send them, and their binding.
 
+use std::collections::BTreeMap;
+
 use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
 use super::{
@@ -249,13 +251,19 @@ impl CursorRequest {
     }
 }
 
-/// A fused row has what any of the `queries` returns, so none may compute a name that another reads.
+/// A fused row has what any of the `queries` returns, so a name must mean one thing in all of them.
 fn check_fused_names(queries: &[Query], schema: &Schema) -> Result<(), Error> {
     let projections = queries.iter().filter_map(|query| match &query.output {
         Output::Rows { projection, .. } => Some(projection),
         _ => None,
     });
-    for (name, _) in projections.clone().flat_map(|projection| &projection.computed) {
+    let mut meanings = BTreeMap::new();
+    for (name, computation) in projections.clone().flat_map(|projection| &projection.computed) {
+        if *meanings.entry(name).or_insert(computation) != computation {
+            refuse!(
+                "fused queries compute two different values as `{name}`: give each its own name"
+            );
+        }
         projections.clone().try_for_each(|other| check_computed_name(name, other, schema))?;
     }
     Ok(())

@@ -8,9 +8,9 @@ use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
 use crate::{
-    Affected, ArrayEdit, Attribute, AttributeId, Batch, Document, Encryption, Error, Id, Metric,
-    Name, Patch, ScalarType, Schema, Selection, Value, Vector, VectorAttribute, Vectors,
-    WriteOutcome, refuse,
+    Affected, ArrayEdit, Attribute, AttributeId, Batch, Condition, Document, Encryption, Error,
+    Filter, Id, Metric, Name, Patch, ScalarType, Schema, Selection, Value, Vector, VectorAttribute,
+    Vectors, WriteOutcome, refuse,
 };
 
 /// The parts of a write, as the client gave them.
@@ -273,7 +273,12 @@ impl Operations {
             batch.patch_by_filter = Some((selection, patch));
         }
         let condition = |expression: &Option<Expression>, rows: &Option<Table>| {
-            expression.as_ref().map(|it| it.bind_condition(binder, rows.as_ref())).transpose()
+            let Some(expression) = expression else { return Ok::<_, Error>(None) };
+            let bind = || expression.bind_condition(binder, rows.as_ref()).map(Box::new);
+            Ok(Some(match binder.surely_and_possibly(bind)? {
+                (surely, None) => *surely,
+                (surely, Some(possibly)) => Condition::Uncertain { surely, possibly },
+            }))
         };
         batch.upsert_condition = condition(&self.upsert_condition, &self.upserts)?;
         batch.patch_condition = condition(&self.patch_condition, &self.patches)?;
@@ -284,8 +289,10 @@ impl Operations {
 
 impl ByFilter {
     fn bind(&self, binder: &Binder, row_limit: usize) -> Result<Selection, Error> {
-        let filter = self.filter.bind(binder)?;
-        Ok(Selection { filter, row_limit, allow_partial: self.allow_partial })
+        let (filter, possibly) = binder.surely_and_possibly(|| self.filter.bind(binder))?;
+        let undecidable =
+            possibly.map(|it| Filter::And(vec![it, Filter::Not(Box::new(filter.clone()))]));
+        Ok(Selection { filter, undecidable, row_limit, allow_partial: self.allow_partial })
     }
 }
 

@@ -38,6 +38,8 @@ pub(super) struct Tested {
     pub for_delete: Mutex<TestedRows>,
     pub for_patch: Mutex<TestedRows>,
     pub for_unpatched: Mutex<TestedRows>,
+    pub for_undecidable_delete: Mutex<TestedRows>,
+    pub for_undecidable_patch: Mutex<TestedRows>,
 }
 
 /// The writes to one namespace that read rows, from their arrival until they are sequenced.

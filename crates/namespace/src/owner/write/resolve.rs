@@ -11,7 +11,7 @@ use freshet_host::{Lane, Share};
 use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
     Affected, Batch, Condition, Document, Error, Filter, Id, Patch, ScalarType, Selection,
-    WriteOutcome,
+    WriteOutcome, too_close_to_tell,
 };
 use freshet_search::{IdLookups, Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
@@ -273,6 +273,7 @@ enum Kind {
 impl Resolver<'_> {
     fn by_filter(&mut self, tested: &Tested) -> Result<(), Unresolved> {
         if let Some(selection) = &self.batch.delete_by_filter {
+            self.check_is_decidable(selection, &tested.for_undecidable_delete)?;
             for id in self.select(selection, &tested.for_delete, "delete_by_filter")? {
                 if !self.fits(selection, backlog_bytes(&id, None)) {
                     break;
@@ -280,10 +281,15 @@ impl Resolver<'_> {
                 self.write(Kind::Delete, id, None)?;
             }
         }
+        let has_patches = self.batch.patch_by_filter.is_some() || !self.batch.patches.is_empty();
+        if self.outcome.rows_remaining && has_patches {
+            let problem = "`delete_by_filter` needs several writes, and a patch meanwhile could \
+                           keep a row from it: finish the delete first, in writes of its own";
+            return Err(Unresolved::Refused(Error::Invalid(problem.into())));
+        }
         if let Some((selection, patch)) = &self.batch.patch_by_filter {
-            let deletes_remain = std::mem::take(&mut self.outcome.rows_remaining);
+            self.check_is_decidable(selection, &tested.for_undecidable_patch)?;
             self.patch_by_filter(selection, patch, tested)?;
-            self.outcome.rows_remaining |= deletes_remain;
         }
         Ok(())
     }
@@ -320,7 +326,7 @@ impl Resolver<'_> {
         self.outcome.rows_remaining = false;
         let filter =
             Filter::And(vec![selection.filter.clone(), patch.may_change(&self.batch.schema)]);
-        let unpatched = Selection { filter, ..*selection };
+        let unpatched = Selection { filter, undecidable: None, ..*selection };
         let mut ids = self.select(&unpatched, &tested.for_unpatched, "patch_by_filter")?;
         self.outcome.rows_remaining |= ids.len() > self.rows_worth_reading();
         ids.truncate(self.rows_worth_reading());
@@ -374,26 +380,34 @@ impl Resolver<'_> {
         let mut found = self.documents(&ids.cloned().collect::<Vec<_>>())?.into_iter();
         let mut stored = || found.next().expect("one answer for each id");
 
+        let holds = |condition: &Condition, old: &Document, new: Option<&Document>| {
+            condition.decide(old, new).map_err(Unresolved::Refused)
+        };
         for row in upserts {
-            let holds =
-                |condition: &Condition| stored().is_none_or(|old| condition.holds(&old, Some(row)));
-            if upsert_condition.as_ref().is_none_or(holds) {
-                self.write(Kind::Upsert, row.id.clone(), Some(row.clone()))?;
+            if let Some(condition) = upsert_condition
+                && let Some(old) = stored()
+                && !holds(condition, &old, Some(row))?
+            {
+                continue;
             }
+            self.write(Kind::Upsert, row.id.clone(), Some(row.clone()))?;
         }
         for (id, patch) in patches {
             let Some(old) = stored() else { continue };
-            let holds = |condition: &Condition| condition.holds(&old, Some(&patch.as_row(&old)));
-            if patch_condition.as_ref().is_none_or(holds) {
-                self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)))?;
+            if let Some(condition) = patch_condition
+                && !holds(condition, &old, Some(&patch.as_row(&old)))?
+            {
+                continue;
             }
+            self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)))?;
         }
         for id in deletes {
-            let holds =
-                |condition: &Condition| stored().is_some_and(|old| condition.holds(&old, None));
-            if delete_condition.as_ref().is_none_or(holds) {
-                self.write(Kind::Delete, id.clone(), None)?;
+            if let Some(condition) = delete_condition
+                && !stored().map_or(Ok(false), |old| holds(condition, &old, None))?
+            {
+                continue;
             }
+            self.write(Kind::Delete, id.clone(), None)?;
         }
         Ok(())
     }
@@ -456,23 +470,25 @@ impl Resolver<'_> {
         Ok(documents)
     }
 
-    /// The ids that match, up to the selection's limit.
-    fn select(
-        &mut self,
+    fn check_is_decidable(
+        &self,
         selection: &Selection,
         tested: &Mutex<TestedRows>,
-        field: &str,
-    ) -> Result<Vec<Id>, Unresolved> {
-        let Selection { filter, row_limit, allow_partial } = selection;
-        // No more than this can be written, so listing more would only take memory.
-        let room_bytes = if *allow_partial { self.limit_bytes / 2 } else { self.limit_bytes };
-        let rows_in_memory = match self.batch.schema.id {
-            _ if !allow_partial => u64::MAX,
-            ScalarType::String => self.partial_memory_bytes / SELECTED_STRING_ID_BYTES,
-            _ => self.partial_memory_bytes / SELECTED_ROW_BYTES,
-        };
-        let most_rows = (room_bytes / MIN_DELETE_BYTES).min(rows_in_memory).max(1) as usize;
-        let most_rows = most_rows.min(*row_limit);
+    ) -> Result<(), Unresolved> {
+        let Some(filter) = &selection.undecidable else { return Ok(()) };
+        match self.matching_ids(filter, 0, tested)?.is_empty() {
+            true => Ok(()),
+            false => Err(Unresolved::Refused(too_close_to_tell())),
+        }
+    }
+
+    /// All that match in ascending order, or else more than `most_rows` of them.
+    fn matching_ids(
+        &self,
+        filter: &Filter,
+        most_rows: usize,
+        tested: &Mutex<TestedRows>,
+    ) -> Result<Vec<Id>, ReadError> {
         let mut ids = Vec::new();
         if let Some(snapshot) = &self.before.committed {
             // The filter may name attributes that this batch or a pending one adds.
@@ -494,6 +510,27 @@ impl Resolver<'_> {
         );
         ids.sort_unstable();
         ids.dedup();
+        Ok(ids)
+    }
+
+    /// The ids that match, up to the selection's limit.
+    fn select(
+        &mut self,
+        selection: &Selection,
+        tested: &Mutex<TestedRows>,
+        field: &str,
+    ) -> Result<Vec<Id>, Unresolved> {
+        let Selection { filter, row_limit, allow_partial, .. } = selection;
+        // No more than this can be written, so listing more would only take memory.
+        let room_bytes = if *allow_partial { self.limit_bytes / 2 } else { self.limit_bytes };
+        let rows_in_memory = match self.batch.schema.id {
+            _ if !allow_partial => u64::MAX,
+            ScalarType::String => self.partial_memory_bytes / SELECTED_STRING_ID_BYTES,
+            _ => self.partial_memory_bytes / SELECTED_ROW_BYTES,
+        };
+        let most_rows = (room_bytes / MIN_DELETE_BYTES).min(rows_in_memory).max(1) as usize;
+        let most_rows = most_rows.min(*row_limit);
+        let mut ids = self.matching_ids(filter, most_rows, tested)?;
         if ids.len() > most_rows {
             if !allow_partial && ids.len() <= *row_limit {
                 let bytes = ids.len() as u64 * MIN_DELETE_BYTES;

@@ -1,0 +1,88 @@
+//! Filters and conditions of writes that cannot be carried out as they were meant.
+
+use serde_json::{Value, json};
+
+use super::*;
+
+/// The rows affected, or else the status.
+async fn write(client: &Client, name: &str, body: Value) -> Result<u64, u16> {
+    match client.try_to_manage("POST", format!("/v2/namespaces/{name}"), body).await {
+        (200, reply) => Ok(reply["rows_affected"].as_u64().unwrap()),
+        (status, _) => Err(status),
+    }
+}
+
+#[test]
+fn a_write_is_refused_only_if_it_depends_on_what_was_cut_from_a_time() {
+    let at = |fraction: &str| format!("2027-01-05T09:30:00.{fraction}Z");
+    let delete = |filter: Value| json!({"delete_by_filter": filter});
+    let newer = json!(["at", "Lt", {"$ref_new": "at"}]);
+    let upsert = |it| json!({"upsert_rows": [{"id": 1, "at": at(it)}], "upsert_condition": newer});
+    let cases = [
+        (delete(json!(["at", "Gte", at("0019")])), Err(400)),
+        (delete(json!(["at", "Lt", at("0015")])), Err(400)),
+        (delete(json!(["Not", ["at", "Lt", at("0019")]])), Err(400)),
+        (delete(json!(["at", "NotIn", [at("0019"), at("5")]])), Err(400)),
+        (delete(json!(["all", "AnyGte", at("0019")])), Err(400)),
+        (
+            json!({"patch_by_filter": {"filters": ["at", "Eq", at("0019")], "patch": {"n": 1}}}),
+            Err(400),
+        ),
+        (json!({"deletes": [1], "delete_condition": ["at", "Lte", at("0011")]}), Err(400)),
+        (
+            json!({"patch_rows": [{"id": 1, "at": at("0019")}], "patch_condition": ["Not", newer]}),
+            Err(400),
+        ),
+        (upsert("0019"), Err(400)),
+        (upsert("0021"), Ok(1)),
+        (upsert("0009"), Ok(0)),
+        (delete(json!(["at", "Lt", at("0021")])), Ok(1)),
+        (delete(json!(["at", "Lte", at("0009")])), Ok(0)),
+        (delete(json!(["at", "Eq", at("001000")])), Ok(1)),
+        (delete(json!(["And", [["id", "Eq", 2], ["at", "Lt", at("0019")]]])), Ok(0)),
+        (delete(json!(["Or", [["id", "Eq", 1], ["at", "Lt", at("0019")]]])), Ok(1)),
+    ];
+    tell(
+        |_| {},
+        async |client| {
+            let row = json!({"id": 1, "at": at("0015"), "all": [at("0015")]});
+            let schema = json!({"at": "datetime", "all": "[]datetime"});
+            for is_indexed in [false, true] {
+                for (number, (body, expected)) in cases.iter().enumerate() {
+                    let name = &format!("{is_indexed}-{number}");
+                    write(client, name, json!({"schema": schema, "upsert_rows": [row]}))
+                        .await
+                        .unwrap();
+                    if is_indexed {
+                        client.await_index(name).await;
+                    }
+                    assert_eq!(write(client, name, body.clone()).await, *expected, "{body}");
+                }
+            }
+        },
+    );
+}
+
+#[test]
+fn no_patch_keeps_a_row_from_a_delete_that_takes_several_writes() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.settings.request_memory_bytes) = (1, 4 << 20);
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        for ids in Vec::from_iter(0..20_000).chunks(2_000) {
+            let columns = json!({"id": ids, "reader": vec!["bo"; ids.len()]});
+            write(&client, NAME, json!({"upsert_columns": columns})).await.unwrap();
+        }
+        let hand_over = |first: u64| {
+            json!({
+                "delete_by_filter": ["And", [["reader", "Eq", "bo"], ["id", "Gte", first]]],
+                "delete_by_filter_allow_partial": true,
+                "patch_by_filter": {"filters": ["id", "In", [0, 19_999]], "patch": {"reader": "cy"}},
+            })
+        };
+        assert_eq!(write(&client, NAME, hand_over(1)).await, Err(400));
+        assert_eq!(write(&client, NAME, hand_over(19_990)).await, Ok(11));
+    });
+    told.unwrap();
+}
