@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of the promises
-- **Test:** `a_backup_that_has_a_write_has_the_settings_that_were_made_before_it` in `testing/simulation/tests/scenarios/backup_stores.rs`
+- **Test:** `a_backup_that_has_a_write_has_the_settings_that_were_made_before_it` and `a_backup_finds_one_instant_though_the_settings_never_stop_changing` in `testing/simulation/tests/scenarios/backup_stores.rs`
 
 ## How it showed
 
@@ -15,6 +15,10 @@ The settings came from a head, and the log from a later listing. The second read
 
 ## Fix
 
-It compares by `Head::change_since`, as the nodes do.
+It compares by `Head::change_since`, as the nodes do. If the settings have changed again and the first head was itself saved during the backup, the log is cut where that head confirms it.
 
-The test was written with the fix, and was not seen to fail without it.
+## What failed
+
+At first a change of settings only made the backup try again. It then never ended under the reporter's own script, which changes them all the time.
+
+The second test was seen to fail. The first was written with the fix, and was not.

@@ -17,11 +17,13 @@ use freshet_bucket::Bucket;
 use freshet_host::{Backoff, Host};
 use freshet_model::{Error, Name};
 use freshet_storage::errors::{missing, unavailable};
-use freshet_storage::head::{Contents, Head, SavedHead};
+use freshet_storage::head::{Aspect, Contents, Head, SavedHead};
 use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_current_head};
-use freshet_storage::list::list_between;
+use freshet_storage::lineage::newer_objects::check_none_is_newer;
+use freshet_storage::list::{list_all, list_between};
 use freshet_storage::log::{
-    Entry, ListedSlot, Measured, SEAL_BYTES, ends_too_soon, lost_entry, read_entries,
+    Entry, ListedSlot, Measured, Room, SEAL_BYTES, ends_too_soon, lost_entry, read_entries,
+    read_record,
 };
 use freshet_storage::paths::{self, Side};
 use freshet_storage::position::{Epoch, Position};
@@ -67,6 +69,18 @@ pub(crate) struct Captured {
 
 /// The name as of some moment during the call.
 pub(crate) async fn capture(host: &Host, bucket: &Bucket, name: &Name) -> Result<Captured, Error> {
+    // Listed first, so that the head which is read later must account for all of it.
+    let listed = list_all(bucket, &paths::prefix(name)).await?;
+    let captured = find_instant(host, bucket, name).await?;
+    if let Some(head) = &captured.head {
+        let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
+        check_none_is_newer(host, bucket, name, (head, &listed), is_replayed, &Room::default())
+            .await?;
+    }
+    Ok(captured)
+}
+
+async fn find_instant(host: &Host, bucket: &Bucket, name: &Name) -> Result<Captured, Error> {
     let mut first_revision = None;
     for _ in 0..MAX_TRIES {
         let head = match read_head(bucket, name).await {
@@ -79,12 +93,18 @@ pub(crate) async fn capture(host: &Host, bucket: &Bucket, name: &Name) -> Result
         // The head before it was saved during the call, so its owner had by then applied all that we must have.
         let is_fresh = head.revision >= *first_revision.get_or_insert(head.revision) + 2
             && head.confirmed_end().epoch == head.epoch;
-        let log = list_log(host, bucket, name, &head).await?;
+        let mut log = list_log(host, bucket, name, &head).await?;
         if head.has_open_log() {
             let later = SavedHead::read(bucket, name).await?;
             let later = later.ok_or_else(|| missing(&paths::head(name)))?.head;
-            if !log.is_confirmed(&head, &later, is_fresh) {
-                continue;
+            match later.change_since(&head) {
+                _ if !log.is_confirmed(&head, &later, is_fresh) => continue,
+                None => {}
+                // The instant is then that of the head itself. Later entries may follow the new setting.
+                Some(Aspect::Settings) if is_fresh => {
+                    log.entries.retain(|(position, _)| *position < head.confirmed_end());
+                }
+                Some(_) => continue,
             }
         }
         log.loss.map_or(Ok(()), Err)?;
@@ -141,6 +161,7 @@ pub(crate) async fn list_log(
     };
     let (primary, mirror) = futures::try_join!(list(Side::Primary), list(Side::Mirror))?;
     let slots = ListedSlot::all(name, head, primary.into_iter().chain(mirror));
+    let listed = Vec::from_iter(slots.iter().map(|it| it.position));
     // An entry with one key may have been acknowledged and have lost the other, so it cannot be left out. But it
     // may also be under way, and would never count if its one key were lost. So we wait for that to be settled.
     let judge = |slot: ListedSlot| async move {
@@ -154,8 +175,42 @@ pub(crate) async fn list_log(
         }
     };
     let judged = stream::iter(slots).map(judge).buffered(CONCURRENT_READS);
-    let sizes = judged.try_filter_map(futures::future::ok).try_collect().await?;
-    Ok(ListedLog::of(name, head, &sizes))
+    let mut sizes = judged.try_filter_map(futures::future::ok).try_collect().await?;
+    // Each turn ends, or passes an epoch.
+    loop {
+        let mut log = ListedLog::of(name, head, &sizes);
+        let Some(end) = log.open_end.filter(|_| log.loss.is_none()) else { return Ok(log) };
+        match has_lost_seal(host, bucket, name, end, &listed).await {
+            Ok(true) => sizes.insert(end, Measured { bytes: SEAL_BYTES, is_settled: true }),
+            Ok(false) => return Ok(log),
+            Err(loss @ Error::Damaged(_)) => {
+                log.loss = Some(loss);
+                return Ok(log);
+            }
+            Err(error) => return Err(error),
+        };
+    }
+}
+
+/// Holds the apparent `end` of a log against the slots that were `listed` from there on, and fails if they show
+/// it to be a lost entry. A listing can also miss a slot that was filled meanwhile, which is no harm.
+async fn has_lost_seal(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    end: Position,
+    listed: &[Position],
+) -> Result<bool, Error> {
+    let Some(last) = listed.last().filter(|it| **it >= end) else { return Ok(false) };
+    if read_record(host, bucket, name, end).await?.is_some() {
+        return Ok(false);
+    }
+    if let Some(&furthest) = listed.iter().rfind(|it| it.epoch == end.epoch && **it > end)
+        && read_record(host, bucket, name, furthest).await?.is_some_and(|it| it.confirms() > end)
+    {
+        return Err(lost_entry(name, end, false));
+    }
+    Ok(last.epoch > end.epoch)
 }
 
 impl ListedLog {
@@ -193,8 +248,7 @@ impl ListedLog {
         let is_enough = is_fresh && self.loss.is_none() && self.first_end == self.open_end;
         let positions = Vec::from_iter(self.entries.iter().map(|(position, _)| *position));
         let end = self.open_end.unwrap_or(head.epoch.next().start());
-        later.change_since(head).is_none()
-            && (is_enough || self.first_end.is_none_or(|end| later.position <= end))
+        (is_enough || self.first_end.is_none_or(|end| later.position <= end))
             && later.recorded_ends().agree_with(head.position, &positions, end)
     }
 }

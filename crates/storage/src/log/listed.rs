@@ -1,7 +1,7 @@
 //! What a listing says of a log's slots, for the readers that need sizes, or the entries behind one that is lost.
 //!
-//! Sizes tell an entry from a seal. But two seals prove nothing in a slot that the head knows to be filled: its entry
-//! has then lost its key, and may still have its spare.
+//! Sizes tell an entry, but no seal: that may be an entry that was cut short, or stand in the place of one that has
+//! lost its key and still has its spare.
 
 use std::collections::BTreeMap;
 
@@ -62,10 +62,8 @@ impl ListedSlot {
         name: &Name,
     ) -> Result<Option<Measured>, Error> {
         let bytes = match self.sizes[..] {
-            [only] if !self.is_mirrored => only,
-            [first, second] if first == second && !(first == SEAL_BYTES && self.is_committed) => {
-                first
-            }
+            [only] if !self.is_mirrored && only > SEAL_BYTES => only,
+            [first, second] if first == second && first > SEAL_BYTES => first,
             _ => {
                 let slots = Slots { host, bucket, name, room: &Room::default(), lineage: None };
                 return slots.measure(self.position, self.is_committed || !self.is_mirrored).await;

@@ -167,6 +167,38 @@ fn a_backup_that_has_a_write_has_the_settings_that_were_made_before_it() {
 }
 
 #[test]
+fn a_backup_finds_one_instant_though_the_settings_never_stop_changing() {
+    tell(
+        |plan| plan.weather = Weather::fair(100..=200),
+        async |client| {
+            let (mut operator, path) =
+                (Operator::new(client), |name| format!("/v1/namespaces/{name}/purge"));
+            let list_slowly = |verb, _: &str, _| {
+                sleep(ms(if verb == Verb::List { 1_500 } else { 0 })).map(Ok).boxed()
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(list_slowly));
+            client.perform(NAME, upsert(client, [0], 0)).await;
+            let is_over = std::cell::Cell::new(false);
+            let change = async {
+                for last in (1..1_000).take_while(|_| !is_over.get()) {
+                    client
+                        .manage("PATCH", path(NAME), json!({"within_seconds": 4000 + last}))
+                        .await;
+                    client.perform(NAME, upsert(client, [last], 0)).await;
+                }
+            };
+            let (lines, ()) =
+                futures::join!(operator.back_up().inspect(|_| is_over.set(true)), change);
+            operator.restore(client, &lines).await;
+            let Answer::Rows(rows) = client.insist(0, "restored", &READ).await.0 else { panic!() };
+            let status = client.manage("GET", path("restored"), Value::Null).await;
+            let setting = status["within_seconds"].as_u64().unwrap() as usize - 4000;
+            assert!([setting, setting + 1].contains(&rows.len()), "{setting} with {rows:?}");
+        },
+    );
+}
+
+#[test]
 fn a_backup_over_a_narrow_link_only_takes_longer() {
     tell(
         |plan| plan.indexers = 0,

@@ -1,6 +1,7 @@
 //! When the bucket loses or spoils an object, requests get errors, and nothing else is destroyed.
 
 mod acknowledgments;
+mod backing_up;
 mod deleting;
 mod deposed;
 mod every_object;
