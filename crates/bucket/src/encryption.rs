@@ -4,7 +4,8 @@
 //! So the key goes with the *task* that makes a write, and our [connector](crate::genuine) adds its headers.
 //! A read needs none, since the store remembers each object's key.
 //!
-//! The headers and the codes are from the providers' references. No real key service has been tried.
+//! The headers and the codes are from the providers' references. No real key service has been tried. The codes only
+//! save time: a refusal in other words is found by comparing requests.
 
 use std::sync::Arc;
 
@@ -12,7 +13,12 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::{CustomerKey, Encryption};
 use http::header::InvalidHeaderValue;
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, StatusCode};
+
+/// Holds a tiny object under each customer's key that has been used.
+pub const CANARIES: &str = "canaries/";
+/// Holds the namespaces' objects, which may be under customers' keys.
+pub const NAMESPACES: &str = "namespaces/";
 
 pub(crate) const S3_KEY_HEADER: &str = "x-amz-server-side-encryption-aws-kms-key-id";
 
@@ -30,6 +36,24 @@ tokio::task_local! {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct KeyRefusal(pub String);
+
+/// An error of the store's own, whose meaning is not known.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the store answered {status}: {code}")]
+pub(crate) struct Rejection {
+    pub status: StatusCode,
+    pub code: String,
+}
+
+impl Rejection {
+    pub fn will_pass(&self) -> bool {
+        has_any(&self.code.to_ascii_lowercase(), &PASSING)
+    }
+}
+
+fn has_any(text: &str, words: &[&str]) -> bool {
+    words.iter().any(|word| text.contains(word))
+}
 
 /// Runs `write` so that the objects which it creates are under this `encryption`.
 pub(crate) async fn under<T>(encryption: &Encryption, write: impl Future<Output = T>) -> T {
@@ -59,7 +83,6 @@ pub(crate) fn add_headers(
 /// The refusal in an error with this `code` and `body`, if it is one.
 pub(crate) fn find_refusal(code: &str, body: &[u8]) -> Option<KeyRefusal> {
     let (lowered, body) = (code.to_ascii_lowercase(), String::from_utf8_lossy(body));
-    let has_any = |text: &str, words: &[&str]| words.iter().any(|word| text.contains(word));
     let is_refusal = has_any(&lowered, &ABOUT_A_KEY) && !has_any(&lowered, &PASSING)
         || code == "AccessDenied" && has_any(&body, &DENIED_BY_A_KEY);
     is_refusal.then(|| KeyRefusal(format!("the store answered {code}")))

@@ -23,7 +23,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::digest::{Expected, Signer};
-use crate::encryption::{self, KeyRefusal};
+use crate::encryption::{self, KeyRefusal, Rejection};
 use crate::{foreign_keys, uncommitted};
 
 /// How much of a foreign reply is quoted in the error.
@@ -193,8 +193,18 @@ impl HttpService for CheckedClient {
             Some("PermanentRedirect") => "the bucket is in another region than AWS_REGION",
             _ => "not the store's answer about this key",
         };
-        Err(failure(format!("{problem}: {status} {quoted:?}")))
+        let rejection = error_code(&body).map(|code| Rejection { status, code });
+        let reply = UnusableReply { reason: format!("{problem}: {status} {quoted:?}"), rejection };
+        Err(HttpError::new(HttpErrorKind::Unknown, reply))
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+struct UnusableReply {
+    reason: String,
+    #[source]
+    rejection: Option<Rejection>,
 }
 
 /// Whether the request must name the key of what it writes. Only Azure wants that with each part of an upload.

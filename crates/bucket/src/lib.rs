@@ -35,6 +35,7 @@ pub use attempts::Unreachable;
 pub use bucket::{Bucket, LARGE_PUT_BYTES, PART_BYTES};
 pub use cloud::{BadSettings, CloudStore};
 pub use doubt::Doubt;
+pub use encryption::{CANARIES, NAMESPACES};
 pub use folder_store::{FolderStore, is_partial_file};
 pub use genuine::test_body;
 pub use health::Health;

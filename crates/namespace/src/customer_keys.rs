@@ -2,7 +2,8 @@
 //!
 //! Revoking a key stops the store from serving its objects, but caches would go on answering. So each key has a tiny
 //! *canary* object, which is read before a namespace is opened, and then every few seconds for as long as anything of
-//! one may be here.
+//! one may be here. A key's versions can be disabled one by one, and the canary is under only one of them. So the objects
+//! of the namespaces in use are tried too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,10 @@ use tokio::sync::Notify;
 
 /// How often each key is tried.
 pub const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the objects of a namespace in use are. That takes a read for each.
+const OBJECT_CHECK_INTERVAL: Duration = Duration::from_secs(35);
+/// A key counts as refused once its canary has failed in any way for so long, while the store has answered other reads.
+const MAX_TIME_IN_DOUBT: Duration = Duration::from_secs(30);
 
 /// One for each node.
 pub struct CustomerKeys {
@@ -30,12 +35,21 @@ pub struct CustomerKeys {
 
 #[derive(Default)]
 struct Known {
-    /// The namespaces under the key, with when each was last noted.
-    namespaces: BTreeMap<Name, Instant>,
+    namespaces: BTreeMap<Name, Held>,
     /// When the store last accepted it, unless it has refused it since.
     accepted_at: Option<Instant>,
     /// Whether that has included a write.
     can_write: bool,
+    /// Since when its canary alone has failed.
+    in_doubt_since: Option<Instant>,
+}
+
+/// A namespace under a key.
+struct Held {
+    noted_at: Instant,
+    /// Those that it has used since they were last tried, which was at `tried_at`.
+    objects: Vec<String>,
+    tried_at: Instant,
 }
 
 impl CustomerKeys {
@@ -47,9 +61,36 @@ impl CustomerKeys {
     pub fn note(&self, name: &Name, encryption: &Encryption) {
         if let Some(key) = encryption {
             let mut known = self.known.lock();
-            known.entry(key.clone()).or_default().namespaces.insert(name.clone(), self.host.now());
+            let (known, now) = (known.entry(key.clone()).or_default(), self.host.now());
+            let new = || Held { noted_at: now, objects: Vec::new(), tried_at: now };
+            known.namespaces.entry(name.clone()).or_insert_with(new).noted_at = now;
             self.first_noted.notify_one();
         }
+    }
+
+    /// The same, and that it answers from these `objects`.
+    pub fn note_use(&self, name: &Name, key: &Encryption, objects: impl Iterator<Item = String>) {
+        self.note(name, key);
+        let Some(key) = key else { return };
+        if let Some(held) =
+            self.known.lock().get_mut(key).and_then(|it| it.namespaces.get_mut(name))
+        {
+            held.objects = objects.collect();
+        }
+    }
+
+    /// Takes the objects that are due to be tried, each with its key and its namespace.
+    pub fn take_due_objects(&self) -> Vec<(Arc<CustomerKey>, Name, String)> {
+        let (mut due, now) = (Vec::new(), self.host.now());
+        for (key, known) in self.known.lock().iter_mut() {
+            for (name, held) in &mut known.namespaces {
+                if now >= held.tried_at + OBJECT_CHECK_INTERVAL && !held.objects.is_empty() {
+                    held.tried_at = now;
+                    due.extend(held.objects.drain(..).map(|it| (key.clone(), name.clone(), it)));
+                }
+            }
+        }
+        due
     }
 
     /// Notes the namespace, and fails unless the store has lately let this node read under its key.
@@ -86,11 +127,26 @@ impl CustomerKeys {
                 let mut all = self.known.lock();
                 let known = all.entry(key.clone()).or_default();
                 (known.accepted_at, known.can_write) = (Some(sent), known.can_write || writes);
+                known.in_doubt_since = None;
             }
             Err(Error::KeyRefused(_)) => self.note_refusal(key),
+            Err(_) if !writes && self.is_long_in_doubt(key, sent).await => {
+                self.note_refusal(key);
+                return Err(Error::KeyRefused("the store keeps failing to read under it".into()));
+            }
             Err(_) => {}
         }
         tried
+    }
+
+    /// Notes that a read of the canary, begun at `sent`, has failed.
+    async fn is_long_in_doubt(&self, key: &CustomerKey, sent: Instant) -> bool {
+        let is_alone = canary::is_store_answering(&self.bucket).await;
+        self.known.lock().get_mut(key).is_some_and(|known| {
+            let earlier = known.in_doubt_since.filter(|_| is_alone);
+            known.in_doubt_since = earlier.or(is_alone.then_some(sent));
+            earlier.is_some_and(|since| self.host.now() >= since + MAX_TIME_IN_DOUBT)
+        })
     }
 
     /// Makes the next check ask the store.
@@ -107,7 +163,7 @@ impl CustomerKeys {
         }
         let (mut all, now) = (self.known.lock(), self.host.now());
         all.retain(|_, known| {
-            known.namespaces.retain(|_, noted_at| now < *noted_at + self.memory);
+            known.namespaces.retain(|_, held| now < held.noted_at + self.memory);
             !known.namespaces.is_empty()
         });
         let names = |known: &Known| known.namespaces.keys().cloned().collect();

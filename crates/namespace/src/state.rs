@@ -88,6 +88,15 @@ pub struct Live {
     pub(crate) given_life: Option<LifeId>,
 }
 
+/// Fails if the key of `contents` is refused, and otherwise has their segments watched.
+async fn check_key(context: &Context, name: &Name, contents: &Contents) -> Result<(), Error> {
+    let encryption = &contents.schema.encryption;
+    context.keys.check_readable(name, encryption).await?;
+    let segments = contents.segments.iter().map(|info| freshet_storage::paths::segment(name, info));
+    context.keys.note_use(name, encryption, segments);
+    Ok(())
+}
+
 /// A committed entry that no segment covers yet.
 #[derive(Clone)]
 pub struct TailEntry {
@@ -219,7 +228,7 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        context.keys.check_readable(name, &schema.encryption).await?;
+        check_key(context, name, contents).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
             Snapshot::open(&Checkpoint::default(), schema.clone(), &opened, &mut lookups, reader)
@@ -237,7 +246,7 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        context.keys.check_readable(name, &schema.encryption).await?;
+        check_key(context, name, contents).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let (opened, checkpoint) =
             futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use freshet_model::{CustomerKey, Encryption, Error, Name};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{Ending, KEY_CHECK_INTERVAL, Replica, wipe_caches};
-use futures::{StreamExt, stream};
+use freshet_storage::paths::{self, Side};
+use futures::{FutureExt, StreamExt, stream};
 
 use crate::registry::Registry;
 
@@ -21,11 +22,33 @@ pub(crate) async fn run(registry: Arc<Registry>) {
         let (in_use, began) = (context.keys.in_use().await, context.host.now());
         let check = |(key, names)| check(&registry, key, names);
         stream::iter(in_use).for_each_concurrent(CONCURRENT_CHECKS, check).await;
+        let due = stream::iter(context.keys.take_due_objects());
+        // Objects that do not answer must not hold up the next round.
+        let checks = due.for_each_concurrent(CONCURRENT_CHECKS, |it| check_object(&registry, it)).boxed();
+        let _ = context.host.timeout(KEY_CHECK_INTERVAL, checks).await;
         context.host.sleep_until(began + KEY_CHECK_INTERVAL).await;
 
-        let note = |replica: &Replica| context.keys.note(replica.name(), &key_of(replica));
+        let note = |replica: &Replica| note_use(&registry, replica);
         registry.all_serving().iter().for_each(|owned| note(owned.owner.replica()));
         registry.followed.read().all().for_each(|follower| note(follower.replica()));
+    }
+}
+
+/// The tail is short-lived, so its two ends stand for the rest.
+fn note_use(registry: &Registry, replica: &Replica) {
+    let (name, key) = (replica.name(), key_of(replica));
+    let _ = replica.read(|state| {
+        let segments = state.documents.snapshot().into_iter().flat_map(|it| it.segments());
+        let segments = segments.map(|(segment, _)| paths::segment(name, segment.info()));
+        let entries = state.tail.front().into_iter().chain(state.tail.iter().skip(1).next_back());
+        let entries = entries.map(|entry| Side::Primary.key(name, entry.position));
+        registry.context.keys.note_use(name, &key, segments.chain(entries));
+    });
+}
+
+async fn check_object(registry: &Registry, (key, name, object): (Arc<CustomerKey>, Name, String)) {
+    if registry.context.bucket.get_range(&object, 0..1).await.is_err_and(|it| it.is_key_refused) {
+        wipe(registry, &name, &key);
     }
 }
 

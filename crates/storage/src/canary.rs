@@ -36,3 +36,8 @@ pub async fn try_key(bucket: &Bucket, key: &Arc<CustomerKey>, writes: bool) -> R
     encrypting.put(&path, envelope::encode(&Canary {})).await.map_err(unreachable)?;
     bucket.get(&path).await.map(drop).map_err(unreachable)
 }
+
+/// Whether the store answers a read beside the canaries that needs no customer's key.
+pub async fn is_store_answering(bucket: &Bucket) -> bool {
+    bucket.get_once(&format!("{CANARIES}~")).await.is_ok()
+}

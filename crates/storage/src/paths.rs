@@ -19,7 +19,7 @@ pub const FLOORS: &str = "floors/";
 /// Holds a tiny object for every name that has been claimed.
 pub const NAMES: &str = "names/";
 /// Holds every [`Part`] of every namespace.
-pub const NAMESPACES: &str = "namespaces/";
+pub const NAMESPACES: &str = freshet_bucket::NAMESPACES;
 /// Holds every marker.
 pub const MARKERS: &str = "chores/";
 /// Holds the audit log, if it is kept in the bucket.
@@ -27,7 +27,7 @@ pub const AUDIT: &str = "audit/";
 /// Holds the nodes' totals of requests.
 pub const USAGE: &str = "usage/";
 /// Holds a tiny object under each customer's key.
-pub const CANARIES: &str = "canaries/";
+pub const CANARIES: &str = freshet_bucket::CANARIES;
 /// Holds a note of each place that the cluster has been backed up to.
 pub const BACKUP_NOTES: &str = "backed-up-to/";
 /// Holds a record of each restore from a backup, by which its command goes on if it is run again.

@@ -25,6 +25,8 @@ pub enum Quirk {
     ClosesToRefuse,
     /// Replies have the headers of a bucket that keeps old versions. None is really kept.
     ClaimsVersions,
+    /// A revoked key gets a bare `AccessDenied`, which does not mention a key.
+    DeniesKeysPlainly,
 }
 
 impl Quirk {

@@ -3,7 +3,7 @@
 use object_store::{Error, RetryError};
 
 use crate::StoreError;
-use crate::encryption::KeyRefusal;
+use crate::encryption::{KeyRefusal, Rejection};
 use crate::genuine::error_code;
 
 /// These come with a 400, as do some that a retry cures, such as `BadDigest` and `RequestTimeout`.
@@ -26,6 +26,14 @@ pub(super) fn failed(error: impl ToString) -> StoreError {
 pub(super) fn failed_request(error: Error) -> StoreError {
     let refusal = find_cause(&error).map(|KeyRefusal(reason)| reason.clone());
     refusal.map_or_else(|| failed(error), StoreError::KeyRefused)
+}
+
+/// The store's own error in `error`, if there is one.
+pub(super) fn find_rejection(error: &Error) -> Option<Rejection> {
+    let passed_on = |it: &RetryError| {
+        Some(Rejection { status: it.status()?, code: error_code(it.body()?.as_bytes())? })
+    };
+    find_cause(error).cloned().or_else(|| find_cause(error).and_then(passed_on))
 }
 
 fn find_cause<Cause: std::error::Error + 'static>(error: &Error) -> Option<&Cause> {

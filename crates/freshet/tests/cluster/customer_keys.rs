@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use freshet_emulator::{Faults, Profile};
+use freshet_emulator::{Faults, Profile, Quirk};
 use freshet_local::{Client, Latency};
 use serde_json::{Value, json};
 
@@ -277,4 +277,54 @@ async fn a_restore_that_is_resumed_under_another_key_leaves_nothing_under_the_fi
     revoke(&cluster, &[]).await;
     tool(&cluster, &format!("{restore} --rekey key-1=key-2")).await.ok();
     assert_under(&cluster, "namespaces/back/segments/", "key-2", &[""]).await;
+}
+
+#[tokio::test]
+async fn a_revocation_is_noticed_though_the_store_does_not_mention_a_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let mut secret = create(&client, "secret", "key-1").await;
+    secret.until_indexed(&client).await;
+    cluster.indexer(0).terminate().await;
+    secret.upsert(&client, 0..10, 2).await;
+    let (quirks, revoked_keys) =
+        (vec![Quirk::DeniesKeysPlainly], vec!["key-1".into(), "typo".into()]);
+    cluster.set_faults(&Faults { quirks, revoked_keys, ..Faults::default() }).await.unwrap();
+
+    let mistyped = json!({"upsert_rows": [{"id": 1}], "encryption": under("typo")});
+    assert_eq!(client.write("new", &mistyped).await.unwrap().status, 424);
+    until_true("it is noticed", async || status_of_query(&client, "secret").await == 424).await;
+    cluster.node(0).kill().await;
+    cluster.node(0).start().await.unwrap();
+    settled(async || client.send("DELETE", "/v2/namespaces/secret", "").await).await.ok().unwrap();
+}
+
+#[tokio::test]
+async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_the_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await.until_indexed(&client).await;
+    // What is stored by this call is under no key, and so stays readable.
+    for path in cluster.objects("canaries/").await.unwrap().keys() {
+        let path = format!("/_control/objects/{path}");
+        cluster.control().send("PUT", &path, "").await.unwrap().ok().unwrap();
+    }
+    revoke(&cluster, &["key-1"]).await;
+    until_true("it is noticed", async || status_of_query(&client, "secret").await == 424).await;
+    revoke(&cluster, &[]).await;
+    until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
+}
+
+#[tokio::test]
+async fn rows_are_not_served_for_long_under_a_key_whose_canary_alone_keeps_failing() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await;
+    let canary = cluster.objects("canaries/").await.unwrap().pop_first().unwrap().0;
+    let key_contains = canary.rsplit('/').next().unwrap().into();
+    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    until_true("it is shut", async || status_of_query(&client, "secret").await == 424).await;
+    revoke(&cluster, &[]).await;
+    until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
 }
