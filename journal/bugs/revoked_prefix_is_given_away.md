@@ -15,8 +15,8 @@ The check for overlaps passed over equal prefixes, which tenants may share on pu
 
 ## Fix
 
-A prefix that a revoked key has passes to a new name only with `--allow-overlap`. An equal prefix of a key that is not
-revoked, even if it has expired, is still taken for sharing.
+A prefix that a revoked or expired key has passes to a new name only with `--allow-overlap`. Nodes guard
+[that of a deleted entry](prefix_opens_at_restart.md).
 
 ## Cost
 

@@ -19,6 +19,7 @@ mod arriving;
 mod authorized;
 mod background;
 mod changes;
+mod claims;
 mod console;
 mod deferral;
 mod endpoint;
@@ -43,8 +44,12 @@ mod status;
 mod step;
 
 pub use arriving::limit_arriving_messages;
+pub use claims::SavedClaims;
 pub use indexer::IndexerNode;
-pub use keys::{Access, Grant, KeyError, KeySummary, Keys, Quotas, Scope, list_keys, revoke_key};
+pub use keys::{
+    Access, Grant, KeyError, KeySummary, Keys, Quotas, Scope, list_keys, may_begin_a_name,
+    revoke_key,
+};
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};
 pub use records::{AuditDestination, AuditLevel, RecordSettings, UsageLine, UsageTotals};

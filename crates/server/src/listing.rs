@@ -8,7 +8,7 @@ use freshet_storage::backup_notes;
 use freshet_storage::errors::unreachable;
 use freshet_storage::list::Wanted;
 
-use crate::keys::{Access, Grant};
+use crate::keys::{Access, Grant, may_begin_a_name};
 use crate::reply::Reply;
 
 /// Answers the list call that has this `query` string.
@@ -79,11 +79,6 @@ pub(crate) async fn count(
 fn prefixes<'a>(grant: &'a Grant, wanted: &'a str) -> impl Iterator<Item = &'a str> {
     let narrowed = grant.prefixes.iter().filter_map(|allowed| narrower(allowed, wanted));
     narrowed.filter(|prefix| may_begin_a_name(prefix))
-}
-
-/// The store may refuse any other prefix, which would pass for an outage and be tried again and again.
-fn may_begin_a_name(prefix: &str) -> bool {
-    ["", ".", ".."].contains(&prefix) || Name::new(prefix).is_ok()
 }
 
 /// The prefix of the names that have both.

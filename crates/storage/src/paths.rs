@@ -28,6 +28,8 @@ pub const AUDIT: &str = "audit/";
 pub const USAGE: &str = "usage/";
 /// Holds a tiny object under each customer's key.
 pub const CANARIES: &str = freshet_bucket::CANARIES;
+/// Holds an empty object for each prefix that a tenant has had.
+pub const PREFIXES: &str = "prefixes/";
 /// Holds a note of each place that the cluster has been backed up to.
 pub const BACKUP_NOTES: &str = "backed-up-to/";
 /// Holds a record of each restore from a backup, by which its command goes on if it is run again.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use freshet_server::{Access, Grant, Quotas, Scope};
+use freshet_server::{Access, Grant, Quotas, Scope, may_begin_a_name};
 use jiff::{Timestamp, Unit};
 
 use super::locked_file::LockedFile;
@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "prefix")]
     all_namespaces: bool,
     /// Allows a prefix that starts with that of a key of another name, or the reverse. The key with
-    /// the shorter prefix then reaches the other's namespaces.
+    /// the shorter prefix then reaches the other's namespaces. It also hands over those of a tenant that has left.
     // It allows one key for a firm and one for each of its teams. It is off because `acme-` would
     // silently reach `acme-labs-`. Turn it on when that is meant. See journal/bugs/nested_prefixes.md.
     #[arg(long)]
@@ -101,6 +101,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments;
     if arguments.no_delete && access != Access::Write {
         bail!("--no-delete goes with --access write");
+    }
+    if let Some(prefix) = prefix.iter().find(|it| !may_begin_a_name(it)) {
+        bail!(
+            "no namespace can start with `{prefix}`: give each prefix its own --prefix, with no `*`"
+        );
     }
     let scope = match (all_namespaces, prefix.is_empty()) {
         (true, _) => Scope::AllNamespaces,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use freshet_cache::{Cache, Disk, IoMode, LocalDisk};
 use freshet_cluster::{ClusterConfig, Role};
 use freshet_namespace::Settings;
@@ -176,10 +176,18 @@ impl NodeArguments {
         let sponsors = self.member.sponsors.settings(self.cache_dir.as_deref());
         let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
+        let mut claims = None;
+        if self.member.keys_file.is_some() {
+            let read = freshet_server::SavedClaims::apply_to(keys.clone(), bucket.clone()).await;
+            claims = Some(read.context("cannot read the tenants' prefixes")?);
+        }
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
+        if let Some(claims) = claims {
+            host.detach(claims.keep_up(host.clone()));
+        }
         host.detach(budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()));
         Ok((server, node, cache))
     }

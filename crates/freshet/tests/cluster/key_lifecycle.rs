@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::access::{ENDPOINTS, Tenants, send};
-use crate::fixture::{BINARY, Cluster, Folder, until_true};
+use crate::fixture::{BINARY, Cluster, Folder, settled, until_true};
 use crate::probes::secure;
 
 /// The output of a command about the key `file`, or its complaint.
@@ -151,5 +151,43 @@ fn a_clients_key_in_the_environment_does_not_become_the_admins() {
         let said = refusal(role, &[clients]);
         assert!(said.contains("may hold a client's key") && !said.contains(clients.1), "{said}");
         assert!(refusal(role, &[clients, admins]).contains("--advertise"));
+    }
+}
+
+#[tokio::test]
+async fn a_deleted_entrys_prefix_passes_to_another_tenant_only_on_purpose_even_after_a_restart() {
+    let tenants = Tenants::start().await;
+    let labs = tenants.mint("labs --access write --prefix acme-labs-").await;
+    tenants.create(&["acme-1", "acme-labs-1"]).await;
+    let status = async |key: &str, name: &str| {
+        let client = tenants.client(0, key);
+        settled(async || client.metadata(name).await).await.status
+    };
+    assert_eq!(status(&labs, "acme-labs-1").await, 200);
+    std::fs::write(tenants.file(), "").unwrap();
+    let heir = tenants.mint("heir --access write --prefix acme-labs-").await;
+    assert_eq!(status(&heir, "acme-labs-1").await, 403);
+    let heirs_entry = std::fs::read_to_string(tenants.file()).unwrap();
+    std::fs::write(tenants.file(), "").unwrap();
+    let acme = tenants.mint("acme --access write --prefix acme-").await;
+    let both = std::fs::read_to_string(tenants.file()).unwrap() + &heirs_entry;
+    std::fs::write(tenants.file(), both).unwrap();
+
+    tenants.cluster.node(0).terminate().await;
+    tenants.cluster.node(0).start().await.unwrap();
+    assert_eq!(status(&acme, "acme-1").await, 200);
+    assert_eq!(status(&acme, "acme-labs-1").await, 403);
+    assert_eq!(status(&heir, "acme-labs-1").await, 403);
+    let meant = tenants.mint("heir --access write --prefix acme-labs- --allow-overlap").await;
+    assert_eq!(status(&meant, "acme-labs-1").await, 200);
+}
+
+#[test]
+fn no_key_is_made_for_a_prefix_that_no_name_can_have() {
+    let folder = Folder::new();
+    for prefix in ["acme-*", "acme-,birch-"] {
+        let line = format!("key acme --access read --prefix {prefix}");
+        let refusal = run(&folder.0.path().join("keys.toml"), &line).unwrap_err();
+        assert!(refusal.contains("no namespace can start with"), "{refusal}");
     }
 }

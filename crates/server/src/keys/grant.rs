@@ -159,11 +159,20 @@ impl Grant {
         Arc::new(Self::new(name, access, Scope::Unstated).expect("its access settles its scope"))
     }
 
+    pub(super) fn all_prefixes(&self) -> impl Iterator<Item = &String> {
+        self.prefixes.iter().chain(&self.inner_prefixes)
+    }
+
     pub(crate) fn covers(&self, name: &Name) -> bool {
         let exception = || beginnings(name.as_str()).find_map(|it| self.exceptions.get(it));
         self.prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
             && (self.exceptions.is_empty() || exception() != Some(&false))
     }
+}
+
+/// Whether any name can start with `prefix`. The store may refuse another, which would pass for an outage.
+pub fn may_begin_a_name(prefix: &str) -> bool {
+    ["", ".", ".."].contains(&prefix) || Name::new(prefix).is_ok()
 }
 
 /// Each prefix of `text` that is not empty, longest first.

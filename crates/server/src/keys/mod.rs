@@ -11,6 +11,7 @@ pub(crate) mod quotas;
 mod tests;
 mod web_page;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
@@ -19,11 +20,13 @@ use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
+use tokio::sync::Notify;
 
 pub(crate) use self::grant::KeyId;
-pub use self::grant::{Access, Grant, KeyError, Scope};
+pub use self::grant::{Access, Grant, KeyError, Scope, may_begin_a_name};
 use self::grant::{KeyDigest, digest, first_word};
 pub use self::inventory::{KeySummary, list_keys, revoke_key};
+pub(crate) use self::overlap::Claim;
 use self::overlap::Prefixes;
 pub use self::quotas::Quotas;
 use crate::reply::Reply;
@@ -44,6 +47,8 @@ pub struct Keys {
     /// Of every key file so far. An entry that is spoiled, cut off or revoked must not open its
     /// namespaces to a shorter prefix.
     prefixes: Arc<Mutex<Prefixes>>,
+    /// Told of each key file.
+    pub(crate) loaded: Arc<Notify>,
 }
 
 impl Keys {
@@ -76,6 +81,7 @@ impl Keys {
             table: Arc::new(ArcSwap::new(fixed.clone())),
             fixed,
             prefixes: Arc::default(),
+            loaded: Arc::default(),
         }
     }
 
@@ -99,16 +105,30 @@ impl Keys {
         // Nobody can tell which of two entries was meant, so neither counts. A setting always does.
         table.retain(|word, _| !repeated.contains(word));
         table.extend(Table::clone(&self.fixed));
+        self.put_in_force(table, &mut self.prefixes.lock(), problems.is_empty());
+        problems
+    }
+
+    /// Judges the present keys afresh, as if these `claims` had come before them.
+    pub(crate) fn start_from(&self, claims: &BTreeSet<Claim>) {
         let mut prefixes = self.prefixes.lock();
-        if problems.is_empty() {
-            table.values().for_each(|(_, grant)| prefixes.forget(grant));
-        }
-        table.values().for_each(|(_, grant)| prefixes.add(grant));
+        *prefixes = Prefixes::of(claims);
+        // A process starts only on a sound file.
+        self.put_in_force(Table::clone(&self.table.load()), &mut prefixes, true);
+    }
+
+    /// See [`Prefixes::claims`].
+    pub(crate) fn claims(&self) -> [Vec<Claim>; 3] {
+        self.prefixes.lock().claims()
+    }
+
+    fn put_in_force(&self, mut table: Table, prefixes: &mut Prefixes, is_sound: bool) {
+        prefixes.update(&Vec::from_iter(table.values().map(|(_, grant)| &**grant)), is_sound);
         for (_, grant) in table.values_mut() {
             Arc::make_mut(grant).exceptions = prefixes.exceptions_to(grant);
         }
         self.table.store(Arc::new(table));
-        problems
+        self.loaded.notify_one();
     }
 
     /// What the request may do, or its refusal.

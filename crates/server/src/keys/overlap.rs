@@ -2,44 +2,80 @@
 //!
 //! `acme-` covers `acme-labs-deals`, though both prefixes end with a separator. Keys of one name are
 //! one tenant's. Equal prefixes, and keys to all namespaces, say in so many words what they share.
+//! But one cannot share with a tenant that has left, so its names stay closed to newcomers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use freshet_governor::Tenant;
+use jiff::Timestamp;
+
 use super::file;
-use super::grant::{Access, Grant, KeyError, beginnings};
+use super::grant::{Access, Grant, KeyError, beginnings, may_begin_a_name};
 
-/// The prefixes of some grants, each with the keys that have it.
+/// A tenant has had a prefix, and has not said that it shares it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Claim {
+    pub prefix: String,
+    pub tenant: Tenant,
+}
+
+/// The prefixes of some grants, each with the tenants that have had it.
 #[derive(Default)]
-pub(super) struct Prefixes(BTreeMap<String, BTreeSet<Holder>>);
+pub(super) struct Prefixes(BTreeMap<String, BTreeMap<Tenant, Terms>>);
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Holder {
-    name: String,
-    allow_overlap: bool,
+#[derive(Default)]
+struct Terms {
+    /// Whether one of its entries has not allowed overlaps.
+    is_exclusive: bool,
+    /// Whether the last key file gave it a key that is not revoked.
+    is_present: bool,
 }
 
 impl Prefixes {
-    pub fn of<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> Self {
+    pub fn of(claims: &BTreeSet<Claim>) -> Self {
         let mut prefixes = Self::default();
-        grants.into_iter().for_each(|grant| prefixes.add(grant));
+        claims.iter().for_each(|it| prefixes.terms(&it.prefix, it.tenant).is_exclusive = true);
         prefixes
     }
 
-    pub fn add(&mut self, grant: &Grant) {
-        for prefix in grant.prefixes.iter().chain(&grant.inner_prefixes) {
-            let holder = Holder { name: grant.name.clone(), allow_overlap: grant.allow_overlap };
-            self.0.entry(prefix.clone()).or_default().insert(holder);
+    fn terms(&mut self, prefix: &str, tenant: Tenant) -> &mut Terms {
+        self.0.entry(prefix.into()).or_default().entry(tenant).or_default()
+    }
+
+    /// Takes in the `grants` of a key file. Only one that `is_sound` can loosen a tenant's terms.
+    pub fn update(&mut self, grants: &[&Grant], is_sound: bool) {
+        let has_key = |grant: &Grant| grant.access != Access::None;
+        let all = grants.iter().flat_map(|grant| grant.all_prefixes().map(move |it| (*grant, it)));
+        let mut given =
+            Vec::from_iter(all.filter(|(_, it)| !it.is_empty() && may_begin_a_name(it)));
+        self.0.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.is_present = false);
+        for (grant, prefix) in &given {
+            if let Some(terms) = self.0.get_mut(*prefix).and_then(|it| it.get_mut(&grant.tenant)) {
+                terms.is_present |= has_key(grant);
+            }
+        }
+        given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
+        for (grant, prefix) in given.iter().filter(|_| is_sound) {
+            self.terms(prefix, grant.tenant).is_exclusive = false;
+        }
+        for (grant, prefix) in given {
+            let terms = self.terms(prefix, grant.tenant);
+            terms.is_exclusive |= !grant.allow_overlap;
+            terms.is_present |= has_key(grant);
         }
     }
 
-    /// Forgets on what terms the tenant of `grant` has had its prefixes.
-    pub fn forget(&mut self, grant: &Grant) {
-        for prefix in grant.prefixes.iter().chain(&grant.inner_prefixes) {
-            if let Some(holders) = self.0.get_mut(prefix) {
-                holders.retain(|holder| holder.name != grant.name);
-            }
-        }
+    /// Whether `prefix` is new to the tenant of `grant`, and its names are those of a tenant that has left.
+    fn would_inherit(&self, grant: &Grant, prefix: &String) -> bool {
+        let holders = || beginnings(prefix).find_map(|it| self.0.get(it));
+        !grant.allow_overlap
+            && grant.prefixes.binary_search(prefix).is_ok()
+            && holders().is_some_and(|holders| {
+                !holders.contains_key(&grant.tenant)
+                    && holders.values().all(|it| !it.is_present)
+                    && holders.values().any(|it| it.is_exclusive)
+            })
     }
 
     /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`. Only its own
@@ -47,47 +83,73 @@ impl Prefixes {
     pub fn exceptions_to(&self, outer: &Grant) -> BTreeMap<String, bool> {
         let mut exceptions = BTreeMap::new();
         for short in outer.prefixes.iter().filter(|it| !it.is_empty() && !outer.allow_overlap) {
+            if self.would_inherit(outer, short) {
+                let (key, prefix) = (&outer.name, short);
+                tracing::warn!(
+                    key,
+                    prefix,
+                    "a prefix was another tenant's, and takes `allow_overlap`"
+                );
+                exceptions.insert(short.clone(), false);
+            }
             let later = self.0.range::<String, _>((Bound::Excluded(short), Bound::Unbounded));
             for (long, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
                 let is_own = outer.inner_prefixes.contains(long);
-                if is_own || holders.iter().any(|it| it.name != outer.name && !it.allow_overlap) {
-                    exceptions.insert(long.clone(), is_own);
+                if is_own
+                    || holders.iter().any(|(it, terms)| *it != outer.tenant && terms.is_exclusive)
+                {
+                    exceptions.insert(long.clone(), is_own && !exceptions.contains_key(short));
                 }
             }
         }
         exceptions
     }
 
-    /// One of another tenant that is around one of `inner`.
-    fn around(&self, inner: &Grant) -> Option<KeyError> {
-        inner.prefixes.iter().find_map(|long| {
-            beginnings(long).skip(1).find_map(|short| {
-                let outer = &self.0.get(short)?.iter().find(|it| it.name != inner.name)?.name;
-                Some(KeyError(format!(
-                    "the prefix `{short}` of key `{outer}` overlaps the prefix `{long}` of key `{}`",
-                    inner.name
-                )))
-            })
-        })
+    /// The claims of the present tenants, those of the past ones, and those that have been given up for sharing.
+    pub fn claims(&self) -> [Vec<Claim>; 3] {
+        let [mut present, mut past, mut shared] = [const { Vec::new() }; 3];
+        for (prefix, holders) in &self.0 {
+            for (tenant, terms) in holders {
+                let kind = match terms {
+                    Terms { is_exclusive: false, .. } => &mut shared,
+                    Terms { is_present: true, .. } => &mut present,
+                    Terms { is_present: false, .. } => &mut past,
+                };
+                kind.push(Claim { prefix: prefix.clone(), tenant: *tenant });
+            }
+        }
+        [present, past, shared]
     }
 }
 
 impl Grant {
     /// Fails if one of its prefixes lies within one of another tenant's in `key_file`, or around one,
-    /// or would pass to its tenant from another whose key is revoked.
+    /// or would pass to its tenant from another whose key is revoked or has expired.
     pub fn check_apart_from(&self, key_file: &str) -> Result<(), KeyError> {
-        let others = Vec::from_iter(file::parse(key_file).into_iter().flatten().map(|it| it.1));
-        let own = Prefixes::of([self]);
-        let reached = || others.iter().find_map(|other| own.around(other));
-        let overlap = Prefixes::of(&others).around(self).or_else(reached);
-        overlap.or_else(|| self.inherited_from(&others)).map_or(Ok(()), Err)
+        let all = Vec::from_iter(file::parse(key_file).into_iter().flatten().map(|it| it.1));
+        let mut others = all.iter().filter(|it| it.name != self.name);
+        let overlap = others.find_map(|other| other.around(self).or_else(|| self.around(other)));
+        overlap.or_else(|| self.inherited_from(&all)).map_or(Ok(()), Err)
+    }
+
+    fn around(&self, inner: &Self) -> Option<KeyError> {
+        inner.prefixes.iter().find_map(|long| {
+            let short =
+                beginnings(long).skip(1).find(|it| self.all_prefixes().any(|own| own == it))?;
+            Some(KeyError(format!(
+                "the prefix `{short}` of key `{}` overlaps the prefix `{long}` of key `{}`",
+                self.name, inner.name
+            )))
+        })
     }
 
     fn inherited_from(&self, others: &[Self]) -> Option<KeyError> {
+        let now = || Timestamp::now().as_millisecond();
         self.prefixes.iter().filter(|it| !it.is_empty()).find_map(|prefix| {
             let holders = || others.iter().filter(|it| it.prefixes.contains(prefix));
-            let last = &holders().find(|it| it.access == Access::None)?.name;
-            let message = format!("the prefix `{prefix}` belongs to the revoked key `{last}`");
+            let last = &holders().find(|it| it.access == Access::None || it.has_expired(now))?.name;
+            let message =
+                format!("the prefix `{prefix}` belongs to the revoked or expired key `{last}`");
             holders().all(|it| it.name != self.name).then_some(KeyError(message))
         })
     }

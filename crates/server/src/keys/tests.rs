@@ -290,3 +290,11 @@ fn a_revoked_tenants_prefix_is_refused_to_another_tenant() {
         writer("partner").check_apart_from(&(text + &writer("partner").entry_for("p"))).is_ok()
     );
 }
+
+#[test]
+fn an_expired_tenants_prefix_is_refused_to_another_tenant() {
+    let writer = |name| Grant::new(name, Access::Write, prefixes(&["smith."])).unwrap();
+    let until = |end| writer("old").until(Some(end)).entry_for("old");
+    assert!(writer("new").check_apart_from(&until(jiff::Timestamp::UNIX_EPOCH)).is_err());
+    assert!(writer("new").check_apart_from(&until(jiff::Timestamp::MAX)).is_ok());
+}
