@@ -21,6 +21,16 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, limit);
 }
 
+/// So many of the `wanted` connections leave half of the file descriptors to the bucket, the peers and the files.
+pub fn fit_to_open_file_limit(wanted: u32) -> u32 {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let connections = (limit / 2).clamp(1, wanted.into()) as u32;
+    if connections < wanted {
+        tracing::warn!(limit, connections, "the limit on open files allows fewer connections");
+    }
+    connections
+}
+
 /// Linux doubles a process's table of open files whenever it is full. Once there are threads, that stops
 /// every `accept` and `open` for tens of milliseconds, just when connections are pouring in. So call this before.
 pub fn enlarge_file_table() {

@@ -3,6 +3,9 @@
 use std::path::Path;
 use std::process::Command;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
 use crate::access::{ENDPOINTS, Tenants, send};
 use crate::fixture::{BINARY, Cluster, Folder, settled, until_true};
 use crate::probes::secure;
@@ -189,5 +192,96 @@ fn no_key_is_made_for_a_prefix_that_no_name_can_have() {
         let line = format!("key acme --access read --prefix {prefix}");
         let refusal = run(&folder.0.path().join("keys.toml"), &line).unwrap_err();
         assert!(refusal.contains("no namespace can start with"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_is_refused_if_its_key_loses_that_right_before_the_body_comes() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a-").await;
+    tenants.create(&["a-1"]).await;
+    let address = tenants.cluster.urls()[0].replace("http://", "");
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let head = format!(
+        "DELETE /v2/namespaces/a-1 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {key}\r\n\
+         Content-Length: 2\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+    );
+    socket.write_all(head.as_bytes()).await.unwrap();
+    socket.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+
+    let entry = std::fs::read_to_string(tenants.file()).unwrap();
+    std::fs::write(tenants.file(), entry.replace("checksum", "no_delete = true #")).unwrap();
+    let client = tenants.client(0, &key);
+    until_true("it is narrowed", async || client.delete("a-2").await.unwrap().status == 403).await;
+    let mut reply = String::new();
+    socket.write_all(b"{}").await.unwrap();
+    socket.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.1 403"), "{reply}");
+}
+
+#[tokio::test]
+async fn a_revoked_keys_clients_give_up_their_tenants_connections() {
+    let tenants = Tenants::start().await;
+    let flags = "acme --access read --prefix a- --max-connections 1";
+    let old = tenants.mint(flags).await;
+    let leaked = tenants.client(0, &old);
+    let list =
+        async |client: &freshet_local::Client| client.get("/v1/namespaces").await.unwrap().status;
+    assert_eq!(list(&leaked).await, 200);
+    std::fs::write(tenants.file(), "").unwrap();
+    let new = tenants.client(0, &tenants.mint(flags).await);
+    let is_served = async || [list(&leaked).await, list(&new).await] == [401, 200];
+    until_true("the new key has the place", is_served).await;
+}
+
+#[tokio::test]
+async fn a_slow_key_does_not_use_up_its_tenants_faster_one() {
+    let tenants = Tenants::start().await;
+    let mint = async |rate: u32| {
+        let flags = format!("acme --access read --prefix a- --max-requests-per-second {rate}");
+        tenants.client(0, &tenants.mint(&flags).await)
+    };
+    let (slow, fast) = (mint(1).await, mint(5000).await);
+    let names = Vec::from_iter((0..300).map(|it| format!("a-{it}")));
+    let query = serde_json::json!({"namespaces": names, "ignore_missing": true, "top_k": 1});
+    send(&slow, "POST", "/v2/query", &query.to_string()).await;
+    assert_eq!(slow.get("/v1/namespaces").await.unwrap().status, 429);
+    assert_eq!(fast.get("/v1/namespaces").await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn an_early_refusal_has_a_request_id() {
+    let tenants = Tenants::start().await;
+    let client = tenants.client(0, &tenants.mint("acme --access read --prefix a-").await);
+    let refusal = client.metadata("b-1").await.unwrap();
+    assert!(refusal.status == 403 && refusal.headers.contains_key("x-request-id"));
+}
+
+#[tokio::test]
+async fn one_tenants_uploads_cannot_use_up_the_file_descriptors() {
+    let (tenants, folder) = (Tenants::start().await, Folder::new());
+    let (node, limited) = (tenants.cluster.node(0), folder.0.path().join("limited"));
+    std::fs::write(&limited, format!("#!/bin/sh\nulimit -n 300\nexec '{BINARY}' \"$@\"\n"))
+        .unwrap();
+    assert!(Command::new("chmod").arg("+x").arg(&limited).status().unwrap().success());
+    node.set_binary(limited);
+    node.restart().await.unwrap();
+    let key = tenants.mint("loader --access write --prefix a-").await;
+    let head = format!(
+        "POST /v2/namespaces/a-1 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {key}\r\n\
+         Content-Length: 99\r\n\r\n{{"
+    );
+    let quiet = tenants.client(0, &tenants.mint("quiet --access read --prefix b-").await);
+    assert_eq!(quiet.get("/nothing").await.unwrap().status, 404);
+    let mut uploads = Vec::new();
+    for _ in 0..320 {
+        let mut socket = TcpStream::connect(node.url().replace("http://", "")).await.unwrap();
+        socket.write_all(head.as_bytes()).await.unwrap();
+        uploads.push(socket);
+    }
+    // The key file is read each second, and counts as empty after three failures.
+    for _ in 0..60 {
+        assert_eq!(quiet.get("/nothing").await.unwrap().status, 404);
+        crate::fixture::pause(100).await;
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,8 +60,8 @@ fn reached(name: &'static str, limit: u64) -> String {
 #[derive(Default)]
 pub(crate) struct Usage {
     connections: Arc<Mutex<BTreeMap<Tenant, u32>>>,
-    /// The time up to which each key has used its rate.
-    paid_until: Mutex<BTreeMap<Tenant, Instant>>,
+    /// The time up to which each tenant has used each rate that its keys have.
+    paid_until: Mutex<BTreeMap<(Tenant, NonZeroU32), Instant>>,
 }
 
 /// Counts one connection for as long as it lives.
@@ -95,22 +96,26 @@ impl Usage {
         self.count_request(tenant, per_second, host.now())
     }
 
-    /// Counts one request, or says how long that must wait.
     /// Counts a request that has been let in as `more` further ones. The key's next must wait for those.
     pub(crate) fn count_more(&self, tenant: Tenant, per_second: NonZeroU32, more: u32) {
-        if let Some(paid_until) = self.paid_until.lock().get_mut(&tenant) {
-            *paid_until = *paid_until + Duration::from_secs(more.into()) / per_second.get();
+        for ((_, rate), paid_until) in self.paid_until.lock().range_mut(charged(tenant, per_second))
+        {
+            *paid_until = *paid_until + Duration::from_secs(more.into()) / rate.get();
         }
     }
 
+    /// Counts one request, or says how long that must wait.
     fn pay(&self, tenant: Tenant, per_second: NonZeroU32, now: Instant) -> Result<(), Duration> {
-        let mut paid_until = self.paid_until.lock();
-        let paid_until = paid_until.entry(tenant).or_insert(now);
-        let next = now.max(*paid_until) + Duration::from_secs(1) / per_second.get();
+        let after =
+            |paid: Instant, rate: NonZeroU32| now.max(paid) + Duration::from_secs(1) / rate.get();
+        let mut all = self.paid_until.lock();
+        let next = after(*all.entry((tenant, per_second)).or_insert(now), per_second);
         if next > now + BURST {
             return Err(next - (now + BURST));
         }
-        *paid_until = next;
+        for ((_, rate), paid_until) in all.range_mut(charged(tenant, per_second)) {
+            *paid_until = after(*paid_until, *rate);
+        }
         Ok(())
     }
 
@@ -127,6 +132,12 @@ impl Usage {
         *count += 1;
         Ok(CountedConnection { tenant, counts: self.connections.clone() })
     }
+}
+
+/// A request counts as one against its own rate and its tenant's higher ones. Against a lower one it would run up a
+/// debt without end.
+fn charged(tenant: Tenant, per_second: NonZeroU32) -> RangeInclusive<(Tenant, NonZeroU32)> {
+    (tenant, per_second)..=(tenant, NonZeroU32::MAX)
 }
 
 impl Drop for CountedConnection {

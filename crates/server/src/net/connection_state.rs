@@ -167,6 +167,11 @@ impl Connection {
         Ok(())
     }
 
+    /// Whether it takes one of a tenant's places.
+    pub(super) fn is_counted(&self) -> bool {
+        self.state.lock().counted.is_some()
+    }
+
     /// Whether its key has no place for it, so that it should be closed.
     pub(super) fn is_over_limit(&self) -> bool {
         self.state.lock().is_over_limit

@@ -133,8 +133,12 @@ impl Site {
         if is_closing {
             self.has_late_request.store(true, Relaxed);
         }
-        let is_unwanted =
-            matches!(response.status().as_u16(), 202 | 429) && connection.is_over_limit();
+        let is_unwanted = match response.status().as_u16() {
+            202 | 429 => connection.is_over_limit(),
+            // A revoked key's clients must not keep its tenant's places.
+            401 => connection.is_counted(),
+            _ => false,
+        };
         if spent || is_unwanted || is_closing || self.wants_room.load(Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

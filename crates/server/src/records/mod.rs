@@ -153,12 +153,12 @@ impl Records {
         &self,
         Caller { headers, address }: Caller<'_>,
         (grant, endpoint): (Option<&Grant>, Option<&Endpoint>),
-        status: u16,
+        (id, status): (u64, u16),
     ) {
         let record = Record {
             headers,
             address,
-            id: None,
+            id,
             grant,
             endpoint,
             occasion: Occasion::Request,
@@ -250,7 +250,7 @@ impl<'a> OpenRecord<'a> {
         Record {
             headers: self.caller.headers,
             address: self.caller.address,
-            id: Some(self.id),
+            id: self.id,
             grant: Some(&self.authorized.grant),
             endpoint: Some(&self.authorized.endpoint),
             occasion: if self.authorized.token.is_some() {
@@ -295,7 +295,7 @@ impl LateRecord {
         let record = Record {
             headers: &self.headers,
             address: self.address,
-            id: Some(self.id),
+            id: self.id,
             grant: Some(&self.grant),
             endpoint: Some(&self.endpoint),
             occasion: Occasion::EndOfCopy,

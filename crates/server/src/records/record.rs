@@ -32,8 +32,8 @@ pub(super) const UNANSWERED: u16 = 499;
 pub(crate) struct Record<'a> {
     pub(crate) headers: &'a HeaderMap,
     pub(crate) address: Option<IpAddr>,
-    /// The node's own id for it, unless it was turned away.
-    pub(crate) id: Option<u64>,
+    /// The node's own id for it.
+    pub(crate) id: u64,
     /// `None` unless the key is one of ours, though it may be revoked or have expired.
     pub(crate) grant: Option<&'a Grant>,
     /// `None` if the path names nothing.
@@ -61,8 +61,7 @@ struct Line<'a> {
     #[serde(serialize_with = "time_of_day")]
     time: i64,
     node: &'a str,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    request_id: Option<Cow<'a, str>>,
+    request_id: Cow<'a, str>,
     key: Option<&'a str>,
     key_id: Option<KeyId>,
     actor: Option<Cow<'a, str>>,
@@ -169,7 +168,7 @@ impl Record<'_> {
         let fields = Line {
             time,
             node,
-            request_id: given_id.map(Cow::from).or_else(|| Some(self.id?.to_string().into())),
+            request_id: given_id.map_or_else(|| self.id.to_string().into(), Cow::from),
             key: self.grant.map(|grant| grant.name.as_str()),
             key_id: self.grant.and_then(|grant| grant.id),
             actor: header(ACTOR),
