@@ -23,7 +23,7 @@ Queries still cut their operands, as the manual has always said. Stored times ar
 
 The first fix compared orderings exactly against the stored value, and refused `Eq` and `$ref_new` with any finer time.
 It broke the Python SDK's own test, which looks a row up by the time that it wrote. It refused every versioned upsert made from a clock.
-And it made `delete_by_filter` with `Lt` of a row's own time remove that row, as [an earlier report](datetime_in_filter.md) had warned.
+And it made `delete_by_filter` with `Lt` of a row's own time remove that row, as [an earlier report](datetime_in_filter.md) had warned. An independent tester of clients lost 99 fresh rows that way (`sweep_deletes_rows_just_written`).
 
 ## Cost
 

@@ -45,7 +45,7 @@ struct Arguments {
     /// Switch on a bug of planted.toml. It needs the feature `planted-bugs`.
     #[arg(long, value_parser = planted::find)]
     plant: Option<&'static str>,
-    /// Plant these bugs in turn [default: all], and require `--failures` failing seeds of each.
+    /// Plant these bugs in turn [default: all but those of staged.toml], and require `--failures` failing seeds of each.
     #[arg(long, num_args = 0.., value_parser = planted::find, conflicts_with_all = ["plant", "log"])]
     hunt: Option<Vec<&'static str>>,
 }
@@ -118,7 +118,7 @@ fn hunt_bugs(
     threads: usize,
     wanted: usize,
 ) -> ExitCode {
-    let bugs = if bugs.is_empty() { planted::names().collect() } else { bugs };
+    let bugs = if bugs.is_empty() { planted::unstaged() } else { bugs };
     let began = std::time::Instant::now();
     let mut missed = 0;
     println!("| Bug | Failing seeds | Seeds run | First | What it showed |\n|---|---|---|---|---|");

@@ -24,6 +24,13 @@ pub fn names() -> impl Iterator<Item = &'static str> {
     BUGS.keys().map(String::as_str)
 }
 
+/// Those that seeds must catch, since `staged.toml` has no scenario for them.
+pub fn unstaged() -> Vec<&'static str> {
+    let staged: BTreeMap<String, String> =
+        toml::from_str(include_str!("../staged.toml")).expect("the list maps names to tests");
+    names().filter(|name| !staged.contains_key(*name)).collect()
+}
+
 /// The listed bug of this name.
 pub fn find(name: &str) -> Result<&'static str, &'static str> {
     names().find(|listed| *listed == name).ok_or("planted.toml lists no such bug")

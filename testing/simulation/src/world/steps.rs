@@ -328,6 +328,25 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Waits for the swap by which `node` changes its sponsors. Holds it back or, if it `has_landed`, its reply.
+    pub async fn catch_change_of_sponsors(
+        &self,
+        node: usize,
+        has_landed: bool,
+    ) -> impl Sized + use<> {
+        let (before, phase) =
+            (self.sponsors_of(node), if has_landed { Phase::After } else { Phase::Before });
+        // A peer may make the swap for it.
+        let is_swap =
+            move |it: &Passage| it.step == Step::RosterSwap && (has_landed || it.sender == node);
+        loop {
+            let caught = self.trap(phase, is_swap).await;
+            if !has_landed || self.sponsors_of(node) != before {
+                return caught;
+            }
+        }
+    }
+
     /// Keeps the process at `sender` from changing the roster, until the result is dropped.
     pub fn refuse_roster_swaps(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::RosterSwap];

@@ -10,6 +10,7 @@ mod caches;
 mod clocks;
 mod cold_opens;
 mod commits;
+mod conditions;
 mod containment;
 mod copies;
 mod copy_sources;
@@ -29,6 +30,7 @@ mod late_owners;
 mod links;
 mod long_queries;
 mod many_names;
+mod marooned;
 
 mod lookups;
 mod moves;
@@ -74,6 +76,8 @@ const INDEXER: usize = 3;
 
 /// Tells `story` under several seeds, and then reads `NAME` from the bucket alone.
 fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
+    let bug = std::env::var("FRESHET_PLANTED").ok();
+    freshet_host::planting::plant(bug.map(|it| freshet_simulation::planted::find(&it).unwrap()));
     for seed in 0..8 {
         let told = world::run(seed, async |world| {
             let mut plan = Plan::default();
