@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up`; `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a late first attempt at that write creates it again if a proxy has kept its connection open. So does a resend with a key and no count, if the bucket lost the receipt. Nothing tells either from the first write of the new load. `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted` and `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace` are expected to fail.
+- **Test:** `a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up`; `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`, `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
+- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a late first attempt at that write creates it again if a proxy has kept its connection open. Nothing tells it from the first write of the new load. `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted` is expected to fail.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ Its two tests were seen to fail without the fix, and to pass with it.
 
 That left the receipts which cannot be had: an entry or an object of receipts is lost or damaged, an entry is too large for the node, or the node has no room for the oldest.
 The deletion now saves a [gap](../../docs/internals/formats.md#receipts) in their place, which expires when they would have. Until then, a change that matches no receipt is told that its outcome is unknown,
-unless it has a retry count of 0, or no count at all. If the receipts did not fit the node, a key with no count is refused too. `freshet import` [numbers its resends](import_resend_passes_the_gap.md).
+unless it has a retry count of 0, or neither a key nor a count. `freshet import` [numbers its resends](import_resend_passes_the_gap.md).
 
 Whatever a gap lets through must first pass [a probe of its connection](../deferrals-and-probes.md), once for each connection. A new load passes it, and a first attempt that its client gave up does not.
 
@@ -30,13 +30,13 @@ Whatever a gap lets through must first pass [a probe of its connection](../defer
 
 The deletion of such a namespace takes a listing, and a read of its backlog. If those fail or outlast the request, it gets a 503, for at most five minutes.
 
-For up to five minutes after a deletion that leaves a gap, an innocent resend gets a final 503, and if the node had no room, so does a change with a key and no retry count. A lost or damaged seal leaves a gap too, since it may have been an entry.
+For up to five minutes after a deletion that leaves a gap, an innocent resend gets a final 503, and so does a change with a key and no retry count. A lost or damaged seal leaves a gap too, since it may have been an entry.
 An earlier build keeps a gap but does not heed it, so the fix holds once the upgrade is complete.
 
 ## What failed
 
 Refusing a key with no count after every gap was built, and mended `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`. But it failed three tests of [the repair by deletion](lost_receipts.md), whose new load
-sends just that. A node receives the same from both, and the record that could tell them apart is what the bucket lost. So that refusal was kept only where the bucket is sound.
+sends just that. A node receives the same from both, and the record that could tell them apart is what the bucket lost. So that refusal was at first kept only where the bucket is sound. It [now holds in every gap](revoked_key_forgets_resends.md).
 
 A late first attempt on an open connection could only be stopped by refusing, for five minutes, either the deletion or every write of an SDK. The first is the repair, and the second is the load that follows it.
 

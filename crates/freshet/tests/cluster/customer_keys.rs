@@ -13,23 +13,23 @@ use crate::tool::tool;
 
 const SEAL_BYTES: u64 = 128;
 
-fn under(key: &str) -> Value {
+pub fn under(key: &str) -> Value {
     json!({"mode": "customer-managed", "key_name": key})
 }
 
-async fn revoke(cluster: &Cluster, keys: &[&str]) {
+pub async fn revoke(cluster: &Cluster, keys: &[&str]) {
     let all = Profile { latency: Some(Latency::between(2, 10)), ..Profile::default() };
     let revoked_keys = keys.iter().map(ToString::to_string).collect();
     cluster.set_faults(&Faults { all, revoked_keys, ..Faults::default() }).await.unwrap();
 }
 
-async fn start(nodes: usize) -> Cluster {
+pub async fn start(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes, &["--grace", "200ms"]).await;
     revoke(&cluster, &[]).await;
     cluster
 }
 
-async fn create(client: &Client, name: &str, key: &str) -> Table {
+pub async fn create(client: &Client, name: &str, key: &str) -> Table {
     let mut table = Table::new(name, 16);
     let mut batch = table.batch(0..500, 1);
     batch["encryption"] = under(key);
@@ -58,7 +58,7 @@ fn has_file_of(folder: &Path, name: &str) -> bool {
     })
 }
 
-async fn status_of_query(client: &Client, name: &str) -> u16 {
+pub async fn status_of_query(client: &Client, name: &str) -> u16 {
     settled(async || client.query(name, &page_from(0)).await).await.status
 }
 

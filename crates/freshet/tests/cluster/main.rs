@@ -44,6 +44,7 @@ mod raw;
 mod recall;
 mod repairs;
 mod revocation;
+mod revoked_resends;
 mod server;
 mod serving;
 mod settings;

@@ -1,22 +1,42 @@
 //! Reading the receipts that earlier owners saved, and saving those that have no log entry to go in.
+//!
+//! A customer's key may be revoked, and that must not make any request pass for new. So what identifies a request
+//! is stored outside that key. If some answers may hold ids or values, the receipts are stored twice: whole under
+//! the key, and then as an *outline* without those answers. The two objects have the same `last_issued`.
 
 use std::sync::Arc;
 
 use freshet_format::ObjectId;
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share};
-use freshet_model::Error;
+use freshet_model::{Encryption, Error};
 use freshet_storage::head::ReceiptsInfo;
-use freshet_storage::receipts::{Receipt, read_receipts};
+use freshet_storage::receipts::{Gap, Kind, Receipt, read_receipts};
 use freshet_storage::unloaded_log::{UnloadedReceipts, read_unloaded_receipts};
 use futures::future::try_join_all;
 
 use crate::context::Context;
-use crate::owner::collect::Collector;
+use crate::owner::collect::{Collector, Output};
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::tenure::Tenure;
 use crate::receipts::table::{self as receipt_table, ReceiptTable};
 use crate::replica::Update;
+
+/// What a change that must work on a damaged namespace is judged by, beyond the usual.
+#[derive(Default)]
+pub(crate) struct Salvage {
+    /// The objects of receipts that it does without.
+    pub lost: Vec<ObjectId>,
+    /// The receipts of a log that is not loaded. No gap is among them, since that would refuse the repair.
+    pub logged: Vec<Receipt>,
+}
+
+impl Salvage {
+    pub fn new(lost: &[ReceiptsInfo], unloaded: &[Receipt]) -> Self {
+        let logged = unloaded.iter().filter(|it| !matches!(it.kind, Kind::Gap(_))).cloned();
+        Self { lost: lost.iter().map(|info| info.object).collect(), logged: logged.collect() }
+    }
+}
 
 /// The receipts in the tail, and in all the head's objects but the `lost`. The caller holds the
 /// sequencer's lock, and no receipt is on its way to the bucket.
@@ -36,7 +56,12 @@ pub(crate) async fn load_receipts(
     let check_memory = || memory.may_inherit().then_some(()).ok_or_else(receipt_table::full);
     let read = async |info: &ReceiptsInfo| {
         check_memory()?;
-        let receipts = read_object(tenure, info).await?;
+        let receipts = match read_object(tenure, info).await {
+            Err(Error::KeyRefused(_)) if has_outline(&saved.head.receipts, info) => Vec::new(),
+            // An earlier build stored no outline.
+            Err(Error::KeyRefused(_)) => vec![Receipt::gap(Gap::Lost, info.last_issued)],
+            read => read?,
+        };
         memory.inherit(receipts.iter().map(|it| it.memory_bytes() as u64).sum());
         check_memory().map(|()| receipts)
     };
@@ -56,6 +81,10 @@ pub(crate) async fn load_receipts(
         table
     };
     Ok(context.host.compute(Lane::Write, fill).await)
+}
+
+fn has_outline(all: &[ReceiptsInfo], info: &ReceiptsInfo) -> bool {
+    all.windows(2).any(|pair| pair[0] == *info && pair[1].last_issued == info.last_issued)
 }
 
 async fn read_object(tenure: &Tenure, info: &ReceiptsInfo) -> Result<Vec<Receipt>, Error> {
@@ -90,39 +119,45 @@ pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
     let latest = receipts.iter().map(|it| it.issued).fold(now, Ord::max);
     receipts.retain(|it| it.issued + window > latest);
     receipts.iter_mut().for_each(|it| it.issued = now);
+    if head.encryption().is_some() {
+        // They will be stored outside that key.
+        receipts = receipts.into_iter().map(Receipt::without_answer).collect();
+    }
     receipts.extend(unread_entry.map(|gap| Receipt::gap(gap, tenure.unloaded_since)));
     Ok(receipts)
 }
 
-/// The head's objects of receipts that are missing, damaged, or under a revoked key.
+/// The head's objects of receipts that are missing or damaged. One under a revoked key is neither.
 pub(crate) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ReceiptsInfo>, Error> {
-    find_failing(tenure, |error| matches!(error, Error::Damaged(_) | Error::KeyRefused(_))).await
-}
-
-/// Those under the revoked key for which the namespace is shut, if it is. None is of a change of settings.
-pub(crate) async fn find_revoked_receipts(tenure: &Tenure) -> Result<Vec<ObjectId>, Error> {
-    let is_refusal = |error: &Error| matches!(error, Error::KeyRefused(_));
-    if !tenure.replica.documents()?.existing().is_err_and(|error| is_refusal(&error)) {
-        return Ok(Vec::new());
-    }
-    Ok(find_failing(tenure, is_refusal).await?.iter().map(|info| info.object).collect())
-}
-
-async fn find_failing(
-    tenure: &Tenure,
-    counts: fn(&Error) -> bool,
-) -> Result<Vec<ReceiptsInfo>, Error> {
     let objects = tenure.head.lock().await.head.receipts.clone();
     let check = async |info: ReceiptsInfo| match read_object(tenure, &info).await {
-        Ok(_) => Ok(None),
-        Err(error) if counts(&error) => Ok(Some(info)),
+        Ok(_) | Err(Error::KeyRefused(_)) => Ok(None),
+        Err(Error::Damaged(_)) => Ok(Some(info)),
         Err(error) => Err(error),
     };
     let checked = try_join_all(objects.into_iter().map(check)).await?;
     Ok(checked.into_iter().flatten().collect())
 }
 
-/// Makes the head name `receipts`, which is how a namespace that does not exist keeps them.
+/// Stores `receipts`, with their answers under `encryption`. A head must name the objects in this order.
+pub(crate) async fn store_receipts(
+    collector: &Arc<Collector>,
+    encryption: &Encryption,
+    receipts: Vec<Receipt>,
+) -> Result<Vec<(ReceiptsInfo, Output)>, Error> {
+    let outline = encryption
+        .as_ref()
+        .map(|_| Vec::from_iter(receipts.iter().cloned().map(Receipt::without_answer)));
+    let objects = match outline {
+        _ if receipts.is_empty() => Vec::new(),
+        Some(outline) if outline != receipts => vec![(encryption, receipts), (&None, outline)],
+        _ => vec![(&None, receipts)],
+    };
+    let puts = objects.into_iter().map(|(key, it)| collector.store_receipts_under(key, it));
+    try_join_all(puts).await
+}
+
+/// Makes the head name `receipts`, which have no log entry to go in.
 pub(crate) async fn save_receipts(
     tenure: &Tenure,
     collector: &Arc<Collector>,
@@ -130,10 +165,11 @@ pub(crate) async fn save_receipts(
 ) -> Result<(), Error> {
     let mut saved = tenure.head.lock().await;
     tenure.context.persist(|| collector.ensure_marker()).await?;
-    let (info, output) =
-        tenure.context.persist(|| collector.store_receipts(receipts.clone())).await?;
+    let encryption = tenure.encryption()?;
+    let store = || store_receipts(collector, &encryption, receipts.clone());
+    let (infos, outputs): (Vec<_>, _) = tenure.context.persist(store).await?.into_iter().unzip();
     let mut head = tenure.revise(&saved);
-    head.receipts.push(info);
-    let change = HeadChange { head, outputs: vec![output], update: Update::Publish(Vec::new()) };
+    head.receipts.extend(infos);
+    let change = HeadChange { head, outputs, update: Update::Publish(Vec::new()) };
     change_head(tenure, collector, &mut saved, change).await
 }

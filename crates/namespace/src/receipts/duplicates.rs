@@ -67,8 +67,7 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             judge_count(table.numbered(request, now), retry_count, may_be_copied)?
         }
     };
-    let is_unknown =
-        verdict == Verdict::Apply && table.gap(now).is_some_and(|gap| identity.may_fall_in(gap));
+    let is_unknown = verdict == Verdict::Apply && table.has_gap(now) && identity.may_fall_in_gap();
     let verdict = if is_unknown { Verdict::Ambiguous(Effect::UNKNOWN) } else { verdict };
     table.check_room(identity).map(|()| verdict)
 }

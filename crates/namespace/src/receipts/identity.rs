@@ -5,8 +5,8 @@
 //! comes back. An idempotency key prevents this. The official SDKs send none, but they number their
 //! attempts, and a request's contents can stand in for a key as long as a wrong match only refuses.
 
+use freshet_storage::receipts::RequestHash;
 use freshet_storage::receipts::encrypted_answers::alias;
-use freshet_storage::receipts::{Gap, RequestHash};
 
 /// What a request that changes state says of its other attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,14 +73,11 @@ impl Identity {
             || matches!(self, Self::Numbered { may_be_copied: true, .. })
     }
 
-    /// Whether it is taken for the resend of an attempt whose receipt is missing.
-    ///
-    /// A key with no count could be one, or the start of a new load. If the bucket has lost the
-    /// receipts, the deletion was a repair, which must let every client load again at once.
-    pub fn may_fall_in(self, gap: Gap) -> bool {
+    /// Whether it is taken for the resend of an attempt whose receipt is missing. Only a count of 0 says
+    /// that a key is not.
+    pub fn may_fall_in_gap(self) -> bool {
         match self {
-            Self::Keyed { retry_count: None, .. } => gap == Gap::NoRoom,
-            Self::Keyed { retry_count: Some(count), .. } => count > 0,
+            Self::Keyed { retry_count, .. } => retry_count != Some(0),
             Self::Numbered { .. } | Self::Anonymous => self.may_be_resend(),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_model::Error;
 use freshet_storage::age::Age;
-use freshet_storage::receipts::{Effect, Gap, KeptAnswer, Kind, Receipt, RequestHash};
+use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, RequestHash};
 
 use super::identity::Identity;
 
@@ -31,8 +31,8 @@ pub(crate) struct ReceiptTable {
     window: Duration,
     /// By the age at which each ends.
     spans: BTreeMap<Age, Span>,
-    /// When the last receipt was issued that is missing for each reason.
-    gaps: BTreeMap<Gap, Age>,
+    /// When the last receipt was issued that is missing.
+    end_of_gap: Option<Age>,
 }
 
 #[derive(Default)]
@@ -66,7 +66,7 @@ pub(crate) fn no_room_for(bytes: u64, limit_bytes: u64) -> Error {
 
 impl ReceiptTable {
     pub fn new(window: Duration) -> Self {
-        Self { window, spans: BTreeMap::new(), gaps: BTreeMap::new() }
+        Self { window, spans: BTreeMap::new(), end_of_gap: None }
     }
 
     /// What became of the latest request under this key.
@@ -75,14 +75,14 @@ impl ReceiptTable {
         (!self.is_expired(*issued, now)).then_some(answer)
     }
 
-    /// Why receipts are missing that would not have expired yet. Of two reasons, it gives the stricter.
-    pub fn gap(&self, now: Age) -> Option<Gap> {
-        self.gaps.iter().find(|(_, issued)| !self.is_expired(**issued, now)).map(|(gap, _)| *gap)
+    /// Whether receipts are missing that would not have expired yet.
+    pub fn has_gap(&self, now: Age) -> bool {
+        self.end_of_gap.is_some_and(|issued| !self.is_expired(issued, now))
     }
 
     /// When the last missing receipt was issued.
     pub fn end_of_gap(&self) -> Option<Age> {
-        self.gaps.values().max().copied()
+        self.end_of_gap
     }
 
     /// The counts with which `request` was answered, and the effects of those that were applied.
@@ -113,7 +113,7 @@ impl ReceiptTable {
         self.spans.values().map(bytes).sum()
     }
 
-    /// Receipts may come in any order.
+    /// Receipts may come in any order, but one with an answer must come before its outline.
     pub fn remember(&mut self, receipt: Receipt) {
         let (bytes, Receipt { issued, kind }) = (receipt.memory_bytes(), receipt);
         let span = self.spans.entry(self.end_of_span(issued)).or_default();
@@ -131,10 +131,7 @@ impl ReceiptTable {
                 *known =
                     (known.0.max(issued), known.1.into_iter().chain(effect).reduce(Effect::or));
             }
-            Kind::Gap(gap) => {
-                let known = self.gaps.entry(gap).or_default();
-                *known = issued.max(*known);
-            }
+            Kind::Gap(_) => self.end_of_gap = self.end_of_gap.max(Some(issued)),
         }
     }
 

@@ -14,12 +14,12 @@ const MAX_REFUSAL_BYTES: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestHash(pub u128);
 
-/// Why a deletion could not keep some receipts. The reason that refuses more comes first.
+/// Why some receipts cannot be had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Gap {
     /// They did not fit its node.
     NoRoom,
-    /// The bucket has lost or damaged them.
+    /// The bucket has lost or damaged them, or refuses the key that they are under.
     Lost,
 }
 
@@ -191,7 +191,7 @@ impl Receipt {
 
     /// One of the least size, which stops a resend all the same, but may leave its outcome unknown.
     /// So it does in place of a description, whose absence would have the present state described.
-    pub(crate) fn without_answer(mut self) -> Self {
+    pub fn without_answer(mut self) -> Self {
         let is_least = self.memory_bytes() == size_of::<Self>();
         if !is_least && let Kind::Keyed { answer, .. } = &mut self.kind {
             *answer = KeptAnswer::OfUnknownRequest(WriteOutcome::default());

@@ -272,15 +272,6 @@ impl Collector {
     }
 
     /// Stores `receipts` in a new object, and gives what a head should say of it.
-    pub(crate) async fn store_receipts(
-        self: &Arc<Self>,
-        receipts: Vec<Receipt>,
-    ) -> Result<(ReceiptsInfo, Output), Error> {
-        // They may hold the ids of rows.
-        self.store_receipts_under(&self.tenure.encryption()?, receipts).await
-    }
-
-    /// The same, under this `encryption` and not the namespace's.
     pub(crate) async fn store_receipts_under(
         self: &Arc<Self>,
         encryption: &Encryption,

@@ -69,7 +69,7 @@ pub(super) struct Finished {
     /// One, or one for each share of a split merge.
     pub products: Vec<Product>,
     /// The receipts of the entries that a fold replaces, if they have any.
-    pub receipts: Option<(ReceiptsInfo, Output)>,
+    pub receipts: Vec<(ReceiptsInfo, Output)>,
 }
 
 /// The next head, and the steps that bring the replica in line with it.
@@ -93,7 +93,7 @@ impl Publication {
                 {
                     folded_entries += count;
                     segments.extend(infos);
-                    head.receipts.extend(receipts.as_ref().map(|(info, _)| *info));
+                    head.receipts.extend(receipts.iter().map(|(info, _)| *info));
                     steps.push(Step::Fold(count, built.pop()));
                 }
                 Replaces::Entries { .. } => continue,
@@ -115,7 +115,7 @@ impl Publication {
                 Replaces::PurgeRequest => head.finish_purge(now),
             }
             outputs.extend(products.into_iter().map(|product| product.output));
-            outputs.extend(receipts.map(|(_, file)| file));
+            outputs.extend(receipts.into_iter().map(|(_, file)| file));
         }
         head.position = state.position_after(folded_entries);
         let has_tombstones = |id| segments.iter().any(|it| it.object == id && it.tombstones > 0);

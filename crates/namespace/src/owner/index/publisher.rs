@@ -34,6 +34,7 @@ use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
 use super::tombstones::KeptFor;
 use crate::owner::collect::Collector;
 use crate::owner::head_change::expire_points;
+use crate::owner::saved_receipts::store_receipts;
 use crate::owner::tenure::Tenure;
 use crate::purge_times::purge_times;
 use crate::state::{State, TailEntry};
@@ -394,14 +395,10 @@ impl Publisher {
         receipts: Vec<Receipt>,
     ) -> Running {
         let (host, collector) = (&self.tenure.context.host, self.collector.clone());
+        let encryption = self.tenure.encryption();
         let (replaced, times_out_at) = (replaces.clone(), host.now() + time_limit);
         let task = host.spawn(async move {
-            let store = async {
-                if receipts.is_empty() {
-                    return Ok(None);
-                }
-                Ok(Some(collector.store_receipts(receipts).await?))
-            };
+            let store = async { Ok(store_receipts(&collector, &encryption?, receipts).await?) };
             let (products, receipts) = futures::try_join!(build, store)?;
             Ok(Finished { replaces: replaced, products, receipts })
         });

@@ -8,7 +8,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_format::ObjectId;
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Share};
 use freshet_model::{Error, Schema, WriteOutcome};
@@ -21,12 +20,12 @@ use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 use super::bind::bind;
 use super::commit::{Commit, Replies};
 use super::lookups::too_many_lookups;
-use super::queue::{Content, MAX_WAITING_BATCHES, Queue, Reply, Submission, Write};
+use super::queue::{Content, MAX_WAITING_BATCHES, Queue, Reply, Submission, Target, Write};
 use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
-use crate::owner::saved_receipts::{load_receipts, save_receipts};
+use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
@@ -209,13 +208,13 @@ impl GroupCommit {
     /// Decides by the receipts whether an attempt may be applied. The verdict holds for as long as
     /// the lock is held.
     pub async fn judge(&mut self, identity: Identity) -> Result<Verdict, Error> {
-        self.judge_without(&[], identity).await
+        self.judge_with(&Salvage::default(), identity).await
     }
 
-    /// The same, without the receipts in the `lost` objects.
-    pub async fn judge_without(
+    /// The same, by what could be had of a damaged namespace's receipts.
+    pub async fn judge_with(
         &mut self,
-        lost: &[ObjectId],
+        Salvage { lost, logged }: &Salvage,
         identity: Identity,
     ) -> Result<Verdict, Error> {
         if identity != Identity::Anonymous && !self.has_inherited_receipts {
@@ -225,6 +224,7 @@ impl GroupCommit {
             self.receipt_memory.transfer(Share::current().tenant);
             self.receipt_memory.inherit(self.sequencer.receipts.bytes());
         }
+        logged.iter().for_each(|receipt| self.sequencer.receipts.remember(receipt.clone()));
         let verdict = judge(&self.sequencer.receipts, identity, self.tenure.age())?;
         if identity != Identity::Anonymous && !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;
@@ -252,8 +252,7 @@ impl GroupCommit {
     /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
     pub fn may_have_applied(&self, request: RequestHash) -> bool {
         let (receipts, now) = (&self.sequencer.receipts, self.tenure.age());
-        receipts.gap(now).is_some()
-            || receipts.numbered(request, now).any(|(_, effect)| effect.is_some())
+        receipts.has_gap(now) || receipts.numbered(request, now).any(|(_, effect)| effect.is_some())
     }
 
     /// `None` if the write is to be handed back, or its client has gone.
@@ -264,7 +263,7 @@ impl GroupCommit {
             Err(error) => return Some(Err(error)),
         };
         let unchanged = match &submission.content {
-            Content::Unchanged(answer) => answer.clone(),
+            Content::Unchanged(answer, _) => answer.clone(),
             Content::Write(write) => match self.prepare(write, &verdict, reply).await {
                 Ok(Prepared::Later) => return None,
                 Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
@@ -287,6 +286,12 @@ impl GroupCommit {
         };
         let (tenure, now) = (&self.tenure, self.tenure.context.host.now());
         let time = (now, tenure.clock.age_at(now));
+        // A hold can be lifted and deleted while its customer's key is revoked, and so without its log.
+        if matches!(submission.content, Content::Unchanged(_, Target::Head))
+            && self.sequencer.schema().as_ref().is_some_and(|it| it.encryption.is_some())
+        {
+            return Some(self.sequencer.record_outside_log(submission.identity, answer, time.1));
+        }
         Some(self.sequencer.record(submission.identity, answer, &mut tenure.backlog.lock(), time))
     }
 

@@ -40,7 +40,7 @@ impl Submission {
     pub fn held_bytes(&self) -> u64 {
         match &self.content {
             Content::Write(write) => write.held_bytes,
-            Content::Unchanged(_) => 0,
+            Content::Unchanged(..) => 0,
         }
     }
 }
@@ -82,7 +82,14 @@ impl Queue {
 pub(super) enum Content {
     Write(Write),
     /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
-    Unchanged(Answer),
+    Unchanged(Answer, Target),
+}
+
+/// Where an attempt would have been saved, had it changed anything.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Target {
+    Log,
+    Head,
 }
 
 pub(super) struct Write {

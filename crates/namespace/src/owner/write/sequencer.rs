@@ -36,6 +36,8 @@ pub(super) struct Sequencer {
     /// The entries that may not be in the replica yet, oldest first.
     pending: VecDeque<(Position, Arc<Writes>)>,
     group: Group,
+    /// The open group's receipts that are not to go in its entry.
+    unlogged_receipts: Vec<Receipt>,
     pub receipts: ReceiptTable,
     /// Whether a receipt could outlast the time in which the ids that it holds must be purged.
     pub encrypts_answers: bool,
@@ -85,6 +87,7 @@ impl Sequencer {
             schema: None,
             pending,
             group,
+            unlogged_receipts: Vec::new(),
             receipts,
             encrypts_answers: false,
             updated_at: 0,
@@ -164,6 +167,17 @@ impl Sequencer {
         answer
     }
 
+    /// The same, but the receipt is kept out of the log.
+    pub fn record_outside_log(&mut self, identity: Identity, answer: Answer, age: Age) -> Answer {
+        let logged = self.group.receipts.len();
+        self.add_receipt(identity, issue(identity, answer.as_ref(), false, age));
+        if let Ok(outcome) = &answer {
+            self.add_receipt(identity, descriptions::issue(identity, outcome, age));
+        }
+        self.unlogged_receipts.extend(self.group.receipts.drain(logged..));
+        answer
+    }
+
     fn add_receipt(&mut self, identity: Identity, receipt: Option<Receipt>) {
         if let Some(receipt) = receipt {
             let is_key_random = matches!(identity, Identity::Keyed { is_key_random: true, .. });
@@ -174,9 +188,12 @@ impl Sequencer {
         }
     }
 
-    /// The open group's receipts, if there is no namespace in whose log they could go.
+    /// The open group's receipts that are kept out of the log. If there is no namespace, that is all of them.
     pub fn take_unlogged_receipts(&mut self) -> Vec<Receipt> {
-        if self.schema.is_some() { Vec::new() } else { std::mem::take(&mut self.group.receipts) }
+        if self.schema.is_none() {
+            self.unlogged_receipts.append(&mut self.group.receipts);
+        }
+        std::mem::take(&mut self.unlogged_receipts)
     }
 
     /// What stand-ins will take for a batch's `writes`, and if it adds a vector, for the group's others.

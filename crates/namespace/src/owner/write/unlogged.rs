@@ -17,10 +17,10 @@ use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Deletion;
 use freshet_storage::receipts::{Gap, Receipt};
 use freshet_storage::retention::purging::PurgeRequest;
-use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
 use super::group_commit::{GroupCommit, PausedWrites};
+use super::queue::Target;
 use super::replacement::Replacement;
 use super::writer::Writer;
 use crate::call::Call;
@@ -31,7 +31,7 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
-    find_lost_receipts, find_revoked_receipts, find_unloaded_receipts,
+    Salvage, find_lost_receipts, find_unloaded_receipts, store_receipts,
 };
 use crate::owner::tenure::Tenure;
 use crate::receipts::descriptions;
@@ -54,16 +54,9 @@ impl Writer {
         Box::pin(deletion::prepare(&self.tenure, call.deadline)).await?;
         let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
         let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
-        // A damaged namespace is soon released, and its receipts age only while it has an owner.
-        let found = tokio::select! {
-            biased;
-            _ = self.tenure.ended() => return Err(no_longer_owner().into()),
-            found = self.tenure.context.host.until(call.deadline, found) => found,
-        };
-        let (lost, mut unloaded_receipts) =
-            found.map_err(|_| unavailable("the receipts could not be read"))??;
+        let (lost, mut unloaded_receipts) = self.await_receipts(call, found).await?;
+        let salvage = Salvage::new(&lost, &unloaded_receipts);
         unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
-        let lost = Vec::from_iter(lost.iter().map(|info| info.object));
         let allowed = |state: &State| match state.documents {
             Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),
             _ => state.properties.check_writable().map(|()| true),
@@ -80,7 +73,22 @@ impl Writer {
             is_polled: false,
         };
         let change = || Change::Replace(Box::new(nothing));
-        self.change(call, identity, &lost, allowed, async { Ok(None) }, change).await.map(drop)
+        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await.map(drop)
+    }
+
+    /// A damaged namespace is soon released, and its receipts age only while it has an owner.
+    async fn await_receipts<T>(
+        &self,
+        call: &Call,
+        found: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            biased;
+            _ = self.tenure.ended() => Err(no_longer_owner()),
+            found = self.tenure.context.host.until(call.deadline, found) => {
+                found.map_err(|_| unavailable("the receipts could not be read"))?
+            }
+        }
     }
 
     /// Replaces everything, if `allowed` accepts what is there. `replacement` is called only once
@@ -106,7 +114,7 @@ impl Writer {
         let (raised, stored) = futures::join!(raised, stored);
         raised.and(stored)?;
         let change = || Change::Replace(Box::new(replacement()));
-        self.change(call, identity, &[], allowed, async { Ok(None) }, change).await
+        self.change(call, identity, &Salvage::default(), allowed, async { Ok(None) }, change).await
     }
 
     /// Changes the namespace's settings, all in one step. `describe` says how it will be afterwards.
@@ -129,11 +137,12 @@ impl Writer {
                 || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
-        let mut revoked = Vec::new();
+        let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
-            revoked = Box::pin(find_revoked_receipts(&self.tenure)).await?;
+            let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
+            salvage = Salvage::new(&[], &self.await_receipts(call, unloaded).await?);
         }
-        self.change(call, identity, &revoked, allowed, describe, || Change::Metadata(update)).await
+        self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
     }
 
     /// Changes when deleted rows are purged.
@@ -158,28 +167,31 @@ impl Writer {
         };
         let status = purge::foresee(&self.tenure, change, call.deadline);
         let describe = async { Ok(Some(descriptions::encode(&status.await?))) };
-        self.change(call, identity, &[], allowed, describe, || Change::Purging(change)).await
+        self.change(call, identity, &Salvage::default(), allowed, describe, || {
+            Change::Purging(change)
+        })
+        .await
     }
 
-    /// `allowed` refuses the change, or says whether it would change anything. The change does without
-    /// the `lost` objects of receipts, and a deletion drops them. `describe` is run while writes are paused.
+    /// `allowed` refuses the change, or says whether it would change anything. A deletion drops the objects
+    /// of receipts that its `salvage` lacks. `describe` is run while writes are paused.
     async fn change(
         &self,
         call: &Call,
         identity: Identity,
-        lost: &[ObjectId],
+        salvage: &Salvage,
         allowed: impl Fn(&State) -> Result<bool, Error>,
         describe: impl Future<Output = Result<Option<Bytes>, Error>>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
         let mut paused = self.pause(call.deadline).await?;
-        let verdict = paused.group_commit.judge_without(lost, identity).await;
+        let verdict = paused.group_commit.judge_with(salvage, identity).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
                 paused.group_commit.check_presence(call.presence)?;
                 let description = describe.await?;
                 return self
-                    .apply(call, identity, lost.to_vec(), paused, description, change)
+                    .apply(call, identity, salvage.lost.clone(), paused, description, change)
                     .await;
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
@@ -191,7 +203,7 @@ impl Writer {
             (Err(error), _) | (_, Err(error)) => Err(error),
         };
         drop(paused);
-        self.answer_unchanged(call, identity, answer).await
+        self.answer_unchanged_at(Target::Head, call, identity, answer).await
     }
 
     /// Swaps the head. That fails if there is a successor, unless the bucket has put our head back,
@@ -293,13 +305,11 @@ async fn swap(
         Update::Replace(documents) => Some(documents.clone()),
         _ => None,
     };
-    // Those of settings hold nothing of any row, and must outlast the key if a hold is to be lifted safely.
+    // Those of settings hold nothing of any row.
     let encryption = if replacement.is_some() { tenure.encryption()? } else { None };
     receipts.extend(issued.clone());
     // If we die with only the receipts stored, the census finds them.
-    let stored = OptionFuture::from(
-        (!receipts.is_empty()).then(|| collector.store_receipts_under(&encryption, receipts)),
-    );
+    let stored = store_receipts(collector, &encryption, receipts);
     let tail = |state: &State| Vec::from_iter(state.tail.iter().map(|entry| entry.position));
     let tail = tenure.replica.read(tail).unwrap_or_default();
     let is_foreign = async { is_deletion && Box::pin(is_log_foreign(tenure, &tail)).await };
@@ -309,7 +319,7 @@ async fn swap(
     if is_foreign {
         head.foreign_log_before = Some(paused.end);
     }
-    if let Some((info, output)) = stored.transpose()? {
+    for (info, output) in stored? {
         head.receipts.push(info);
         outputs.push(output);
     }

@@ -21,7 +21,9 @@ use super::bind::{FirstBinding, bind};
 use super::commit::{self, MAX_ENTRIES_IN_FLIGHT};
 use super::group_commit::{self, GroupCommit, PausedWrites};
 use super::lookups::{Fetched, Lookups};
-use super::queue::{Content, MAX_WAITING_BATCHES, Reading, Reply, Submission, Ticket, Write};
+use super::queue::{
+    Content, MAX_WAITING_BATCHES, Reading, Reply, Submission, Target, Ticket, Write,
+};
 use super::resolve::{Resolution, Sequenced, may_be_partial, reads_documents};
 use super::sequencer::Sequencer;
 use crate::call::Call;
@@ -222,10 +224,21 @@ impl Writer {
         identity: Identity,
         answer: Answer,
     ) -> Result<WriteOutcome, Failure> {
+        self.answer_unchanged_at(Target::Log, call, identity, answer).await
+    }
+
+    /// See [`Self::answer_unchanged`].
+    pub(super) async fn answer_unchanged_at(
+        &self,
+        target: Target,
+        call: &Call,
+        identity: Identity,
+        answer: Answer,
+    ) -> Result<WriteOutcome, Failure> {
         let is_final = answer.as_ref().err().is_none_or(|error| Refusal::of(error).is_some());
         if is_final && identity.may_be_resend() {
             // The receipt is saved beside the writes under way, and that proves the answer fresh.
-            let outcome = self.submit(call, identity, Content::Unchanged(answer)).await?;
+            let outcome = self.submit(call, identity, Content::Unchanged(answer, target)).await?;
             return Ok(outcome.ok_or_else(no_longer_owner)?);
         }
         // A client takes either of these to mean that what it asked for has been done.
