@@ -12,6 +12,8 @@ use crate::table::{Table, page_from};
 use crate::tool::tool;
 
 const SEAL_BYTES: u64 = 128;
+/// Too few for the ids of a first write.
+const OUTLINE_BYTES: u64 = 500;
 
 pub fn under(key: &str) -> Value {
     json!({"mode": "customer-managed", "key_name": key})
@@ -33,6 +35,7 @@ pub async fn create(client: &Client, name: &str, key: &str) -> Table {
     let mut table = Table::new(name, 16);
     let mut batch = table.batch(0..500, 1);
     batch["encryption"] = under(key);
+    batch["return_affected_ids"] = true.into();
     table.write(client, &batch).await;
     table.expect(0..500, 1);
     table
@@ -46,6 +49,10 @@ async fn assert_under(cluster: &Cluster, prefix: &str, key: &str, kinds: &[&str]
         serde_json::from_value(keys.unwrap().ok().unwrap()).unwrap();
     let sizes = cluster.objects(prefix).await.unwrap();
     keys.retain(|path, _| sizes.get(path) != Some(&SEAL_BYTES) && !path.contains("/image-"));
+    // Receipts that list no ids are outside the key.
+    keys.retain(|path, its| {
+        !(path.contains("/receipts/") && its.is_empty() && sizes[path] < OUTLINE_BYTES)
+    });
     assert!(keys.values().all(|its| its == key), "{keys:?}");
     assert!(kinds.iter().all(|kind| keys.keys().any(|path| path.contains(kind))), "{keys:?}");
 }
@@ -217,8 +224,12 @@ async fn a_hold_under_a_revoked_key_can_be_lifted_but_not_by_a_duplicate() {
     let set_hold = async |read_only: bool, idempotency_key: &str| {
         let client = cluster.client(0).with_header("idempotency-key", idempotency_key);
         let body = json!({"read_only": read_only}).to_string();
-        settled(async || client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await)
-            .await;
+        // While the key is revoked, a lift is answered with a 500.
+        until_true("the update is answered", async || {
+            let reply = client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await;
+            reply.is_ok_and(|it| it.status != 503)
+        })
+        .await;
         let listed = settled(async || client.get("/v1/namespaces?include=usage").await).await;
         listed.ok().unwrap()["namespaces"][0]["read_only"] == true
     };

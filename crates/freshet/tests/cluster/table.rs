@@ -46,6 +46,7 @@ impl Table {
     pub async fn write(&self, client: &Client, body: &Value) -> Value {
         let client =
             client.clone().with_header("idempotency-key", &rand::random::<u128>().to_string());
+        let client = client.with_header("x-stainless-retry-count", "0");
         settled(async || client.write(&self.name, body).await).await.ok().unwrap()
     }
 

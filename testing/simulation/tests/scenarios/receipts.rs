@@ -126,15 +126,14 @@ fn a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted() {
     }
 }
 
-/// The resend has a key and no count, just like the first write of a new load.
+/// The resend has a key and no count.
 #[test]
-#[should_panic(expected = "known bug deletion_forgets_receipts")]
 fn a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace() {
     tell(
         |_| {},
         async |client| {
             let is_back = is_brought_back(client, FIRST_KEY, false).await;
-            assert!(!is_back, "known bug deletion_forgets_receipts");
+            assert!(!is_back);
         },
     );
 }
@@ -170,7 +169,10 @@ fn a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hu
                 client.fleet.settle().await;
                 for header in headers {
                     let late = client.send_abandoned(0, "broken", &write, header).await;
-                    assert_eq!(late, Attempt::Refused(503), "{header:?}");
+                    // A key with no count may be a resend, which needs no probe to be refused.
+                    let is_keyed = header == headers[1];
+                    let expected = if is_keyed { Attempt::Unknown } else { Attempt::Refused(503) };
+                    assert_eq!(late, expected, "{header:?}");
                 }
                 assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);
                 client.fleet.replace_all().await;

@@ -179,7 +179,7 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
     }
     assert!(matches!(rig.delete(NAME).await, 200 | 404));
     // An import sends a key with each batch.
-    assert_eq!(rig.try_write(NAME, &[EXTRA], &[], Some("load")).await, 200);
+    assert_eq!(rig.try_write(NAME, &[EXTRA], &[], Some(IMPORT_KEY)).await, 200);
     rig.restart_node().await;
     assert_eq!(old_rows(rig, true).await, Ok(json!([])));
 }

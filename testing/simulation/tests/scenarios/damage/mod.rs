@@ -83,6 +83,9 @@ async fn create_with_follower(client: &Client) -> (usize, usize) {
     (owner, follower)
 }
 
+/// A write under this key says that it is no resend, as an import's does.
+const IMPORT_KEY: &str = "load";
+
 impl Rig {
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
@@ -93,6 +96,9 @@ impl Rig {
             let mut request = http::Request::builder().method(method).uri(path);
             if let Some(key) = key {
                 request = request.header("idempotency-key", key);
+            }
+            if key == Some(IMPORT_KEY) {
+                request = request.header("x-stainless-retry-count", 0);
             }
             let body = if body.is_null() { Bytes::new() } else { body.to_string().into() };
             let (node, request) = (node.clone(), request.body(body).unwrap());

@@ -428,7 +428,7 @@ impl Story<'_> {
             let status = rig.delete(NAME).await;
             assert!(matches!(status, 200 | 404), "the deletion got a {status}");
         }
-        assert_eq!(rig.try_write(NAME, &[EXTRA], &[], Some("load")).await, 200, "the load");
+        assert_eq!(rig.try_write(NAME, &[EXTRA], &[], Some(IMPORT_KEY)).await, 200, "the load");
         self.right = vec![Ok(json!([{"id": EXTRA, "tenant": NAME}]))];
         assert_eq!(self.ask_all("after the load").await, self.right[0], "after the load");
         sleep(SWEEPING_TIME).await;
