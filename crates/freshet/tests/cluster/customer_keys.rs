@@ -12,7 +12,7 @@ use crate::table::{Table, page_from};
 use crate::tool::tool;
 
 const SEAL_BYTES: u64 = 128;
-/// Too few for the ids of a first write.
+/// Too few for the ids of 500 rows.
 const OUTLINE_BYTES: u64 = 500;
 
 pub fn under(key: &str) -> Value {
@@ -35,7 +35,6 @@ pub async fn create(client: &Client, name: &str, key: &str) -> Table {
     let mut table = Table::new(name, 16);
     let mut batch = table.batch(0..500, 1);
     batch["encryption"] = under(key);
-    batch["return_affected_ids"] = true.into();
     table.write(client, &batch).await;
     table.expect(0..500, 1);
     table
@@ -74,6 +73,9 @@ async fn every_object_with_rows_is_under_the_key_through_indexing_copies_holds_a
     let cluster = start(1).await;
     let client = cluster.client(0);
     let mut matter = create(&client, "matter", "key-1").await;
+    let mut with_ids = matter.batch(0..500, 1);
+    with_ids["return_affected_ids"] = true.into();
+    matter.write(&client, &with_ids).await;
     matter.until_indexed(&client).await;
     cluster.indexer(0).terminate().await;
     matter.upsert(&client, 400..600, 2).await;
