@@ -3,6 +3,7 @@
 use freshet_local::ExternalBucket;
 use serde_json::json;
 
+use crate::access::send;
 use crate::fixture::{Cluster, settled};
 use crate::table::Table;
 use crate::tool::{tool, tool_with_input};
@@ -66,6 +67,10 @@ async fn deleting_a_namespace_and_loading_it_again_repairs_it() {
     lose(&cluster, &keys(&cluster, "namespaces/still/segments/").await[0]).await;
     step("delete the namespace through the API, and load it again");
     settled(async || cluster.client(0).delete("still").await).await.ok().unwrap();
+    step("fails `verify` until it expires, or until you [purge]");
+    let report = tool(&cluster, "verify").await.failed("1 damaged").stdout;
+    assert!(report.contains("some of its past is lost"), "{report}");
+    send(&cluster.client(0), "POST", "/v1/namespaces/still/purge", "").await.ok().unwrap();
     load_again(&cluster).await;
 }
 
