@@ -1,15 +1,17 @@
 //! `freshet verify`: checks namespaces straight from the bucket, with or without a cluster running.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
 use freshet_bucket::{Bucket, CloudStore, Listed};
 use freshet_cluster::{Incarnation, read_roster};
 use freshet_host::Host;
-use freshet_model::Name;
+use freshet_model::{Error, Name};
 use freshet_storage::verify::{Verification, Verifier};
 use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
+use tokio::sync::OnceCell;
 
 use crate::{backup, process};
 
@@ -69,18 +71,26 @@ async fn verify(arguments: Arguments) -> Result<()> {
     ensure!(!names.is_empty(), "{url} holds no namespace");
     bar.set_length(names.len() as u64);
 
-    let verify = async |name| (name, verifier.verify(name).await);
+    let loans = OnceCell::new();
+    let verify = async |name| {
+        let (result, mut borrowers) = (verifier.verify(name).await, String::new());
+        if result.as_ref().is_ok_and(|found| !found.damage.is_empty()) {
+            borrowers = describe_loans(name, loans.get_or_init(|| verifier.loans()).await);
+        }
+        (name, result, borrowers)
+    };
     let mut results = stream::iter(&names).map(verify).buffered(concurrency.into());
     let (mut damaged, mut unchecked, mut newest_owner) = (0, 0, None);
-    while let Some((name, result)) = results.next().await {
-        damaged += usize::from(result.as_ref().is_ok_and(|found| !found.damage.is_empty()));
+    while let Some((name, result, borrowers)) = results.next().await {
+        let has_loss = |it: &Verification| !it.damage.is_empty() || !it.lost_history.is_empty();
+        damaged += usize::from(result.as_ref().is_ok_and(has_loss));
         newest_owner = newest_owner.max(result.as_ref().ok().and_then(|found| found.owner));
         unchecked += usize::from(result.is_err());
         let report = result.map_or_else(
             |error| format!("NOT CHECKED: {error}"),
             |found| describe(&found, list_unused),
         );
-        bar.suspend(|| writeln!(std::io::stdout(), "{name}: {report}"))?;
+        bar.suspend(|| writeln!(std::io::stdout(), "{name}: {report}{borrowers}"))?;
         bar.inc(1);
     }
     let roster = check_roster(&bucket, newest_owner).await;
@@ -110,11 +120,21 @@ async fn check_roster(bucket: &Bucket, newest_owner: Option<Incarnation>) -> Res
     Ok(())
 }
 
+/// Whoever removes a damaged namespace by hand must first know which legal holds would go with it.
+fn describe_loans(name: &Name, loans: &Result<BTreeSet<(Name, Name)>, Error>) -> String {
+    let line =
+        |(_, hold): &(_, _)| format!("\n  DO NOT REMOVE: the legal hold {hold} reads its files");
+    match loans {
+        Ok(loans) => loans.iter().filter(|(lender, _)| lender == name).map(line).collect(),
+        Err(error) => format!("\n  DO NOT REMOVE: a legal hold may read its files: {error}"),
+    }
+}
+
 fn describe(found: &Verification, list_unused: bool) -> String {
     let Verification { segments, entries, receipt_objects, .. } = found;
     let mut lines = vec![match found.damage[..] {
         [_, ..] => "DAMAGED".into(),
-        [] if !found.lost_history.is_empty() => "sound, but some of its past is lost".into(),
+        [] if !found.lost_history.is_empty() => "DAMAGED: some of its past is lost".into(),
         [] if !found.lost_safeguards.is_empty() => "sound, but unguarded".into(),
         [] if !found.exists => "sound (deleted)".into(),
         [] => format!(

@@ -243,3 +243,33 @@ async fn strays_that_look_like_parts_or_like_a_namespace_are_no_damage() {
     assert!(report.contains("foreign: 3 objects"), "{report}");
     tool(&cluster, "verify unused").await.failed("NOT CHECKED");
 }
+
+#[tokio::test]
+async fn the_report_of_a_damaged_namespace_names_the_holds_that_read_its_files() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("cases", 16));
+    table.upsert(&client, 0..20, 1).await;
+    table.until_indexed(&client).await;
+    let key_contains = "namespaces/evidence/segments/".into();
+    let failing = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all: failing, ..Faults::default() }).await.unwrap();
+    let hold = r#"{"branch_from_namespace":"cases","read_only":true}"#;
+    crate::access::send(&client, "POST", "/v2/namespaces/evidence", hold).await.ok().unwrap();
+    cluster.node(0).kill().await;
+    plant(&cluster, "freshet/heads/cases", None).await;
+    let report = tool(&cluster, "verify cases").await.failed("1 damaged").stdout;
+    assert!(report.contains("DO NOT REMOVE: the legal hold evidence"), "{report}");
+}
+
+#[tokio::test]
+async fn the_loss_of_what_is_kept_for_undoing_fails_the_check() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("cases", 16));
+    table.upsert(&client, 0..20, 1).await;
+    table.until_indexed(&client).await;
+    client.delete("cases").await.unwrap().ok().unwrap();
+    tool(&cluster, "verify").await.ok();
+    plant(&cluster, &keys(&cluster, "namespaces/cases/segments/").await[0], None).await;
+    let report = tool(&cluster, "verify").await.failed("1 damaged").stdout;
+    assert!(report.contains("some of its past is lost"), "{report}");
+}

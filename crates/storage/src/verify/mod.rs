@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::errors::{missing, not_found, read_twice_if_damaged, unavailable, unreachable};
 use crate::head::checkpoint::read_checkpoint;
-use crate::head::{Head, ReceiptsInfo};
+use crate::head::{Head, ReceiptsInfo, SavedHead};
 use crate::lineage::current_head::{check_used, is_foreign, look_for_head, read_current_head};
 use crate::lineage::floor::Floor;
 use crate::lineage::newer_objects::{find_newer, parse_listing, rules_out};
@@ -114,6 +114,25 @@ impl Verifier<'_> {
         Ok(Vec::from_iter(names))
     }
 
+    /// Each namespace whose segments a legal hold has borrowed, with that hold. Only the borrower's head is
+    /// asked, since the lender's may be what is lost.
+    pub async fn loans(&self) -> Result<BTreeSet<(Name, Name)>, Error> {
+        let read = |Listed { key, .. }| async move {
+            let Ok(name) = Name::new(&key[HEADS.len()..]) else { return Ok(Vec::new()) };
+            let head = match SavedHead::read(self.bucket, &name).await {
+                Ok(Some(saved)) => saved.head,
+                Ok(None) | Err(Error::Damaged(_)) => return Ok(Vec::new()),
+                Err(error) => return Err(error),
+            };
+            let kept = head.restore_points.all().iter().flat_map(|it| &it.past.contents.segments);
+            let lenders = kept.chain(head.segments()).filter_map(|info| info.lender.clone());
+            Ok(lenders.map(|lender| (lender, name.clone())).collect())
+        };
+        let heads = stream::iter(list_all(self.bucket, HEADS).await?);
+        let loans = heads.map(read).buffered(CONCURRENT_READS).try_concat().await?;
+        Ok(BTreeSet::from_iter(loans))
+    }
+
     /// Reads all that the namespace needs. An error means that nothing can be said of it.
     pub async fn verify(&self, name: &Name) -> Result<Verification, Error> {
         let mut found = match self.follow_head(name).await {
@@ -198,7 +217,12 @@ impl Verifier<'_> {
             None => look_for_head(self.bucket, name).await?,
             found => found,
         };
-        Ok(saved.ok_or_else(|| not_found(name))?.head)
+        let mut head = saved.ok_or_else(|| not_found(name))?.head;
+        // Before `format-6`, an owner of an older build may collect what a point keeps for a copy.
+        if head.mirroring.is_none() {
+            head.restore_points.edit(|it| (it.readers, it.fallback_for) = Default::default());
+        }
+        Ok(head)
     }
 }
 

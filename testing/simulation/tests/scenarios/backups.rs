@@ -44,7 +44,7 @@ async fn back_up(client: &Client, node: usize) -> (Archive, Vec<(Name, Line)>) {
 }
 
 /// The rows of such a backup, which must be settled.
-async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
+pub(super) async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
     let (world, (archive, lines)) = (&client.fleet.world, back_up(client, node).await);
     assert!(lines.iter().all(|(_, line)| !line.is_unsettled));
     let (archive, transport) = (&archive, &*world.transport(node));

@@ -127,3 +127,17 @@ fn a_burst_of_openings_waits_for_places_and_is_served() {
         },
     );
 }
+
+#[test]
+fn a_restored_namespace_is_listed_among_deleted_names() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            super::backups::back_up_and_restore(client, 0).await;
+            plant_deleted_names(client);
+            let listed = client.manage("GET", "/v1/namespaces".into(), Value::Null).await;
+            assert_eq!(listed["namespaces"], json!([{"id": "restored"}, {"id": NAME}]));
+        },
+    );
+}

@@ -83,3 +83,38 @@ fn a_branch_of_a_deleted_namespace_does_not_inherit_a_hold_that_was_lifted() {
         },
     );
 }
+
+#[test]
+fn a_past_of_many_small_writes_can_be_copied_from_a_slow_bucket() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        plan.settings.retention = Some(1_000 * HOUR);
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        world.storage.set_weather(Weather::fair(1..=2));
+        let write = |name, body| client.manage("POST", format!("/v2/namespaces/{name}"), body);
+        // A head with many points joins them whatever their size.
+        for _ in 0..66 {
+            write(NAME, json!({"upsert_rows": [{"id": 0}]})).await;
+            client.manage("DELETE", format!("/v2/namespaces/{NAME}"), Value::Null).await;
+        }
+        for id in 0..8_000 {
+            write(NAME, json!({"upsert_rows": [{"id": id}]})).await;
+        }
+        let as_of = super::undo::metadata(client).await["last_write_at"].take();
+        write(NAME, json!({"deletes": [0]})).await;
+        client.await_index(NAME).await;
+        world.storage.set_weather(Weather::fair(1_200..=1_200));
+        let as_of = freshet_model::request::parse_datetime(as_of.as_str().unwrap()).unwrap();
+        let branch = Operation::Branch { source: NAME.into(), as_of, is_hold: false };
+        let (key, give_up) = (Some(client.unique()), world.now() + 10 * MINUTE);
+        while client.attempt(0, "branch", &branch, key, MINUTE).await
+            != Attempt::Answered(Answer::Yes)
+        {
+            assert!(world.now() < give_up, "the branch is never made");
+        }
+        let metadata = client.manage("GET", path("branch", "metadata"), Value::Null).await;
+        assert_eq!(metadata["approx_row_count"], 8_000);
+    });
+    told.unwrap();
+}

@@ -99,3 +99,23 @@ fn an_undeletion_keeps_the_life_and_the_deadline_and_can_be_repeated() {
         },
     );
 }
+
+#[test]
+fn a_namespace_that_was_restored_from_a_backup_of_a_purge_can_be_undeleted() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, rows) = (&client.fleet, create_with_deleted_row(client).await);
+            let rewriting = fleet.world.hold_uploads(INDEXER);
+            client.perform(NAME, Operation::Purge).await;
+            super::backups::back_up_and_restore(client, 0).await;
+            let deletion = client.insist(client.unique(), "restored", &Operation::Delete);
+            tokio::join!(deletion, async {
+                sleep(ms(2_000)).await;
+                drop(rewriting);
+            });
+            let undone = client.insist(client.unique(), "restored", &Operation::Undelete).await.0;
+            assert_eq!((undone, client.insist(0, "restored", &READ).await.0), (Answer::Yes, rows));
+        },
+    );
+}

@@ -179,3 +179,27 @@ fn a_namespace_that_was_deleted_without_being_loaded_comes_back_whole() {
     });
     told.unwrap();
 }
+
+#[test]
+fn a_deletion_straight_after_undo_is_turned_on_can_be_undone() {
+    let older = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
+        rig.fleet.stop(NODE).await;
+        rig.fleet.stop(NODE + 1).await;
+        rig.objects()
+    });
+    let (older, as_by_default) =
+        (older.unwrap(), |plan: &mut Plan| plan.settings = Default::default());
+    for seed in 0..24 {
+        let told = tell_adjusted(seed, &older, as_by_default, async |rig| {
+            rig.append(NAME, 0..3).await;
+            rig.world.storage.set_weather(Weather::fair(1..=2));
+            let (rows, host) = (rig.rows(NAME).await, rig.fleet.computer(NODE).unwrap().host());
+            let bucket = rig.world.bucket(OPERATOR, &host);
+            freshet_cluster::turn_on(&host, &bucket, features::FORMAT_6).await.unwrap();
+            assert_eq!(rig.delete(NAME).await, 200);
+            let undelete = rig.call("POST", "/v1/namespaces/tenant/undelete", json!({}), None);
+            assert_eq!((undelete.await.0, rig.rows(NAME).await), (200, rows));
+        });
+        told.unwrap();
+    }
+}

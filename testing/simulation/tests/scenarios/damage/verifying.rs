@@ -30,3 +30,28 @@ fn a_copy_that_arrives_between_the_head_and_the_listing_raises_no_alarm() {
         assert!(found.exists && found.segments == 1, "{found:?}");
     });
 }
+
+#[test]
+fn what_an_older_owner_has_collected_of_a_copys_restore_point_is_no_damage() {
+    use freshet_storage::head::{Head, past::Past, restore_points::RestorePoint};
+    use freshet_storage::retention::copies::CopyId;
+
+    let told = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
+        rig.append(NAME, 0..3).await;
+        rig.index(NAME).await;
+        sleep(ms(120_000)).await;
+        rig.kill_all_and_let_requests_land().await;
+        let mut head = Head::decode(&rig.world.storage.read("heads/tenant").unwrap()).unwrap();
+        let (contents, log) = (head.contents.clone().unwrap().into(), [head.epoch.start()]);
+        let (properties, purging, old_entries) = Default::default();
+        let past =
+            Past { contents, log: log.into_iter().collect(), properties, purging, old_entries };
+        let destination = freshet_model::Name::new("copy").unwrap();
+        let readers = [CopyId { destination, generation: head.generation, key: None }].into();
+        head.restore_points.add(RestorePoint { readers, ..RestorePoint::new(1, past) });
+        rig.replace("heads/tenant", Some(head.encode()));
+        let found = rig.verify().await.remove(0);
+        assert!(found.damage.is_empty() && found.lost_history.is_empty(), "{found:?}");
+    });
+    told.unwrap();
+}
