@@ -1,7 +1,7 @@
 //! What a listing says of a log's slots, for the readers that need sizes, or the entries behind one that is lost.
 //!
-//! Sizes tell an entry from a seal. But two seals prove nothing in a slot that the head knows to be filled: its entry
-//! has then lost its key, and may still have its spare.
+//! Sizes tell an entry, but no seal: that may be an entry that was cut short, or stand in the place of one that has
+//! lost its key and still has its spare.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 
-use super::{Room, SEAL_BYTES, Slots};
+use super::{Measured, Room, SEAL_BYTES, Slots};
 use crate::head::Head;
 use crate::paths::Side;
 use crate::position::Position;
@@ -24,15 +24,6 @@ pub struct ListedSlot {
     is_mirrored: bool,
     /// Whether the head or its floor says that it has an entry.
     is_committed: bool,
-}
-
-/// What counts in a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Measured {
-    /// The size of its entry, or else of a seal.
-    pub bytes: u64,
-    /// False for an entry with one key, which nobody is known to have applied. It never counts if that key is lost.
-    pub is_settled: bool,
 }
 
 impl ListedSlot {
@@ -71,10 +62,8 @@ impl ListedSlot {
         name: &Name,
     ) -> Result<Option<Measured>, Error> {
         let bytes = match self.sizes[..] {
-            [only] if !self.is_mirrored => only,
-            [first, second] if first == second && !(first == SEAL_BYTES && self.is_committed) => {
-                first
-            }
+            [only] if !self.is_mirrored && only > SEAL_BYTES => only,
+            [first, second] if first == second && first > SEAL_BYTES => first,
             _ => {
                 let slots = Slots { host, bucket, name, room: &Room::default(), lineage: None };
                 return slots.measure(self.position, self.is_committed || !self.is_mirrored).await;
