@@ -43,6 +43,7 @@ pub enum Fate {
 }
 
 type Weather = Box<dyn Fn(&Host) -> Fate + Send>;
+type Pages = Box<dyn Fn(Option<&str>) -> Vec<Listed> + Send>;
 
 pub struct Scripted {
     pub host: Host,
@@ -54,6 +55,7 @@ pub struct Scripted {
     next_puts: Mutex<VecDeque<Fate>>,
     weather: Mutex<Weather>,
     link: Mutex<Option<Link>>,
+    pages: Mutex<Option<Pages>>,
 }
 
 /// Carries one body after another, even if nobody waits for it any more.
@@ -78,6 +80,7 @@ impl Scripted {
             rewrite_interval,
             next_puts: Mutex::default(),
             link: Mutex::default(),
+            pages: Mutex::default(),
             weather: Mutex::new(Box::new(|_| Fate::Takes(ROUND_TRIP))),
         });
         (store.clone(), Bucket::new(host, store))
@@ -94,6 +97,11 @@ impl Scripted {
     /// Decides the fate of every other request.
     pub fn weather(&self, fate: impl Fn(&Host) -> Fate + Send + 'static) {
         *self.weather.lock() = Box::new(fate);
+    }
+
+    /// Answers every listing with the page that is made from its cursor, whatever is stored.
+    pub fn make_up_pages(&self, page: impl Fn(Option<&str>) -> Vec<Listed> + Send + 'static) {
+        *self.pages.lock() = Some(Box::new(page));
     }
 
     /// Makes all requests share one link.
@@ -235,6 +243,9 @@ impl Store for Scripted {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<Listed>, StoreError> {
+        if let Some(page) = &*self.pages.lock() {
+            return Ok(page(after));
+        }
         self.meet(None, self.objects.list(prefix, after, limit)).await
     }
 }

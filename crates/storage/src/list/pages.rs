@@ -1,17 +1,14 @@
-//! Listing a range of keys, a page at a time.
+//! Listing a range of keys, a page at a time. A listing is whole, or else it is an error.
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_model::Error;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::errors::unreachable;
+use crate::errors::{unavailable, unreachable};
 
 /// The most that a bucket lists in one request.
 pub const PAGE_KEYS: usize = 1000;
-
-/// A namespace's log and segments are bounded far below this many keys, seals included.
-const MAX_PAGES: usize = 10_000;
 
 /// The objects under `prefix` that come after `after`, up to and including `until`. Only the last page is short.
 pub fn pages<'a>(
@@ -26,6 +23,9 @@ pub fn pages<'a>(
             bucket.list(prefix, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)?;
         page.retain(|it| until.as_ref().is_none_or(|until| it.key <= *until));
         let rest = page.get(PAGE_KEYS - 1).map(|last| (Some(last.key.clone()), until));
+        if rest.as_ref().is_some_and(|(last, _)| *last <= after) {
+            return Err(unavailable("the bucket's listing does not advance"));
+        }
         Ok(Some((page, rest)))
     };
     stream::try_unfold(Some((after, until)), next).boxed()
@@ -44,5 +44,5 @@ pub async fn list_between(
     last: Option<&str>,
 ) -> Result<Vec<Listed>, Error> {
     let [after, last] = [after, last].map(|key| key.map(String::from));
-    pages(bucket, prefix, after, last).take(MAX_PAGES).try_concat().await
+    pages(bucket, prefix, after, last).try_concat().await
 }

@@ -264,3 +264,27 @@ async fn long_pages_miss_no_name_however_many_are_deleted_though_some_live_keys_
         assert!(listed == live, "{} of {}", listed.len(), live.len());
     }
 }
+
+/// Only its last key has a name, which keeps millions of them cheap.
+fn full_page(last: usize) -> Vec<freshet_bucket::Listed> {
+    let mut page = vec![freshet_bucket::Listed { key: String::new(), bytes: 0 }; PAGE_KEYS];
+    page[PAGE_KEYS - 1].key = format!("{last:06}");
+    page
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_of_more_than_ten_million_keys_is_whole() {
+    let (store, bucket) = Scripted::new();
+    store.make_up_pages(|after| match after.map_or(0, |it| it.parse().unwrap()) {
+        10_001 => Vec::new(),
+        pages => full_page(pages + 1),
+    });
+    assert_eq!(list_all(&bucket, "").await.unwrap().len(), 10_001_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_that_does_not_advance_is_an_error() {
+    let (store, bucket) = Scripted::new();
+    store.make_up_pages(|_| full_page(1));
+    assert!(pages(&bucket, "", None, None).take(3).try_concat().await.is_err());
+}
