@@ -234,6 +234,11 @@ pub struct VectorAttribute {
 }
 
 impl VectorAttribute {
+    /// What a row that lacks it takes in an index.
+    pub fn stand_in_bytes(&self) -> u64 {
+        u64::from(self.dimensions) * size_of::<f32>() as u64
+    }
+
     /// An attribute that no newer version has added to.
     pub fn new(
         name: impl Into<String>,
@@ -340,7 +345,7 @@ impl Schema {
     /// The size of the vectors that `document` lacks. Their stand-ins take that much in an index.
     pub fn null_bytes(&self, document: &Document) -> u64 {
         let nulls = self.live_vectors().filter(|it| document.vectors.get(it.0).is_none());
-        nulls.map(|(_, vector)| u64::from(vector.dimensions) * size_of::<f32>() as u64).sum()
+        nulls.map(|(_, vector)| vector.stand_in_bytes()).sum()
     }
 
     /// Adds a vector that documents may lack.

@@ -342,3 +342,17 @@ fn a_first_text_index_takes_no_job_for_each_row_in_the_block_of_a_huge_one() {
     let shares = table.objects.read(|reader| whole.within(16 << 10, 1, reader)).count();
     assert!(shares <= 12, "201 rows were split into {shares} shares");
 }
+
+#[test]
+fn rows_from_before_a_vector_was_added_get_no_stand_ins_in_the_tail() {
+    const DIMENSIONS: usize = 4096;
+    let mut table = table(vec![]);
+    table.write((0..10_000).map(|id| document(id, [])).collect(), vec![]);
+    Arc::make_mut(&mut table.schema).add_nullable_vector(vector_attribute(DIMENSIONS as _));
+    let vectors = [Vector(vec![1.0; DIMENSIONS].into())].into_iter().collect();
+    let row = Document { vectors, ..document(10_000, [Value::Scalar(Scalar::Bool(true))]) };
+    let taken = allocation_counter::measure(|| {
+        (0..3).for_each(|_| table.write(vec![row.clone()], vec![]));
+    });
+    assert!(taken.bytes_max < 4 << 20, "it took {} bytes", taken.bytes_max);
+}
