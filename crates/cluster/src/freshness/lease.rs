@@ -6,6 +6,9 @@
 //!
 //! A proof counts from when its read was *sent*. Counted from the reply, it could be renewed by a
 //! reply that was delayed until after the eviction. Reads overlap, so one slow reply costs nothing.
+//!
+//! The slower the store, the further apart the reads. Requests that wait for a slow store would otherwise
+//! hurry so many reads that it stayed slow.
 
 use std::time::Duration;
 
@@ -25,6 +28,9 @@ const SPACING_PER_MEMBER: Duration = Duration::from_micros(500);
 /// A read that someone still waits for is repeated, since the quickest of several comes much sooner.
 /// Likewise, a cluster makes 500 of those a second at most.
 const REPEAT_SPACING_PER_MEMBER: Duration = Duration::from_millis(2);
+/// Reads are at least the square of their delay apart, divided by this: 10 ms if they take 200, and a
+/// whole period if they take a second. So the longer a store's queue, the fewer of them are in it.
+const DELAY_SCALE: Duration = Duration::from_secs(4);
 /// We are cut off once this many periods, and at least `MIN_CUT_OFF`, have passed with no reply.
 const CUT_OFF_PERIODS: u32 = 4;
 const MIN_CUT_OFF: Duration = Duration::from_millis(800);
@@ -54,6 +60,8 @@ pub(crate) struct Lease {
     /// When other bytes were last seen to arrive.
     receiving_at: Instant,
     answered: Instant,
+    /// How long the latest read to be answered took.
+    delay: Duration,
     recovered: Option<Instant>,
     /// Someone has asked for one early read.
     pub(crate) wanted: bool,
@@ -78,6 +86,7 @@ impl Lease {
             silent_since: now,
             receiving_at: now,
             answered: Instant::default(),
+            delay: Duration::ZERO,
             recovered: None,
             wanted: false,
             waiting: 0,
@@ -99,7 +108,10 @@ impl Lease {
         } else {
             self.period
         };
-        self.last_sent + spacing
+        // An idle process hears nothing for a period, however quick the store is.
+        let delay = self.delay.max(silence.saturating_sub(self.period)).min(DELAY_SCALE);
+        let bearable = delay.mul_f64(delay.div_duration_f64(DELAY_SCALE));
+        self.last_sent + spacing.max(bearable.min(self.period))
     }
 
     pub(super) fn on_members(&mut self, members: usize) {
@@ -133,7 +145,9 @@ impl Lease {
             self.recovered = Some(now);
         }
         self.silent_since = now;
-        self.answered = self.answered.max(sent);
+        if sent >= self.answered {
+            (self.answered, self.delay) = (sent, now - sent);
+        }
     }
 
     /// Whether a read that was `sent`, and is answered `now`, is so long after the last one to be answered

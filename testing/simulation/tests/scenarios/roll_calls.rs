@@ -283,3 +283,22 @@ fn a_followers_query_that_is_restarted_asks_no_second_question_but_a_later_query
         },
     );
 }
+
+#[test]
+fn a_slow_store_gets_no_more_reads_of_the_roster_than_an_idle_node_makes() {
+    tell(
+        |plan| without_lease(plan, 1, 0),
+        async |client| {
+            let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+            world.storage.set_weather(world::Weather::fair(1_500..=1_600));
+            sleep(ms(5_000)).await;
+            world.storage.take_requests();
+            let began = world.now();
+            slowest_read(client, owner, NAME).await;
+            let mut reads = world.storage.take_requests();
+            reads.retain(|it| it.from == owner && it.key == ROSTER_KEY);
+            let periods = (world.now() - began).as_millis() as usize / 200 + 1;
+            assert!(reads.len() <= periods, "{} in {periods} periods", reads.len());
+        },
+    );
+}
