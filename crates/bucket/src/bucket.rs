@@ -20,6 +20,7 @@ use crate::health::{Access, Health};
 use crate::link::{Link, read_cost};
 use crate::queue::{Cost, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
+use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
 use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
 
@@ -92,6 +93,8 @@ pub struct Bucket {
     pub(crate) kinds: Arc<Kinds>,
     pub(crate) link: Arc<Link>,
     run: Option<Arc<Run>>,
+    is_sparing: bool,
+    room: Arc<Room>,
     relays: Arc<Semaphore>,
     pub(crate) doubt: Doubt,
     pub(crate) recent_swaps: Arc<Mutex<RecentSwaps>>,
@@ -120,6 +123,8 @@ impl Bucket {
             kinds: Arc::new(kinds),
             link: Arc::new(Link::new()),
             run: None,
+            is_sparing: false,
+            room: Arc::new(Room::new()),
             relays: Arc::new(Semaphore::new(MAX_RELAYED_COPIES)),
             doubt: Doubt::default(),
             recent_swaps,
@@ -130,6 +135,12 @@ impl Bucket {
     /// and large, so each counts against the window with the mean size of those before it.
     pub fn replaying(&self) -> Self {
         Self { run: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// As [`Self::replaying`], for objects whose memory nobody has made room for. Large ones take turns, and
+    /// each costs a few more requests. The caller must not keep their bytes.
+    pub fn sparing(&self) -> Self {
+        Self { is_sparing: true, ..self.replaying() }
     }
 
     /// The queue in which every call takes its turn. A caller that has a priority of its own, or may
@@ -226,11 +237,22 @@ impl Bucket {
             let attempt = || self.store.get_watched(key, None, progress);
             return self.call(&self.kinds.get, progress, attempt).await;
         };
+        let read = |limit: Option<u64>| self.get_in_run(run, key, limit.map(|it| 0..it), progress);
+        if self.is_sparing { self.room.get(read).boxed().await } else { read(None).await }
+    }
+
+    async fn get_in_run(
+        &self,
+        run: &Run,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: &Progress,
+    ) -> Result<Option<Object>, Unreachable> {
         let front = run.front.lock().await;
         let cost = run.seen.lock().next_cost();
         let _permit = self.turn(&self.kinds.replay, cost).await?;
         drop(front);
-        let found = self.transfer(&self.kinds.replay, key, None, progress).await?;
+        let found = self.transfer(&self.kinds.replay, key, range, progress).await?;
         run.seen.lock().note(found.as_ref());
         Ok(found)
     }

@@ -24,6 +24,7 @@ pub mod queue;
 mod resends;
 mod rewrites;
 mod settle;
+mod sparing;
 mod store;
 mod transfers;
 mod trial;

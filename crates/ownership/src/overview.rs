@@ -27,7 +27,7 @@ pub(crate) async fn gather(
     registry: &Registry,
     names: &[Name],
 ) -> Result<Vec<Result<Overview, Error>>, Error> {
-    let bucket = &registry.context.bucket.replaying();
+    let bucket = &registry.context.bucket.sparing();
     let read = |name: Name| async move {
         let saved = SavedHead::read(bucket, &name).await;
         match saved.and_then(|it| it.ok_or_else(|| missing(&paths::head(&name)))) {

@@ -1,6 +1,11 @@
 //! Lists the namespaces that a key may see. Neither the names nor the cursor tell of any other.
+//!
+//! Each listing is charged to its key, and waits for a while if that has its share of the memory.
+
+use std::time::Duration;
 
 use freshet_api::{self as api, Include, ListRequest};
+use freshet_governor::{Pool, Refusal, Reservation};
 use freshet_model::request::limits::MAX_PAGE_SIZE;
 use freshet_model::{Error, Name, NamePage};
 use freshet_ownership::Namespaces;
@@ -10,6 +15,18 @@ use freshet_storage::list::Wanted;
 
 use crate::keys::{Access, Grant};
 use crate::reply::Reply;
+
+/// For a round of the bucket's pages, as text and parsed. The bucket's queue bounds wider rounds.
+const PAGES_BYTES: u64 = 1 << 20;
+/// For the read of a name's head, while that waits for its turn. At most a page of them do so at once.
+const READ_BYTES: u64 = 4 << 10;
+const NAME_BYTES: u64 = 512;
+/// A count is charged as a short page, since its limit is a quota that most keys are far below.
+const COUNTED_AS_NAMES: usize = 100;
+/// No listing is charged more than one part in this many of what a key may hold, so none is too large.
+const LARGEST_ONE_IN: u64 = 2;
+const MAX_WAIT: Duration = Duration::from_secs(5);
+const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Answers the list call that has this `query` string.
 pub(crate) async fn answer(
@@ -26,6 +43,7 @@ pub(crate) async fn answer(
         return Ok(Reply::forbidden());
     }
     request.limit = request.limit.min(MAX_PAGE_SIZE);
+    let _memory = reserve(namespaces, grant, request.limit).await?;
     let page = find(namespaces, grant, &request, with_deleted).await?;
     let mut overviews = namespaces.overviews(&page.names).await?;
     if with_deleted && namespaces.context().bucket.keeps_versions().await.map_err(unreachable)? {
@@ -47,7 +65,28 @@ pub(crate) async fn list(
     grant: &Grant,
     request: &ListRequest,
 ) -> Result<NamePage, Error> {
+    let _memory = reserve(namespaces, grant, request.limit).await?;
     find(namespaces, grant, request, false).await
+}
+
+/// The memory for a listing of so many `names`.
+async fn reserve(
+    namespaces: &Namespaces,
+    grant: &Grant,
+    names: usize,
+) -> Result<Reservation, Error> {
+    let (host, governor) = (&namespaces.context().host, namespaces.memory());
+    let bytes = PAGES_BYTES + names.min(MAX_PAGE_SIZE) as u64 * READ_BYTES;
+    let bytes = bytes.saturating_add(NAME_BYTES.saturating_mul(names as u64));
+    let bytes = bytes.min(governor.largest_bytes(Pool::Requests) / LARGEST_ONE_IN);
+    let (memory, deadline) =
+        (governor.reserve(Pool::Requests, grant.tenant), host.now() + MAX_WAIT);
+    loop {
+        match memory.grow(bytes) {
+            Err(Refusal::NotNow) if host.now() < deadline => host.sleep(WAIT_INTERVAL).await,
+            grown => return Ok(grown.map(|()| memory)?),
+        }
+    }
 }
 
 async fn find(
@@ -71,6 +110,7 @@ pub(crate) async fn count(
     grant: &Grant,
     limit: usize,
 ) -> Result<usize, Error> {
+    let _memory = reserve(namespaces, grant, limit.min(COUNTED_AS_NAMES)).await?;
     let prefixes = Vec::from_iter(prefixes(grant, ""));
     namespaces.count(Wanted::new(&prefixes, &|name| grant.covers(name)), limit).await
 }

@@ -11,3 +11,4 @@ mod hedging;
 mod quirks;
 mod relaying;
 mod settling;
+mod sparing;

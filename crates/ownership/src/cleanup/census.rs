@@ -158,7 +158,7 @@ impl Census {
             return Ok(Some(hasher.finish()));
         }
         let _turn = self.reads.acquire().await;
-        let bucket = &self.context.bucket.replaying();
+        let bucket = &self.context.bucket.sparing();
         let Some(saved) = read_current_head(bucket, &name).await? else {
             return self.remind(&name).await.map(|()| None);
         };

@@ -120,7 +120,8 @@ impl Tail {
     /// Rebuilds runs of small chunks as one each. A schema only grows, so the last describes them all.
     pub fn compact(&mut self, schema: &Schema) {
         // Once a chunk has one value of a vector, each of its other rows gets a stand-in of that size.
-        let is_used = |id| self.chunks.iter().any(|it| it.chunk.indexes().vectors.get(id).is_some());
+        let is_used =
+            |id| self.chunks.iter().any(|it| it.chunk.indexes().vectors.get(id).is_some());
         let used = schema.live_vectors().filter(|(id, it)| it.presence.is_some() && is_used(*id));
         let vector_bytes: u64 = used.map(|(_, vector)| vector.stand_in_bytes()).sum();
         let extent = |LiveChunk { chunk, entries, .. }: &LiveChunk| Extent {

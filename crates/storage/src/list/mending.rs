@@ -70,7 +70,7 @@ pub async fn mend_live_keys(host: &Host, bucket: &Bucket) -> Result<(), Error> {
 }
 
 async fn mend(bucket: &Bucket, name: Name, lives: Vec<u64>) -> Result<(), Error> {
-    let head = match read_current_head(&bucket.replaying(), &name).await {
+    let head = match read_current_head(&bucket.sparing(), &name).await {
         Ok(Some(saved)) => saved.head,
         Ok(None) | Err(Error::Damaged(_) | Error::Unsupported(_)) => {
             if !lives.is_empty() || Floor::confirms_deletion(bucket, &name).await? {

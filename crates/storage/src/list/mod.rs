@@ -121,7 +121,7 @@ async fn add_existing(
     names: &mut Vec<Name>,
     limit: usize,
 ) -> Result<(), Error> {
-    let (room, reads) = (limit - names.len(), &bucket.replaying());
+    let (room, reads) = (limit - names.len(), &bucket.sparing());
     let judge = |Candidate { name, head_says, floor_says, is_noted, has_live_key }| async move {
         let is_listed = match (head_says, floor_says) {
             (Some(true), Some(true) | None) => true,
@@ -151,7 +151,7 @@ async fn has_live_head(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
 
 /// False for a name that has been claimed, but never was a namespace, unless a restore has begun to fill it.
 async fn was_deleted(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
-    match SavedHead::read(&bucket.replaying(), name).await {
+    match SavedHead::read(&bucket.sparing(), name).await {
         Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
         saved => Ok(saved?.is_some_and(|SavedHead { head, .. }| {
             head.is_deleted() || head.restore_points.all().iter().any(|it| it.reserves.is_some())
@@ -162,7 +162,7 @@ async fn was_deleted(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
 /// A namespace whose head cannot be believed is listed unless its floor says that it was deleted, so
 /// that whoever goes through all gets its error.
 async fn may_exist(host: &Host, bucket: &Bucket, name: &Name) -> Result<bool, Error> {
-    let bucket = &bucket.replaying();
+    let bucket = &bucket.sparing();
     let saved = match read_current_head(bucket, name).await {
         Ok(None) => look_for_head(bucket, name).await,
         found => found,

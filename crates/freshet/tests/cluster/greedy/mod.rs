@@ -12,6 +12,8 @@ mod small;
 
 use std::time::Duration;
 
+use freshet_emulator::{Faults, Profile};
+use freshet_local::Latency;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
@@ -254,4 +256,25 @@ async fn a_large_node_takes_no_write_that_its_small_indexer_could_not_fold() {
     let reply = settled(async || Ok(site.send("", &body).await)).await;
     assert_eq!(reply.status, 413);
     assert!(String::from_utf8_lossy(&reply.body).contains("indexer's --memory"));
+}
+
+#[tokio::test]
+async fn listings_are_charged_while_they_wait_for_the_bucket() {
+    let site = Site::start(&[]).await;
+    let all = Profile { latency: Some(Latency::between(100, 200)), ..Profile::default() };
+    site.cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let list = |_| site.client.send("GET", "/v1/namespaces?page_size=1000&include=usage", "");
+    let listings = async {
+        loop {
+            let replies = site.watched(join_all((0..16).map(list))).await;
+            assert_answered(replies.into_iter().map(|it| it.unwrap().status).collect(), &[200]);
+        }
+    };
+    let charged_bytes = || site.gauge(r#"freshet_reserved_memory_bytes{pool="requests"}"#);
+    let are_charged = async || charged_bytes().await >= Some(16.0 * MIB as f64);
+    tokio::select! {
+        biased;
+        () = until_true("the listings are charged", are_charged) => {}
+        () = listings => {}
+    }
 }
