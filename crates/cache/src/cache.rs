@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_host::{Host, Instant, Lane};
+use freshet_host::{Host, Instant, Lane, vital};
 use freshet_model::Name;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::{Mutex, RwLock};
@@ -78,8 +78,11 @@ impl Cache {
         if host.timeout(MAX_LISTING_WAIT, &mut recovering).await.is_err() {
             recovering.forget();
         }
-        host.detach(keep(Arc::downgrade(&cache.0), Keeper::new(cache.0.tiers.clone())));
-        host.detach(save_usage_regularly(Arc::downgrade(&cache.0)));
+        host.detach(vital::task(
+            "cache keeper",
+            keep(Arc::downgrade(&cache.0), Keeper::new(cache.0.tiers.clone())),
+        ));
+        host.detach(vital::task("cache usage", save_usage_regularly(Arc::downgrade(&cache.0))));
         cache
     }
 

@@ -11,6 +11,7 @@ mod pool;
 mod share;
 mod system;
 mod virtual_time;
+pub mod vital;
 
 use std::panic::resume_unwind;
 use std::pin::pin;

@@ -8,7 +8,7 @@ use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
 use freshet_format::envelope;
 use freshet_governor::{Governor, Stage};
-use freshet_host::{Account, Host, Instant};
+use freshet_host::{Account, Host, Instant, vital};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Overview,
@@ -92,14 +92,16 @@ impl Namespaces {
         let context = Context::new(host.clone(), bucket, cache, cluster, settings);
         let registry = Registry::new(context, follower_rpc::upstream);
         let sweeper = Sweeper::new(registry.clone());
-        host.detach(controller::run(registry.clone()));
+        host.detach(vital::task("controller", controller::run(registry.clone())));
         let audits = freshet_namespace::audit_cache(registry.context.clone());
         let revocations = revocation::run(registry.clone());
-        host.detach(async { _ = futures::join!(audits, revocations) });
-        host.detach(sweeper.clone().run());
-        host.detach(census::run(registry.context.clone()));
-        host.detach(live_keys::run(registry.context.clone()));
-        host.detach(dead_pulses::run(registry.context.clone()));
+        host.detach(vital::task("audits and revocations", async {
+            _ = futures::join!(audits, revocations)
+        }));
+        host.detach(vital::task("sweeps", sweeper.clone().run()));
+        host.detach(vital::task("census", census::run(registry.context.clone())));
+        host.detach(vital::task("live keys", live_keys::run(registry.context.clone())));
+        host.detach(vital::task("dead pulses", dead_pulses::run(registry.context.clone())));
         Self { registry, sweeper, local_indexer }
     }
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_host::Backoff;
+use freshet_host::{Backoff, vital};
 use metrics::counter;
 use object_store::{CredentialProvider, Error, Result};
 use parking_lot::RwLock;
@@ -67,7 +67,7 @@ impl<T: Send + Sync + 'static> CredentialProvider for Renewed<T> {
         }
         let first = self.source.get_credential().await.map_err(unavailable)?;
         if self.latest.write().replace(first.clone()).is_none() {
-            tokio::spawn(Self::keep_renewing(self.this.clone()));
+            tokio::spawn(vital::task("credentials", Self::keep_renewing(self.this.clone())));
         }
         Ok(first)
     }

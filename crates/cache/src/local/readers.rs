@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
+use freshet_host::vital;
 use metrics::counter;
 use rustix::io::Errno;
 use tokio::sync::oneshot;
@@ -65,7 +66,7 @@ impl Readers {
         for _ in 0..if has_rings { RING_THREADS } else { PLAIN_THREADS } {
             let (directory, queue) = (directory.clone(), queue.clone());
             let run = move || serve(&directory, &queue, has_rings);
-            std::thread::Builder::new().name("disk-read".into()).spawn(run)?;
+            vital::thread("disk-read", run)?;
         }
         Ok(Self { jobs, has_rings, alignment: directory.alignment() })
     }

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use freshet_host::vital;
 use tokio::sync::oneshot;
 
 use super::directory::{Aligned, Directory};
@@ -55,7 +56,7 @@ impl Writer {
             drafts: BTreeMap::new(),
             buffer: Aligned::new(WRITE_BYTES),
         };
-        std::thread::Builder::new().name("disk-write".into()).spawn(move || files.serve(&queue))?;
+        vital::thread("disk-write", move || files.serve(&queue))?;
         Ok(Self { steps, capacity_bytes, next_draft: Arc::default() })
     }
 

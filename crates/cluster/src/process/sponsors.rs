@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::Task;
+use freshet_host::{Task, vital};
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -27,7 +27,7 @@ const REPLACEMENT_LIMIT: Duration = Duration::from_secs(3);
 
 /// Starts the task that makes this node's roll calls.
 pub(super) fn start_calling(shared: &Arc<Shared>) -> Task<()> {
-    spawn_near_links(shared, keep_calling(shared.clone()))
+    spawn_near_links(shared, vital::task("roll calls", keep_calling(shared.clone())))
 }
 
 async fn keep_calling(shared: Arc<Shared>) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use freshet_cache::Cache;
 use freshet_governor::{Gauge, Governor};
-use freshet_host::{Host, Lane};
+use freshet_host::{Host, Lane, vital};
 use freshet_namespace::Settings;
 
 use crate::process;
@@ -122,7 +122,10 @@ impl Budget {
             limit_bytes: self.full_from_bytes,
         });
         let (tidier, pressed) = (host.clone(), governor.clone());
-        let _returning = host.spawn(return_freed_memory(tidier, pressed, crate::allocator::trim));
+        let _returning = host.spawn(vital::task(
+            "memory trimming",
+            return_freed_memory(tidier, pressed, crate::allocator::trim),
+        ));
         let is_short_gauge = metrics::gauge!("freshet_short_of_memory");
         while let Some(resident_bytes) = process::resident_bytes() {
             let counted_bytes = self.counted_bytes(resident_bytes, cache.unfilled_bytes());

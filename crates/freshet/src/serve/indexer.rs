@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use freshet_cluster::{ClusterConfig, Role};
+use freshet_host::vital;
 use freshet_namespace::Settings;
 use freshet_server::IndexerNode;
 use freshet_server::net::{NetworkThreads, Peers, Server};
@@ -61,7 +62,10 @@ impl IndexerArguments {
         crate::allocator::suit(memory_bytes);
         let Member { host, bucket, server, threads, config, .. } =
             self.member.prepare(Role::Indexer, WEIGHT, memory_bytes, threads).await?;
-        host.detach(spare_cores::keep_some_idle(host.clone(), self.member.threads()));
+        host.detach(vital::task(
+            "spare cores",
+            spare_cores::keep_some_idle(host.clone(), self.member.threads()),
+        ));
         // It takes no sponsors, but is one, and gives and leaves evidence.
         let config = ClusterConfig { sponsors: self.member.sponsors.settings(None), ..config };
         let transport = Arc::new(Peers::new(host.clone(), threads));

@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use freshet_host::vital;
 use freshet_server::Keys;
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,12 +27,12 @@ pub fn follow(path: PathBuf, keys: Keys) -> Result<()> {
         return Err(problem).with_context(about);
     }
     let (sender, reads) = sync_channel(0);
-    std::thread::Builder::new().name("key-file".into()).spawn(move || {
+    vital::thread("key-file", move || {
         while sender.send(read(&path)).is_ok() {
             std::thread::sleep(READ_INTERVAL);
         }
     })?;
-    std::thread::Builder::new().name("keys".into()).spawn(move || apply(&reads, &keys, text))?;
+    vital::thread("keys", move || apply(&reads, &keys, text))?;
     Ok(())
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use freshet_cache::{Cache, Disk, IoMode, LocalDisk};
 use freshet_cluster::{ClusterConfig, Role};
+use freshet_host::vital;
 use freshet_namespace::Settings;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
@@ -180,7 +181,10 @@ impl NodeArguments {
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
-        host.detach(budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()));
+        host.detach(vital::task(
+            "memory watch",
+            budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()),
+        ));
         Ok((server, node, cache))
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_cluster::{Callee, Cluster, LastPause, Secret};
-use freshet_host::{Host, Instant, Task};
+use freshet_host::{Host, Instant, Task, vital};
 use futures::FutureExt;
 use futures::future::{join, lazy};
 use rustix::process::{Resource, getrlimit};
@@ -118,7 +118,11 @@ impl Server {
         let port =
             Arc::new(Port { site, places, sweeps, max_sockets, has_failed_to_accept, filled });
         let accepting = join(port.clone().accept(listener), port.clone().keep_room());
-        Ok(Self { address, accepting: host.spawn(accepting.map(drop)), port })
+        Ok(Self {
+            address,
+            accepting: host.spawn(vital::task("listener", accepting.map(drop))),
+            port,
+        })
     }
 
     /// Where it listens.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use freshet_bucket::Bucket;
 use freshet_cluster::Cluster;
-use freshet_host::{Host, Instant};
+use freshet_host::{Host, Instant, vital};
 use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority};
@@ -109,7 +109,7 @@ impl Records {
         let is_first = self.kept.set(Kept { settings, audit_log, bucket, cluster }).is_ok();
         assert!(is_first, "a node is told only once where to keep its records");
         let this = self.clone();
-        self.host.detach(async move {
+        self.host.detach(vital::task("records", async move {
             let kept = this.kept.get().expect("it has been set");
             let save_usage = async {
                 loop {
@@ -118,7 +118,7 @@ impl Records {
                 }
             };
             futures::join!(kept.audit_log.run(), save_usage);
-        });
+        }));
     }
 
     /// Saves what is left, before the node stops.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use freshet_cluster::{Ack, Cluster, Incarnation, Role};
-use freshet_host::{Host, Task};
+use freshet_host::{Host, Task, vital};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -30,7 +30,8 @@ pub(crate) struct Survivors {
 
 impl Survivors {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
-        let announcing = host.spawn(announce_returns(host.clone(), cluster.clone()));
+        let announcing = host
+            .spawn(vital::task("announcements", announce_returns(host.clone(), cluster.clone())));
         Self { host, cluster, known: Mutex::default(), _announcing: announcing }
     }
 

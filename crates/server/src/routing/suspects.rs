@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Ack, Cluster, Incarnation, Role};
-use freshet_host::{Host, Instant, Task};
+use freshet_host::{Host, Instant, Task, vital};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -84,7 +84,10 @@ impl Suspects {
         let survivors = Survivors::new(host.clone(), cluster.clone());
         let (witness, repeating) = (Mutex::default(), Semaphore::new(MAX_REPEATING));
         let shared = Arc::new(Shared { host, cluster, witness, survivors, repeating });
-        Self { _reviewing: shared.host.spawn(shared.clone().review_notes()), shared }
+        Self {
+            _reviewing: shared.host.spawn(vital::task("suspects", shared.clone().review_notes())),
+            shared,
+        }
     }
 
     pub(crate) fn survivors(&self) -> &Survivors {

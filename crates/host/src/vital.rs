@@ -1,0 +1,41 @@
+//! The loops that a process cannot do without. If one of them panics, the process ends.
+//!
+//! Otherwise it would look alive while it never again took a namespace over, or revoked a key. A loop may still
+//! return, or be cancelled, once its work is over. Work for one request or one namespace is not vital.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::OnceLock;
+use std::{io, thread};
+
+use futures::FutureExt;
+
+type Ending = Box<dyn Fn(&str) + Send + Sync>;
+static ENDING: OnceLock<Ending> = OnceLock::new();
+
+/// Says how the process ends, given the name of the loop that has failed. Until then, as in a simulation of many
+/// processes, such a panic is like any other.
+pub fn on_failure(end: impl Fn(&str) + Send + Sync + 'static) {
+    ENDING.get_or_init(|| Box::new(end));
+}
+
+/// Marks a task as vital, however it is then started.
+pub fn task<F: Future>(name: &'static str, work: F) -> impl Future<Output = ()> {
+    AssertUnwindSafe(work).catch_unwind().map(move |outcome| judge(name, outcome))
+}
+
+/// Starts a vital thread.
+pub fn thread(
+    name: &'static str,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<thread::JoinHandle<()>> {
+    let run = move || judge(name, catch_unwind(AssertUnwindSafe(work)));
+    thread::Builder::new().name(name.into()).spawn(run)
+}
+
+fn judge<T>(name: &str, outcome: thread::Result<T>) {
+    let Err(panic) = outcome else { return };
+    if let Some(end) = ENDING.get() {
+        end(name);
+    }
+    resume_unwind(panic);
+}
