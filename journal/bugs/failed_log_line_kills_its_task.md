@@ -18,7 +18,11 @@ which panics.
 ## Fix
 
 Lines go through a bounded queue to one thread, which drops and counts what it cannot write. The test is of that queue,
-so it was not seen to fail first. A vital loop that panics for another reason still does not end the process.
+so it was not seen to fail first.
+
+Each process-wide task and thread is also marked as [vital](../../crates/host/src/vital.rs), so that its panic ends the
+process, and a panic's message goes through the same queue. `a_panic_in_a_vital_loop_is_logged_and_ends_the_process` in
+`crates/freshet/src/serve/panics.rs` was written with that.
 
 ## Cost
 

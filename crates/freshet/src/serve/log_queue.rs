@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
+use freshet_host::vital;
+
 const MAX_QUEUED_LINES: usize = 4096;
 /// How long a process that is ending waits for its last lines to be written.
 const DRAIN_LIMIT: Duration = Duration::from_secs(1);
@@ -25,7 +27,7 @@ impl LogQueue {
         let (lines, queued) = sync_channel::<Vec<u8>>(MAX_QUEUED_LINES);
         let queue = Self { lines, unwritten: Arc::default() };
         let unwritten = queue.unwritten.clone();
-        std::thread::Builder::new().name("log".into()).spawn(move || {
+        vital::thread("log", move || {
             for line in queued {
                 settle(&unwritten, out.write_all(&line).is_ok());
             }

@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshet_host::vital;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
@@ -90,7 +91,7 @@ pub fn start_metrics() -> Result<Box<dyn Fn() -> String + Send + Sync>> {
         metrics::counter!(*name, *labels).increment(0);
     }
     let kept = recorder.clone();
-    std::thread::Builder::new().name("metrics".into()).spawn(move || {
+    vital::thread("metrics", move || {
         loop {
             std::thread::sleep(UPKEEP_INTERVAL);
             kept.run_upkeep();

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use freshet_host::vital;
 use freshet_server::net::Tls;
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,7 +17,7 @@ pub fn follow(certificate: &Path, key: &Path) -> Result<Tls> {
     let mut seen = paths.each_ref().map(read);
     let tls = Tls::load(certificate, key)?;
     let in_use = tls.clone();
-    std::thread::Builder::new().name("tls-files".into()).spawn(move || {
+    vital::thread("tls-files", move || {
         loop {
             std::thread::sleep(READ_INTERVAL);
             if std::mem::replace(&mut seen, paths.each_ref().map(read)) == seen {

@@ -12,7 +12,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
-use freshet_host::Share;
+use freshet_host::{Share, vital};
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags};
@@ -80,12 +80,11 @@ impl Pool {
         });
 
         let watched = pool.clone();
-        let watchdog = thread::Builder::new().name("watchdog".into());
-        let watchdog = watchdog.spawn(move || watched.watch())?;
+        let watchdog = vital::thread("watchdog", move || watched.watch())?;
         pool.watchdog.get_or_init(|| watchdog.thread().clone());
         for number in 0..threads {
             let (pool, runtime) = (pool.clone(), Handle::current());
-            thread::Builder::new().name("network".into()).spawn(move || {
+            vital::thread("network", move || {
                 let _in_runtime = runtime.enter();
                 pool.work(number);
             })?;
