@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use freshet_cache::{Cache, Disk, IoMode, LocalDisk};
 use freshet_cluster::{ClusterConfig, Role};
+use freshet_host::vital;
 use freshet_namespace::Settings;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
@@ -186,9 +187,12 @@ impl NodeArguments {
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
         if let Some(claims) = claims {
-            host.detach(claims.keep_up(host.clone()));
+            host.detach(vital::task("prefixes", claims.keep_up(host.clone())));
         }
-        host.detach(budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()));
+        host.detach(vital::task(
+            "memory watch",
+            budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()),
+        ));
         Ok((server, node, cache))
     }
 

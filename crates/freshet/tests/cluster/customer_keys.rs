@@ -12,24 +12,26 @@ use crate::table::{Table, page_from};
 use crate::tool::tool;
 
 const SEAL_BYTES: u64 = 128;
+/// Too few for the ids of 500 rows.
+const OUTLINE_BYTES: u64 = 500;
 
-fn under(key: &str) -> Value {
+pub fn under(key: &str) -> Value {
     json!({"mode": "customer-managed", "key_name": key})
 }
 
-async fn revoke(cluster: &Cluster, keys: &[&str]) {
+pub async fn revoke(cluster: &Cluster, keys: &[&str]) {
     let all = Profile { latency: Some(Latency::between(2, 10)), ..Profile::default() };
     let revoked_keys = keys.iter().map(ToString::to_string).collect();
     cluster.set_faults(&Faults { all, revoked_keys, ..Faults::default() }).await.unwrap();
 }
 
-async fn start(nodes: usize) -> Cluster {
+pub async fn start(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes, &["--grace", "200ms"]).await;
     revoke(&cluster, &[]).await;
     cluster
 }
 
-async fn create(client: &Client, name: &str, key: &str) -> Table {
+pub async fn create(client: &Client, name: &str, key: &str) -> Table {
     let mut table = Table::new(name, 16);
     let mut batch = table.batch(0..500, 1);
     batch["encryption"] = under(key);
@@ -46,6 +48,10 @@ async fn assert_under(cluster: &Cluster, prefix: &str, key: &str, kinds: &[&str]
         serde_json::from_value(keys.unwrap().ok().unwrap()).unwrap();
     let sizes = cluster.objects(prefix).await.unwrap();
     keys.retain(|path, _| sizes.get(path) != Some(&SEAL_BYTES) && !path.contains("/image-"));
+    // Receipts that list no ids are outside the key.
+    keys.retain(|path, its| {
+        !(path.contains("/receipts/") && its.is_empty() && sizes[path] < OUTLINE_BYTES)
+    });
     assert!(keys.values().all(|its| its == key), "{keys:?}");
     assert!(kinds.iter().all(|kind| keys.keys().any(|path| path.contains(kind))), "{keys:?}");
 }
@@ -58,7 +64,7 @@ fn has_file_of(folder: &Path, name: &str) -> bool {
     })
 }
 
-async fn status_of_query(client: &Client, name: &str) -> u16 {
+pub async fn status_of_query(client: &Client, name: &str) -> u16 {
     settled(async || client.query(name, &page_from(0)).await).await.status
 }
 
@@ -67,6 +73,9 @@ async fn every_object_with_rows_is_under_the_key_through_indexing_copies_holds_a
     let cluster = start(1).await;
     let client = cluster.client(0);
     let mut matter = create(&client, "matter", "key-1").await;
+    let mut with_ids = matter.batch(0..500, 1);
+    with_ids["return_affected_ids"] = true.into();
+    matter.write(&client, &with_ids).await;
     matter.until_indexed(&client).await;
     cluster.indexer(0).terminate().await;
     matter.upsert(&client, 400..600, 2).await;
@@ -217,8 +226,12 @@ async fn a_hold_under_a_revoked_key_can_be_lifted_but_not_by_a_duplicate() {
     let set_hold = async |read_only: bool, idempotency_key: &str| {
         let client = cluster.client(0).with_header("idempotency-key", idempotency_key);
         let body = json!({"read_only": read_only}).to_string();
-        settled(async || client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await)
-            .await;
+        // While the key is revoked, a lift is answered with a 500.
+        until_true("the update is answered", async || {
+            let reply = client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await;
+            reply.is_ok_and(|it| it.status != 503)
+        })
+        .await;
         let listed = settled(async || client.get("/v1/namespaces?include=usage").await).await;
         listed.ok().unwrap()["namespaces"][0]["read_only"] == true
     };
