@@ -87,6 +87,20 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Returned(pub u64, pub u64);
 
+impl Returned {
+    fn and_rows(self, rows: &[Row]) -> Self {
+        Self(self.0 + rows.len() as u64, self.1 + rows.iter().map(Row::logical_bytes).sum::<u64>())
+    }
+
+    /// A group counts as a row. Of aggregates, only the rows' own values are billed.
+    fn and(self, answer: &Answer) -> Self {
+        let groups = if let Answer::Groups { groups, .. } = answer { groups.len() } else { 0 };
+        let values = answer.aggregated().flat_map(|(_, it)| it.values());
+        let bytes: u64 = values.map(Scalar::logical_bytes).sum();
+        Self(self.0 + groups as u64, self.1 + bytes).and_rows(answer.rows())
+    }
+}
+
 /// What the reply to a query holds, after any fusion.
 pub struct QueryReply<'a> {
     outcome: &'a QueryOutcome,
@@ -100,9 +114,7 @@ impl<'a> QueryReply<'a> {
     pub fn new(outcome: &'a QueryOutcome, options: ReplyOptions) -> Self {
         let fused = options.fusion.map(|fusion| fusion.fuse(&outcome.answers));
         let reply = Self { outcome, options, fused, returned: Returned::default() };
-        let add =
-            |Returned(rows, bytes), row: &Row| Returned(rows + 1, bytes + row.logical_bytes());
-        Self { returned: reply.rows().fold(reply.returned, add), ..reply }
+        Self { returned: reply.answers().iter().fold(reply.returned, Returned::and), ..reply }
     }
 
     fn answers(&self) -> &[Answer] {

@@ -12,7 +12,7 @@
 //! This guards against accidents. A proxy that imitates the store on purpose cannot be detected.
 
 use async_trait::async_trait;
-use http::Method;
+use http::{HeaderValue, Method};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
@@ -30,6 +30,7 @@ use crate::{foreign_keys, uncommitted};
 const MAX_QUOTED_BYTES: usize = 300;
 /// We store nothing of these types, and they are what web servers and gateways answer with.
 const PAGE_TYPES: [&str; 4] = ["text/", "html", "json", "xml"];
+const SECRET_HEADERS: [&str; 2] = ["authorization", "x-amz-security-token"];
 const COPY_HEADERS: [&str; 2] = ["x-amz-copy-source", "x-goog-copy-source"];
 
 /// The words that one kind of store uses. Each store's error is `<Error><Code>..</Code></Error>`.
@@ -152,9 +153,10 @@ impl HttpService for CheckedClient {
             self.signer.sign_again(&mut request).await.map_err(failure)?;
         }
         let may_be_typed = has_extension(request.uri().path());
+        let secrets = SECRET_HEADERS.map(|name| request.headers().get(name).cloned());
         let mut response = self.client.execute(request).await?;
-        if matches!(response.status().as_u16(), 400 | 403 | 409) {
-            response = Box::pin(unless_key_is_refused(response)).await?;
+        if response.status().as_u16() >= 400 {
+            response = Box::pin(read_error(response, &secrets)).await?;
         }
         let ignores_key = has_key && !response.headers().contains_key(key_header);
         expected.inspect(|expected| expected.note(response.headers()));
@@ -214,13 +216,26 @@ fn creates_object(request: &HttpRequest, call: Option<Call>) -> bool {
         || parameters.any(|it| matches!(it, "uploads" | "uploads=" | "comp=block"))
 }
 
-async fn unless_key_is_refused(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+/// Fails if the error is the refusal of a key. Otherwise it gives it back without the request's `secrets`, which S3
+/// echoes in some, and which would reach the log.
+async fn read_error(
+    response: HttpResponse,
+    secrets: &[Option<HeaderValue>],
+) -> Result<HttpResponse, HttpError> {
     let (head, body) = response.into_parts();
-    let body = body.bytes().await?;
-    match error_code(&body).and_then(|code| encryption::find_refusal(&code, &body)) {
+    let body = without_secrets(&body.bytes().await?, secrets).into_bytes();
+    let code = matches!(head.status.as_u16(), 400 | 403 | 409).then(|| error_code(&body)).flatten();
+    match code.and_then(|code| encryption::find_refusal(&code, &body)) {
         Some(found) => Err(refusal(found)),
         None => Ok(HttpResponse::from_parts(head, body.into())),
     }
+}
+
+fn without_secrets(body: &[u8], secrets: &[Option<HeaderValue>]) -> String {
+    // The last word of an `Authorization` header is its token or its signature.
+    let words =
+        secrets.iter().flatten().filter_map(|it| it.to_str().ok()?.split_whitespace().next_back());
+    words.fold(String::from_utf8_lossy(body).into(), |text, word| text.replace(word, "(secret)"))
 }
 
 fn refusal(refusal: KeyRefusal) -> HttpError {

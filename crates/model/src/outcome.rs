@@ -100,7 +100,28 @@ pub enum Answer {
     },
 }
 
+impl Aggregated {
+    /// The values of rows that it shows, which a count or a sum does not.
+    pub fn values(&self) -> &[Scalar] {
+        match self {
+            Self::Integer(_) | Self::Float(_) => &[],
+            Self::Value(value) => value.as_slice(),
+            Self::Values(values) => values,
+        }
+    }
+}
+
 impl Answer {
+    /// All its labelled aggregates and groups' keys.
+    pub fn aggregated(&self) -> impl Iterator<Item = &(String, Aggregated)> {
+        let groups = match self {
+            Self::Rows(_) => &[],
+            Self::Aggregates(all) => std::slice::from_ref(all),
+            Self::Groups { groups, .. } => groups,
+        };
+        groups.iter().flatten()
+    }
+
     /// Its rows, of which aggregates have none.
     pub fn rows(&self) -> &[Row] {
         if let Self::Rows(rows) = self { rows } else { &[] }

@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use freshet_api::{self as api, Returned};
 use freshet_governor::Stages;
-use freshet_model::request::{WriteRequest, format_datetime};
-use freshet_model::{CopyRequest, MetadataUpdate, Name, QueryOutcome, WriteOutcome};
+use freshet_model::request::{
+    AggregateRequest, GroupKey, OutputRequest, QueryRequest, TermRequest, WriteRequest,
+    format_datetime,
+};
+use freshet_model::{CopyRequest, Id, MetadataUpdate, Name, QueryOutcome, Recall, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
 /// A record lists at most this many ids, which is as many as one query can return.
@@ -52,6 +55,8 @@ pub(crate) struct Details {
     #[serde(skip_serializing_if = "Option::is_none")]
     pinned_replicas: Option<u16>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    rows_returned: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     rows_upserted: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     rows_patched: Option<u64>,
@@ -80,22 +85,61 @@ impl Facts {
         Self { search: Some(Search(stages, 0, Returned::default(), 0)), details: None }
     }
 
-    /// The reply to a query, and its facts.
+    /// The reply to a query, and its facts. With `id_labels`, those list its ids.
     pub(crate) fn render_query(
         outcome: &QueryOutcome,
         (options, timing): (api::ReplyOptions, api::Timing),
-        lists_ids: bool,
+        id_labels: Option<IdLabels>,
     ) -> (Vec<u8>, Self) {
         let reply = api::QueryReply::new(outcome, options);
         let returned = reply.returned();
         let search =
             Search(timing.stages, outcome.size.logical_bytes, returned, outcome.updated_at);
         let mut facts = Self { search: Some(search), details: None };
-        if lists_ids {
-            facts.details().list_ids(reply.rows().map(|row| (row.namespace(), &row.document.id)));
+        if let Some(labels) = id_labels {
+            let of_rows = reply.rows().map(|row| (row.namespace(), &row.document.id));
+            let aggregated = labels.ids_in(outcome);
+            facts.details().list_ids(of_rows.chain(aggregated.iter().map(|id| (None, id))));
         }
         (reply.render(timing), facts)
     }
+
+    /// Notes the rows that a measurement of recall returns. Its reply bills nothing.
+    pub(crate) fn note_recall(&mut self, recall: &Recall, lists_ids: bool) {
+        let Some(truths) = &recall.ground_truth else { return };
+        let rows = || truths.iter().flat_map(|truth| &truth.nearest);
+        self.details().rows_returned = Some(rows().count() as u64);
+        if lists_ids {
+            self.details().list_ids(rows().map(|row| (None, &row.document.id)));
+        }
+    }
+}
+
+/// For each query of a request, the labels under which its groups and aggregates show ids.
+pub(crate) struct IdLabels(Vec<Vec<String>>);
+
+impl IdLabels {
+    pub(crate) fn of(request: &QueryRequest) -> Self {
+        Self(request.0.iter().map(|query| id_labels(&query.output)).collect())
+    }
+
+    fn ids_in(&self, outcome: &QueryOutcome) -> Vec<Id> {
+        let answers = outcome.answers.iter().zip(&self.0);
+        let shown =
+            answers.flat_map(|(it, labels)| it.aggregated().filter(|it| labels.contains(&it.0)));
+        shown.flat_map(|(_, it)| it.values()).cloned().map(Id).collect()
+    }
+}
+
+fn id_labels(output: &OutputRequest) -> Vec<String> {
+    use AggregateRequest::{Distinct, Max, Min};
+    let OutputRequest::Aggregates(aggregates, groups) = output else { return Vec::new() };
+    let is_id = |term: &TermRequest| matches!(term, TermRequest::Attribute(name) if name == "id");
+    let keys = groups.iter().flat_map(|it| &it.keys);
+    let keys = keys.filter(|(_, key)| matches!(key, GroupKey::Value(it) if is_id(it)));
+    let shows_id = |it: &_| matches!(it, Distinct(it) | Max(it) | Min(it) if is_id(it));
+    let aggregates = aggregates.iter().filter(|(_, it)| shows_id(it));
+    keys.map(|it| &it.0).chain(aggregates.map(|it| &it.0)).cloned().collect()
 }
 
 impl Details {

@@ -64,3 +64,26 @@ fn a_directory_bucket_is_refused_by_name() {
     let error = CloudStore::with_settings("s3://ours--usw2-az1--x-s3/prefix", keys).err().unwrap();
     assert!(error.to_string().contains("S3 Express One Zone"), "{error}");
 }
+
+#[tokio::test]
+async fn a_token_that_the_store_echoes_is_in_no_error() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let settings = [
+        ("AWS_ENDPOINT", &*format!("http://{}", listener.local_addr().unwrap())),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "a"),
+        ("AWS_SECRET_ACCESS_KEY", "b"),
+        ("AWS_SESSION_TOKEN", "hunter2"),
+    ];
+    let store = CloudStore::with_settings("s3://bucket", settings).unwrap();
+    let echo = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        assert!(socket.read(&mut [0; 8192]).await.unwrap() > 0);
+        let reply = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n\
+                     <Error><Code>ExpiredToken</Code><Token-0>hunter2</Token-0></Error>";
+        socket.write_all(reply.as_bytes()).await.unwrap();
+    };
+    let error = futures::join!(store.get("key", None), echo).0.unwrap_err().to_string();
+    assert!(error.contains("ExpiredToken") && !error.contains("hunter2"), "{error}");
+}

@@ -183,3 +183,110 @@ async fn a_deletion_is_logged_though_its_client_hangs_up() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn the_ids_in_groups_aggregates_and_ground_truth_are_logged() {
+    let cluster = Cluster::start(1, &["--audit=rows"]).await;
+    let rows =
+        r#"{"distance_metric":"cosine_distance","upsert_rows":[{"id":7,"vector":[1,2],"n":1}]}"#;
+    post(&cluster.client(0), CASE, rows).await;
+    let recall = "/v1/namespaces/a-case/_debug/recall";
+    for (path, body, mut fields) in [
+        (
+            QUERY,
+            r#"{"aggregate_by":{"rows":["Count"]},"group_by":["n","id"],"top_k":5}"#,
+            json!({"request_id": "groups", "rows_returned": 1, "billable_logical_bytes_returned": 16}),
+        ),
+        (
+            QUERY,
+            r#"{"aggregate_by":{"all":["Distinct","id"],"id":["Max","n"]}}"#,
+            json!({"request_id": "aggregates", "billable_logical_bytes_returned": 16}),
+        ),
+        (
+            recall,
+            r#"{"rank_by":["vector","ANN",[1,0]],"include_ground_truth":true}"#,
+            json!({"request_id": "recall", "rows_returned": 1}),
+        ),
+    ] {
+        let id = fields["request_id"].as_str().unwrap();
+        post(&cluster.client(0).with_header("x-request-id", id), path, body).await;
+        let log = once_logged(cluster.node(0).log(), json!({"request_id": id})).await;
+        fields["ids"] = json!([7]);
+        assert_eq!(having(&log, fields).len(), 1, "{log:#?}");
+    }
+}
+
+#[tokio::test]
+async fn a_kill_loses_no_record_of_an_acknowledged_deletion_or_of_a_lifted_hold() {
+    let cluster = Cluster::start(1, &["--audit-log=bucket"]).await;
+    let client = cluster.client(0);
+    post(&client, CASE, ROWS).await;
+    for body in [r#"{"read_only":true}"#, r#"{"read_only":false}"#] {
+        send(&client, "PATCH", METADATA, body).await.ok().unwrap();
+    }
+    send(&client, "DELETE", CASE, "").await.ok().unwrap();
+    cluster.node(0).kill().await;
+    let log = records(&tool(&cluster, "audit --from 1h").await.ok().stdout);
+    for fields in [json!({"read_only": false}), json!({"operation": "delete"})] {
+        assert_eq!(having(&log, fields).len(), 1, "{log:#?}");
+    }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_record_that_a_full_disk_cut_off_is_written_whole() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+    let folder = Folder::new();
+    let file = folder.0.path().join("audit.jsonl");
+    for flags in [&[&*format!("--audit-log={}", file.display())][..], &[]] {
+        let cluster = Cluster::start(1, flags).await;
+        let (node, client) = (cluster.node(0), cluster.client(0));
+        crate::key_lifecycle::restart_after(node, "trap '' XFSZ").await;
+        post(&client, CASE, ROWS).await;
+        let log = if flags.is_empty() { node.log() } else { &file };
+        let pid = Pid::from_raw(node.pid().unwrap() as i32);
+        let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None });
+        limit(Some(log.metadata().unwrap().len() + 30)).unwrap();
+        post(&client, CASE, r#"{"deletes":["y"]}"#).await;
+        if flags.is_empty() {
+            let mut shared = std::fs::File::options().append(true).open(log).unwrap();
+            shared.write_all(b"half of another line").unwrap();
+        } else {
+            std::fs::rename(log, log.with_extension("old")).unwrap();
+        }
+        limit(None).unwrap();
+        let is_whole = |line: &str| line.parse::<Value>().is_ok_and(|it| it["rows_deleted"] == 1);
+        let is_logged =
+            async || std::fs::read_to_string(log).is_ok_and(|it| it.lines().any(is_whole));
+        until_true("the record is whole", is_logged).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_successor_started_first_saves_its_usage() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (node, client) = (cluster.node(0), cluster.client(0));
+    post(&client, CASE, ROWS).await;
+    let bucket = cluster.bucket_for("successor");
+    let mut successor = tokio::process::Command::new(crate::fixture::BINARY);
+    successor.args(["node", "--listen=127.0.0.1:0", "--api-key=any", "--log=off"]);
+    successor.args(["--name", node.name(), "--bucket", &bucket.location]);
+    successor.envs(bucket.variables()).env("AWS_ALLOW_HTTP", "true").env("NO_PROXY", "127.0.0.1");
+    let _successor = successor.kill_on_drop(true).spawn().unwrap();
+    until_true("it is replaced", async || client.get("/readyz").await.unwrap().status != 200).await;
+    node.terminate().await;
+    let usage = records(&tool(&cluster, "usage --json").await.ok().stdout);
+    assert_eq!(having(&usage, json!({"writes": 1})).len(), 1, "{usage:#?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug kill_loses_record_of_deletion")]
+async fn no_deletion_is_acknowledged_while_its_record_cannot_be_written() {
+    let folder = Folder::new();
+    let file = folder.0.path().join("audit.jsonl");
+    let cluster = Cluster::start(1, &[&format!("--audit-log={}", file.display())]).await;
+    post(&cluster.client(0), CASE, ROWS).await;
+    std::fs::remove_file(&file).and_then(|()| std::fs::create_dir(&file)).unwrap();
+    let status = send(&cluster.client(0), "DELETE", CASE, "").await.status;
+    assert_ne!(status, 200, "known bug kill_loses_record_of_deletion");
+}

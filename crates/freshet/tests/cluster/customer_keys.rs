@@ -341,3 +341,22 @@ async fn rows_are_not_served_for_long_under_a_key_whose_canary_alone_keeps_faili
     revoke(&cluster, &[]).await;
     until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
 }
+
+#[tokio::test]
+async fn no_value_of_a_refused_first_write_is_stored_without_its_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0).with_header("idempotency-key", "batch-1");
+    let rows = json!([{"id": 1, "age": "confidential"}]);
+    let write = json!({"schema": {"age": "int"}, "encryption": under("key"), "upsert_rows": rows});
+    let refusal = client.write("cases", &write).await.unwrap().ok().unwrap_err().to_string();
+    assert!(refusal.starts_with("400") && refusal.contains("confidential"), "{refusal}");
+    assert_eq!(client.write("cases", &write).await.unwrap().status, 400);
+    let receipts = cluster.objects("namespaces/cases/receipts/").await.unwrap();
+    assert!(!receipts.is_empty());
+    for path in receipts.keys() {
+        let object = cluster.control().get(&format!("/_control/objects/{path}")).await.unwrap();
+        assert!(
+            object.status == 200 && !String::from_utf8_lossy(&object.body).contains("confidential")
+        );
+    }
+}

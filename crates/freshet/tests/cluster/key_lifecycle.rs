@@ -257,15 +257,20 @@ async fn an_early_refusal_has_a_request_id() {
     assert!(refusal.status == 403 && refusal.headers.contains_key("x-request-id"));
 }
 
+/// Restarts `node` from a shell that runs `setup` first.
+pub async fn restart_after(node: &freshet_local::Process, setup: &str) {
+    let script = node.log().with_extension("sh");
+    std::fs::write(&script, format!("#!/bin/sh\n{setup}\nexec '{BINARY}' \"$@\"\n")).unwrap();
+    assert!(Command::new("chmod").arg("+x").arg(&script).status().unwrap().success());
+    node.set_binary(script);
+    node.restart().await.unwrap();
+}
+
 #[tokio::test]
 async fn one_tenants_uploads_cannot_use_up_the_file_descriptors() {
-    let (tenants, folder) = (Tenants::start().await, Folder::new());
-    let (node, limited) = (tenants.cluster.node(0), folder.0.path().join("limited"));
-    std::fs::write(&limited, format!("#!/bin/sh\nulimit -n 300\nexec '{BINARY}' \"$@\"\n"))
-        .unwrap();
-    assert!(Command::new("chmod").arg("+x").arg(&limited).status().unwrap().success());
-    node.set_binary(limited);
-    node.restart().await.unwrap();
+    let tenants = Tenants::start().await;
+    let node = tenants.cluster.node(0);
+    restart_after(node, "ulimit -n 300").await;
     let key = tenants.mint("loader --access write --prefix a-").await;
     let head = format!(
         "POST /v2/namespaces/a-1 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {key}\r\n\
@@ -284,4 +289,22 @@ async fn one_tenants_uploads_cannot_use_up_the_file_descriptors() {
         assert_eq!(quiet.get("/nothing").await.unwrap().status, 404);
         crate::fixture::pause(100).await;
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug deleted_rows_still_fill_quota")]
+async fn deleting_the_largest_rows_makes_room_under_a_quota() {
+    use serde_json::json;
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a- --max-namespace-bytes 400000").await;
+    let client = tenants.client(0, &key);
+    let write = async |body| settled(async || client.write("a-1", &body).await).await.status;
+    let row = |id| json!({"id": id, "text": "x".repeat(if id == 0 { 500_000 } else { 1 })});
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    let rows = Vec::from_iter((0..1000).map(row));
+    assert_eq!(write(json!({"upsert_rows": rows, "schema": schema})).await, 200);
+    crate::table::Table::new("a-1", 1).until_indexed(&client).await;
+    assert_eq!(write(json!({"deletes": [0]})).await, 200);
+    let status = write(json!({"upsert_rows": [row(1000)]})).await;
+    assert_eq!(status, 200, "known bug deleted_rows_still_fill_quota");
 }

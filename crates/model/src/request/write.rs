@@ -100,6 +100,11 @@ impl WriteRequest {
         upserts.iter().chain(patches).any(|table| table.rows() > 0) || patch_by_filter.is_some()
     }
 
+    /// Whether it asks for a customer's key.
+    pub fn names_a_key(&self) -> bool {
+        matches!(self.0.encryption, Some(Some(_)))
+    }
+
     /// Whether it asks to delete rows, or to drop an attribute.
     pub fn removes(&self) -> bool {
         self.0.deletes.as_ref().is_some_and(|table| table.rows() > 0)

@@ -22,7 +22,7 @@ use freshet_model::{Error, Name};
 use http::StatusCode;
 
 use self::run::{Plan, Run, Setback};
-use crate::facts::Facts;
+use crate::facts::{Facts, IdLabels};
 use crate::forward::Request;
 use crate::handler::compress;
 use crate::keys::Grant;
@@ -122,12 +122,13 @@ async fn answer(
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
 
-    let (stages, lists_ids) = (*plan.stages.lock(), plan.template.lists_ids);
+    let stages = *plan.stages.lock();
+    let id_labels = plan.template.lists_ids.then(|| IdLabels::of(&plan.request));
     let timing =
         api::Timing { execution: host.now() - began, total: host.now() - arrival.received, stages };
     let bytes = if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) { 0 } else { usize::MAX };
     let render =
-        move || memory.cover(|| Facts::render_query(&outcome, (options, timing), lists_ids));
+        move || memory.cover(|| Facts::render_query(&outcome, (options, timing), id_labels));
     let (body, facts) = sized(host, Lane::Query, bytes, render).await.map_err(Error::from)?;
     Ok(compress(host, Reply { facts, ..Reply::ok(body) }, accepts_gzip).await)
 }

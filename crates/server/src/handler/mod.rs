@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 
 use crate::admission::{Admission, too_many_queries};
 use crate::endpoint::Operation;
-use crate::facts::Facts;
+use crate::facts::{Facts, IdLabels};
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::running::Running;
 use crate::keys::quotas::exceeded;
@@ -128,7 +128,7 @@ impl Owner {
             operation if operation.changes_state() => {
                 share.scope(self.change(&mut work).boxed()).await
             }
-            _ => share.scope(self.manage(&work, &mut Facts::default()).boxed()).await,
+            _ => share.scope(self.inspect(&work).boxed()).await,
         };
         let mut outcome = match reply {
             Ok(reply) if request.accepts_gzip && reply.body.len() > gzip::MIN_BYTES => {
@@ -237,16 +237,17 @@ impl Owner {
         } else {
             self.namespaces.query(call, query).await?
         };
-        let (now, lists_ids) = (self.host.now(), work.request.lists_ids);
+        let (now, id_labels) =
+            (self.host.now(), work.request.lists_ids.then(|| IdLabels::of(query)));
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
-            let (body, facts) = Facts::render_query(&outcome, form, lists_ids);
+            let (body, facts) = Facts::render_query(&outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });
         }
         // The text is charged to the account as it is written.
-        let render = move || Facts::render_query(&outcome, form, lists_ids);
+        let render = move || Facts::render_query(&outcome, form, id_labels);
         let (body, facts) = Box::pin(self.host.compute(Lane::Query, render)).await;
         // The rows are gone by now, and only their text is left.
         account.memory.resize(body.len() as u64).map_err(Error::from)?;
@@ -381,6 +382,12 @@ impl Owner {
         }
     }
 
+    async fn inspect(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let mut facts = Facts::default();
+        let reply = self.manage(work, &mut facts).await?;
+        Ok(Reply { facts, ..reply })
+    }
+
     async fn manage(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
         let (namespaces, call) = (&self.namespaces, &work.call);
         let body = match work.request.operation {
@@ -463,6 +470,7 @@ impl Owner {
                 let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), true);
                 let measure = async {
                     let recall = namespaces.recall(call, &request).await?;
+                    facts.note_recall(&recall, work.request.lists_ids);
                     let render = move || api::render_recall(&recall);
                     Ok::<_, Failure>(self.host.compute(Lane::Query, render).await)
                 };

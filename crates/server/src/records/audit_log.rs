@@ -1,4 +1,4 @@
-//! The audit log's queue. No request waits for the log, so when that falls behind, records are dropped.
+//! The audit log's queue. No request waits long for the log, so when that falls behind, records are dropped.
 //! The least important go first, and the log says how many are missing.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use freshet_host::{Host, Instant};
 use freshet_model::request::format_datetime;
 use parking_lot::Mutex;
 use serde_json::json;
-use tokio::sync::{Mutex as AsyncMutex, Notify};
+use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use super::record::json_line;
 use super::sink::Sink;
@@ -20,6 +20,8 @@ const RESERVED_BYTES: usize = 4 << 20;
 /// Anybody can cause these, and must not be able to fill a disk with them.
 const MAX_STRANGERS_PER_SECOND: u32 = 100;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a deletion's answer waits for its record. After that, none waits until the log has been written again.
+const MAX_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Priority {
@@ -35,6 +37,8 @@ pub(super) struct AuditLog {
     node: String,
     queue: Mutex<Queue>,
     has_news: Notify,
+    is_awaited: Notify,
+    batches_written: watch::Sender<u64>,
     /// Its lock is held while it is written to.
     sink: AsyncMutex<Sink>,
 }
@@ -43,6 +47,8 @@ pub(super) struct AuditLog {
 struct Queue {
     lines: Vec<u8>,
     dropped: u64,
+    batches_taken: u64,
+    is_stuck: bool,
     /// When the present second began, and how many strangers' records have come in it.
     strangers: (Instant, u32),
 }
@@ -70,7 +76,8 @@ impl Queue {
 
 impl AuditLog {
     pub(super) fn new(host: Host, node: String, sink: Sink) -> Self {
-        Self { host, node, queue: Mutex::default(), has_news: Notify::new(), sink: sink.into() }
+        let (queue, has_news, is_awaited, batches_written) = Default::default();
+        Self { host, node, queue, has_news, is_awaited, batches_written, sink: sink.into() }
     }
 
     pub(super) fn append(&self, line: &[u8], priority: Priority, now: Instant) {
@@ -98,7 +105,24 @@ impl AuditLog {
             while !self.flush().await {
                 self.host.sleep(RETRY_PAUSE).await;
             }
-            self.host.sleep_until(next).await;
+            let _ = self.host.until(next, self.is_awaited.notified()).await;
+        }
+    }
+
+    /// Waits until all that is queued has been written, unless the log is stuck.
+    pub(super) async fn catch_up(&self) {
+        let awaited = {
+            let queue = self.queue.lock();
+            if queue.is_stuck {
+                return;
+            }
+            queue.batches_taken + u64::from(!queue.lines.is_empty())
+        };
+        self.is_awaited.notify_one();
+        let mut written = self.batches_written.subscribe();
+        let is_written = async { written.wait_for(|it| *it >= awaited).await.is_ok() };
+        if self.host.timeout(MAX_WAIT, is_written).await.is_err() {
+            self.queue.lock().is_stuck = true;
         }
     }
 
@@ -110,6 +134,11 @@ impl AuditLog {
             sink.write(self.take_batch()).await
         };
         let failure = written.await.err();
+        if failure.is_none() {
+            let mut queue = self.queue.lock();
+            queue.is_stuck = false;
+            self.batches_written.send_replace(queue.batches_taken);
+        }
         failure.inspect(|error| tracing::warn!(%error, "cannot write the audit log")).is_none()
     }
 
@@ -117,6 +146,7 @@ impl AuditLog {
         let mut queue = self.queue.lock();
         let (mut lines, dropped) = (std::mem::take(&mut queue.lines), queue.dropped);
         queue.dropped = 0;
+        queue.batches_taken += 1;
         drop(queue);
         if dropped > 0 {
             let (time, node) = (format_datetime(self.host.wall_time()).to_string(), &self.node);

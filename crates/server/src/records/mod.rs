@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
-use freshet_cluster::Cluster;
+use freshet_cluster::{Cluster, read_roster};
 use freshet_host::{Host, Instant, vital};
 use http::HeaderMap;
 
@@ -113,12 +113,19 @@ impl Records {
             let kept = this.kept.get().expect("it has been set");
             let save_usage = async {
                 loop {
-                    this.host.sleep(SAVE_INTERVAL).await;
+                    let _ = this.host.timeout(SAVE_INTERVAL, this.usage.closed.notified()).await;
                     this.save_usage(kept).await;
                 }
             };
             futures::join!(kept.audit_log.run(), save_usage);
         }));
+    }
+
+    /// See [`AuditLog::catch_up`].
+    pub(crate) async fn catch_up(&self) {
+        if let Some(kept) = self.kept.get() {
+            kept.audit_log.catch_up().await;
+        }
     }
 
     /// Saves what is left, before the node stops.
@@ -132,9 +139,12 @@ impl Records {
 
     async fn save_usage(&self, Kept { bucket, cluster, .. }: &Kept) {
         // A process that is no member may have reached another cluster's bucket.
-        if cluster.view().me.is_some()
-            && let Err(error) = self.usage.save(&self.host, bucket).await
-        {
+        let (is_member, ours) = (cluster.view().me.is_some(), cluster.view().roster.cluster_id());
+        if !is_member && !read_roster(bucket).await.is_ok_and(|(it, _)| it.cluster_id() == ours) {
+            tracing::warn!(
+                "the usage totals are not saved, since the bucket may not be this cluster's"
+            );
+        } else if let Err(error) = self.usage.save(&self.host, bucket).await {
             tracing::warn!(%error, "cannot save the usage totals");
         }
     }
@@ -170,22 +180,23 @@ impl Records {
         self.file(record, self.host.now());
     }
 
-    /// Adds `record` to the usage, and to the audit log if it belongs there.
-    fn file(&self, record: Record<'_>, now: Instant) {
+    /// Adds `record` to the usage, and to the audit log if it belongs there. It then gives its priority.
+    fn file(&self, record: Record<'_>, now: Instant) -> Option<Priority> {
         let time = self.host.wall_time();
         if record.occasion != Occasion::EndOfCopy {
             self.usage.count(&record, time);
         }
-        let Some(Kept { settings, audit_log, .. }) = self.kept.get() else { return };
+        let Kept { settings, audit_log, .. } = self.kept.get()?;
         let is_slow = record.is_query() && settings.slow_query.is_some_and(|it| record.took >= it);
         let priority = match record.level() {
-            level if level > settings.level && !is_slow => return,
+            level if level > settings.level && !is_slow => return None,
             _ if record.grant.is_none() || record.status == 401 => Priority::Stranger,
             _ if record.is_denial() => Priority::Denial,
             AuditLevel::Deletions => Priority::Deletion,
             _ => Priority::Usual,
         };
         audit_log.append(&record.into_line(&settings.node, time, is_slow), priority, now);
+        Some(priority)
     }
 
     /// Whether owners are to say which rows a request returned or named.
@@ -231,8 +242,9 @@ impl Records {
 }
 
 impl<'a> OpenRecord<'a> {
-    /// Records the request.
-    pub(crate) fn close(mut self, reply: &Reply, facts: Facts) {
+    /// Records the request. True if it is a deletion or the like, whose acknowledgment must
+    /// [wait](Records::catch_up), so that no crash loses its record.
+    pub(crate) fn close(mut self, reply: &Reply, facts: Facts) -> bool {
         self.is_closed = true;
         let (records, now) = (self.records, self.records.host.now());
         let record = Record {
@@ -243,7 +255,7 @@ impl<'a> OpenRecord<'a> {
         };
         records.meter(&self.authorized.endpoint, &record, now);
         records.log(&record, &reply.body, now);
-        records.file(record, now);
+        records.file(record, now) == Some(Priority::Deletion) && reply.status == 200
     }
 
     fn unanswered(&self, now: Instant) -> Record<'a> {

@@ -14,7 +14,7 @@ use freshet_model::Name;
 use freshet_storage::paths;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex as AsyncMutex;
+use tokio::sync::{Mutex as AsyncMutex, Notify};
 
 use super::record::{Record, json_line};
 use super::sink::blocking;
@@ -26,7 +26,7 @@ pub(super) const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const HOUR_MS: i64 = 3_600_000;
 /// An object that has this many lines is closed, and another is begun for the same hour.
 const MAX_LINES: usize = 16_384;
-/// While the bucket takes none, this many closed objects are kept.
+/// While the bucket takes none, this many closed objects are kept. The last then counts on, by key alone.
 const MAX_UNSAVED: usize = 8;
 
 /// What one key did with one namespace.
@@ -115,21 +115,27 @@ pub(super) struct UsageTables {
     /// Oldest first. Only the last still changes.
     tables: Mutex<VecDeque<Table>>,
     saved: AsyncMutex<Saved>,
+    /// Told when a table is closed, and so should be saved.
+    pub(super) closed: Notify,
 }
 
 impl UsageTables {
     pub(super) fn count(&self, record: &Record<'_>, time: i64) {
         let Some(grant) = record.grant else { return };
         // Names that do not exist would fill the table.
-        let namespace = record.namespace().filter(|_| record.status == 200);
+        let mut namespace = record.namespace().filter(|_| record.status == 200);
         let (hour, totals) = (time - time.rem_euclid(HOUR_MS), UsageTotals::of(record));
         let mut tables = self.tables.lock();
         if tables.back().is_none_or(|it| it.hour != hour || it.lines.len() >= MAX_LINES) {
             let number = tables.back().map_or(0, |it| it.number + 1);
             if tables.len() > MAX_UNSAVED {
-                tables.pop_front();
+                namespace = None;
+            } else {
+                tables.push_back(Table { hour, number, ..Table::default() });
+                if number > 0 {
+                    self.closed.notify_one();
+                }
             }
-            tables.push_back(Table { hour, number, ..Table::default() });
         }
         let table = tables.back_mut().expect("there is one now");
         let line = table.lines.entry((grant.id, namespace.cloned())).or_insert_with(|| UsageLine {
@@ -185,5 +191,40 @@ impl Saved {
         }
         (self.requests, self.is_in_doubt) = (requests, false);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::record::Occasion;
+    use super::*;
+    use crate::endpoint::{Endpoint, Operation};
+    use crate::keys::{Access, Grant, Scope};
+
+    #[test]
+    fn no_request_is_forgotten_however_many_tables_are_unsaved() {
+        let (usage, grant) =
+            (UsageTables::default(), Grant::new("a", Access::Admin, Scope::Unstated));
+        let requests = (MAX_UNSAVED + 3) * MAX_LINES;
+        for number in 0..requests {
+            let name = Name::new(&number.to_string()).unwrap();
+            let record = Record {
+                headers: &Default::default(),
+                address: None,
+                id: 0,
+                grant: grant.as_ref().ok(),
+                endpoint: Some(&Endpoint::Namespace(name, Operation::Query)),
+                occasion: Occasion::Request,
+                status: 200,
+                is_unsettled: false,
+                took: Duration::ZERO,
+                facts: Default::default(),
+            };
+            usage.count(&record, 0);
+        }
+        let tables = usage.tables.lock();
+        let lines = || tables.iter().flat_map(|it| it.lines.values());
+        assert_eq!(lines().map(|it| it.totals.requests).sum::<u64>(), requests as u64);
+        assert!(lines().count() <= (MAX_UNSAVED + 1) * MAX_LINES + 1);
     }
 }

@@ -292,7 +292,16 @@ impl GroupCommit {
         {
             return Some(self.sequencer.record_outside_log(submission.identity, answer, time.1));
         }
-        Some(self.sequencer.record(submission.identity, answer, &mut tenure.backlog.lock(), time))
+        let (backlog, identity) = (&mut tenure.backlog.lock(), submission.identity);
+        // A refusal may quote a value, and a namespace that does not exist has no key to store it under.
+        if self.sequencer.schema().is_none()
+            && matches!(&submission.content, Content::Write(it) if it.request.names_a_key())
+            && let Some(unquoted) = answer.as_ref().err().and_then(without_values)
+        {
+            let _unquoted = self.sequencer.record(identity, Err(unquoted), backlog, time);
+            return Some(answer);
+        }
+        Some(self.sequencer.record(identity, answer, backlog, time))
     }
 
     /// Works out what a write would do if it came next.
@@ -398,4 +407,15 @@ async fn resolve(
     }
     let mut fetched = reading.fetched.clone();
     Box::pin(resolution.fetching(tenure, &mut fetched, |resolved| resolved)).await?.map(Some)
+}
+
+/// `None` if refusals of this kind quote nothing of a request's body.
+fn without_values(refusal: &Error) -> Option<Error> {
+    let kind = match refusal {
+        Error::Invalid(_) => Error::Invalid,
+        Error::WrongShape(_) => Error::WrongShape,
+        Error::TooLarge(_) => Error::TooLarge,
+        _ => return None,
+    };
+    Some(kind("this write was refused when it was first sent".into()))
 }
