@@ -7,8 +7,6 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 
 | Bug | What happens |
 |---|---|
-| **`revoked_key_lets_duplicates_destroy_a_hold`** | While a customer's key is revoked, keyed duplicates lift a legal hold and delete it for good. |
-| **`revoked_key_forgets_resends`** | Receipts under a revoked key count as lost. A duplicate deletes a newer namespace, or brings a row back under the default key. |
 | **`late_purge_ends_undo`** | A late attempt of an SDK's purge purges again, and ends a week's history. |
 | **`resend_copies_the_successor`** | A long copy succeeds with the one row of the next namespace of that name, and not the 5,000 that it was asked for. |
 | **`source_forgets_running_copy`** | A change of the destination's settings makes the source forget a copy. After one kill, both are gone. |
@@ -19,28 +17,18 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 | `poll_restarts_failed_copy` | A copy that was reported as failed is made by a later poll. |
 | `finished_copy_is_reported_failed` | A finished copy is later reported as refused. |
 | `started_copy_ignores_used_key` | A background copy under a used key is made, and not refused. |
-| `old_key_blocks_restored_namespace` | Receipts under an old key block writes to a namespace that was restored under a new one. |
 | `deferred_address_leaves_prefix` | Behind a path prefix, one SDK release's deletion gets a 404 and deletes nothing. |
 
 ## Undo, holds and erasure
 
 | Bug | What happens |
 |---|---|
-| **`restored_cannot_be_undeleted`** | So is one of a restored namespace. |
-| **`restored_namespace_is_not_listed`** | Listings, queries by prefix and exports silently leave a restored namespace out. |
-| **`removal_by_hand_destroys_hold`** | The manual's removal by hand destroys a legal hold that borrows those files. |
-| `feature_is_on_before_nodes_know` | Deletions just after `features --enable format-6` cannot be undone. |
 | `adopt_turns_features_off` | The repair of a lost roster turns `format-6` off, and so undo. |
-| `verify_passes_a_lost_past` | `verify` passes a deleted namespace whose kept segment is lost. |
-| `old_owner_collects_a_restore_point` | After a copy during an upgrade, `verify` calls a sound namespace damaged. |
 | `deleted_at_survives_a_rollback` | After a rollback, `deleted_at` is that of an earlier deletion. |
 | `clock_ends_undelete` | One node's wrong time of day ends the time to undelete. |
-| `slow_deletion_shortens_retention` | A slow PUT shortens a retention. |
 | `as_of_misses_write_in_flight` | Two holds as of one time have different rows. |
 | `stamp_goes_back` | A branch as of a query's stamp lacks writes that were acknowledged before that query. |
 | `stamp_across_namespaces_is_too_late` | A branch as of the stamp of a query across namespaces has rows that it never saw. |
-| `past_of_refilled_hold_is_writable` | A branch of the past gets the wrong `read_only`, either way. |
-| `long_past_cannot_be_copied` | A past of many small writes is kept, but every copy of it times out. |
 | `erase_misses_unfinished_creation` | `erase` succeeds, and a query still returns a row. |
 | `erase_misses_restore_of_purged_name` | `erase` succeeds, and a killed restore's rows stay. |
 | `erase_misses_abandoned_copy` | `erase` does not reach the destination of an abandoned copy. |
@@ -50,16 +38,11 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 
 | Bug | What happens |
 |---|---|
-| **`tools_key_becomes_admin_key`** | A client's key that is left in `FRESHET_API_KEY` becomes a node's admin key. |
-| **`prefix_search_reads_holds`** | A search by prefix includes holds, so it shows deleted rows, and rows to readers who were removed. |
-| **`revocation_is_missed`** | A node serves rows under a revoked key if the store words its refusal differently. |
 | **`prefix_opens_at_restart`** | A restart lets `acme-` read `acme-labs-`. |
 | `narrowed_key_still_deletes` | A DELETE with a late body escapes `no_delete`. |
 | `address_serves_another_key` | Another key can finish a revoked key's deletion. |
 | `copy_drops_attributes_without_right` | A `--no-delete` key drops attributes by a copy. |
 | `refusal_is_stored_without_key` | A refused first write's value is stored without the customer's key. |
-| `canary_has_another_key_version` | A revocation is missed after a rotation. |
-| `refused_key_gives_503` | A refused key is taken for an outage. |
 | `sdk_deletion_names_no_actor` | The audit log cannot say who deleted a namespace through the SDK. |
 | `groups_return_rows_unaudited` | Groups and the recall call return rows that are neither logged nor billed. |
 | `busy_minute_loses_usage` | Usage is silently lost, with no crash. |
@@ -74,12 +57,6 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 
 | Bug | What happens |
 |---|---|
-| **`stopped_export_passes_for_whole`** | An export that was interrupted imports as if whole. |
-| **`export_spans_a_restore`** | An export mixes two namespaces' rows, and succeeds. |
-| **`import_skips_rows_after_restore`** | A resumed import skips rows after a restore, and succeeds. |
-| **`tsv_quotes_swallow_rows`** | Quotation marks in a TSV file swallow rows. |
-| **`second_npy_overwrites_the_first`** | A second `.npy` file replaces the first one's rows. |
-| **`import_all_keeps_deleted_rows`** | After a rehearsal, a move keeps rows that were deleted since. |
 | `stale_on_wrong_evidence` | With `--presume-dead-after`, one suspended machine serves deleted rows, since it holds a node and its sponsors. |
 | `ack_after_rollback` | After a rollback, 39 to 109 writes are acknowledged, and not one. It takes a faulty store. |
 | `warm_owner_leaves_lost_key` | After a handover, an entry's lost key is not put back. |
@@ -87,24 +64,16 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 | `match_across_fragments_has_no_highlight` | A match has no highlight, or the best one is cut away. |
 | `fuzzy_highlight_ignores_clash` | A clash of tokenizers gets no 400. |
 | `mean_outside_its_values` | `Avg` can exceed `Max`. |
-| `named_partitions_lose_their_column` | `import data/*` drops a partition's attribute. |
-| `delta_folder_brings_back_deleted_rows` | A Delta table's deleted rows are imported. |
-| `codes_in_a_list_become_floats` | `{1.10,1.1}` becomes `[1.1, 1.1]`. |
 | `quoted_cell_becomes_null` | A quoted empty string becomes null. |
 | `parquet_list_becomes_a_second_vector` | A list becomes a vector and is rounded, or a vector becomes a list. |
 | `import_misreads` | Durations, pandas' default JSON and an emptied namespace are misread. |
 | `split_import_gives_clashing_types` | One column gets different types in different namespaces. |
-| `export_beside_a_dropped_vector` | An export succeeds, and cannot be imported as it was. |
 | `parquet_decimal_ids_are_refused` | Ordinary Parquet files are refused. |
 
 ## Crashes, hangs and lost service
 
 | Bug | What happens |
 |---|---|
-| **`roster_reads_keep_store_saturated`** | After a slow 10 s, reads of the roster keep a store saturated for good. |
-| **`late_vector_fills_memory`** | 1.3 MB of valid writes take a node of 1 GiB to 2.2 GiB. |
-| **`listings_fill_memory`** | Listings take a node to twice its memory. |
-| **`listing_stops_silently`** | A listing stops at ten million keys as if it were whole, and `verify` calls sound data damaged. |
 | `sweeps_fill_memory` | Sweeps hold every key in memory. |
 | `joint_schemas_fill_memory` | Queries across many schemas outgrow a node's memory. |
 | `given_up_openings_never_end` | After an outage, small nodes read logs without end. It shows in some runs only. |
@@ -123,11 +92,8 @@ expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/RE
 
 | Bug | What happens |
 |---|---|
-| **`backup_takes_damaged_log_for_whole`** | After damage in the store, a backup succeeds with writes missing, and `--keep` removes the sound one. |
 | **`upgraded_node_passes_row_delete_to_old_owner`** | A DELETE with rows in its body, passed to an owner of `e61725e3`, deletes the whole namespace. |
 | **`long_decomposed_word_is_lost`** | A long word in NFD is never indexed, and a delete under `Not` takes its row. |
-| `partial_delete_lets_patch_save_rows` | A `patch_by_filter` beside a partial `delete_by_filter` changes the rows left over, which are then never deleted. |
-| `fusion_drops_computed_attribute` | If two fused queries compute different things under one name, the second is dropped. |
 | `removed_hold_blocks_erasure` | After a hold is removed by hand, its source's purge does not end. |
 | `change_of_model_uses_up_schema` | The recipe for a change of model can use up all 4,096 attributes. |
 | `router_zone_is_no_sponsor` | If one zone has only routers, the loss of another needs `freshet fence`. |
@@ -143,29 +109,6 @@ They come from independent testers of the core, of clients and of the operator's
 - **Cause,** from the errors: `distance_metric` is checked against each namespace's metric, not the searched vector's.
 - **Runs:** 3 of 3. **Control** (m-1 has no vector): held, 1 of 1.
 
-### backup_takes_damaged_log_for_whole
-
-The default is `cut`. A fix must pass all four.
-
-- **Promise.** BK1, BK5, BK9, B17, B26.
-- **Harm.** `backup` exits with 0 and names nothing. `--keep` removes the sound backup once that is old enough. A restore lacks
-  acknowledged rows, or has deleted ones. The acknowledged state is `[3, 4]`:
-
-| Case | Takes | `verify` | Nodes | Restored |
-|---|---|---|---|---|
-| `cut` | Before format-6: one entry of a sealed epoch is cut to exactly 128 bytes | DAMAGED | 500 | `[1, 3, 4]`, which never existed |
-| `gap` | format-6: both keys of a middle entry are lost, and the floor (an old floor did too, once) | DAMAGED | 500 | `[2]` |
-| `head` | An old head, and no floor (or an old one) | DAMAGED | 500 | `[2]` |
-| `seal` | Before format-6: a seal and the floor are lost. Neither holds data | sound, but unguarded | right | `[2]` |
-
-  All take a faulty store. They differ from `lost_last_entry` and `wrong_head`: here nodes and `verify` get it right, and only the backup is fooled.
-- **Cause,** by reading `crates/backup/src/capture.rs`. `list_log` takes any object of `SEAL_BYTES` for a seal, unread. `ListedLog::of` takes
-  the first empty slot for the log's end, though its own listing has later entries, and relies on the floor to object. `read_head` lacks
-  the check of newer objects (`find_newer`) that a claim makes.
-- **Fix to try.** Read seals. Judge gaps and unsealed earlier epochs as `verify/log.rs` does. Run `find_newer`.
-- **Runs.** 2 of 2 for each case. First seen in a sweep of 400 randomly damaged namespaces, in 21 of them.
-- **Control.** No damage (before format-6): 2 of 2 pass.
-
 ### change_of_model_uses_up_schema
 
 - **Promise:** recipes.md, "A change of model" (an upsert "may not have it afterwards, so let the writers that leave it out send the drop with each write"); W4; X1 and W17 (a query across namespaces may have 4,096 *different* attributes).
@@ -176,14 +119,6 @@ The default is `cut`. A fix must pass all four.
 - **Cause:** `infer_all` in `crates/model/src/request/schema_change.rs` refuses only the name `vector`, and `drop_vector` forgets the name. Numbers are never reused. `JointSchema::new` (`request/joint.rs`) clones the first schema and counts its dropped attributes, so by reading the query fails only if that namespace sorts first.
 - **Fix:** keep a dropped vector's name, and refuse it until it is declared again. Count only live attributes in the joint schema. By reading, old writers that declare a nullable vector with each write (W37) use up the 32 vector numbers in about 30 turns.
 - **Runs:** 2 of 2, plain use, about ten minutes each on a busy machine. **Control:** the old vector is named `vector` (exit 0).
-
-### fusion_drops_computed_attribute
-
-- **Promise:** Q51: a fused row has every attribute that its queries asked for.
-- **Harm:** small. Two fused queries compute different things under one name (`why`: a highlight of the title, and of the body). A row that both return silently has only the first. The name means different things in different rows.
-- **Cause:** `join` in `crates/api/src/fusion.rs` dedups by name. `check_fused_names` (`model/src/request/query.rs`) compares computed names only with stored ones.
-- **Fix:** a 400 if one name has two different computations. The script accepts that.
-- **Runs:** 3 of 3, plain use. **Control:** two names (exit 0).
 
 ### long_decomposed_word_is_lost
 
@@ -197,15 +132,6 @@ The default is `cut`. A fix must pass all four.
 - **Harm:** small. A first write to a new name, sent 50 ms before an outage of 10 s, gets a 503 "the namespace is still opening" after 3 s.
 - **Cause,** by reading: the wait for an opening ends as a failed attempt, and `Router::is_hopeless` (`server/src/routing/mod.rs`) refuses any retry in an outage, even of a change that came before it.
 - **Runs:** 3 of 3. **Control** (the namespace is open): 200 after 10.7 s, 1 of 1.
-
-### partial_delete_lets_patch_save_rows
-
-- **Promise:** W40 (repeating a partial write changes every matching row and no other), W4 (deletes by filter come before patches).
-- **Harm:** one write has a `delete_by_filter` with `allow_partial` and a `patch_by_filter`. Rows that the delete left for the next round are patched in this one, stop matching, and are never deleted. The loop ends with no `rows_remaining`. In the script (delete what only Bo may read, hand the shared rows to Cy), 616 rows that were to be deleted stay, and Cy can read them.
-- **Takes:** plain use, with more matches than one partial delete takes. The script sets `--backlog-limit 1MiB` (16,384 rows). By default that is up to 4.2 million, and by reading fewer with string ids or little memory. So it is uncommon.
-- **Cause:** `Resolver::by_filter` in `crates/namespace/src/owner/write/resolve.rs` selects the patch's rows though the delete was cut short.
-- **Fix:** if the delete has rows remaining, leave out of the patch the rows that match the delete's filter (`patch_rows` has the same hole, by reading). Or refuse the pair.
-- **Runs:** 3 of 3. **Control:** the same write without `allow_partial` leaves only the shared row (exit 0).
 
 ### removed_hold_blocks_erasure
 

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
+There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -41,7 +41,9 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
+| [backup_takes_damaged_log_for_whole](backup_takes_damaged_log_for_whole.md) | fixed | lost data | A backup took a damaged log for a whole one |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
+| [codes_in_a_list_become_floats](codes_in_a_list_become_floats.md) | fixed | lost data | Codes in PostgreSQL's array became floats |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
 | [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
@@ -55,6 +57,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
+| [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
@@ -77,6 +80,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [longer_retention_misses_past](longer_retention_misses_past.md) | fixed | lost data | Settings did not reach the past from before a copy refilled the namespace |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
+| [named_partitions_lose_their_column](named_partitions_lose_their_column.md) | fixed | lost data | A partition that was named on the command line lost its attribute |
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
 | [ordering_against_null_takes_every_row](ordering_against_null_takes_every_row.md) | fixed | lost data | A delete from infinity on took every row |
@@ -84,17 +88,23 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [peer_stays_in_doubt](peer_stays_in_doubt.md) | fixed | lost data | After an ordinary outage a sound node stayed in doubt for ever, so it caught no copy |
 | [purge_ends_undelete](purge_ends_undelete.md) | fixed | lost data | A deletion during a purge could not be undone |
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
+| [removal_by_hand_destroys_hold](removal_by_hand_destroys_hold.md) | fixed | lost data | The manual's removal by hand destroyed a legal hold |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
+| [restored_cannot_be_undeleted](restored_cannot_be_undeleted.md) | fixed | lost data | The deletion of a restored namespace could not be undone |
 | [retention_without_a_unit_ends_undo](retention_without_a_unit_ends_undo.md) | fixed | lost data | `--retention 30` meant 30 milliseconds |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
+| [revoked_key_forgets_resends](revoked_key_forgets_resends.md) | fixed | lost data | A revoked key hid receipts, so duplicates destroyed a hold and brought rows back |
 | [schema_first](schema_first.md) | fixed | lost data | A first write of only a schema was acknowledged and thrown away |
+| [second_npy_overwrites_the_first](second_npy_overwrites_the_first.md) | fixed | lost data | A second `.npy` file replaced the rows of the first |
 | [second_undelete_finds_nothing](second_undelete_finds_nothing.md) | fixed | lost data | A namespace that had been undeleted could not be undeleted again |
 | [serves_on_unsafe_store](serves_on_unsafe_store.md) | fixed | lost data | A node served on a store that the doctor calls unsafe |
 | [set_aside_cannot_be_undeleted](set_aside_cannot_be_undeleted.md) | fixed | lost data | A namespace that its node could not load was deleted with no past |
 | [shorter_flag_cuts_earlier_past](shorter_flag_cuts_earlier_past.md) | fixed | lost data | A shorter `--retention` cut a past that was kept under the longer one |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
+| [stopped_export_passes_for_whole](stopped_export_passes_for_whole.md) | fixed | lost data | An export that was interrupted imported as if it were whole |
+| [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
 | [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
@@ -109,7 +119,9 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
 | [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
+| [delta_folder_brings_back_deleted_rows](delta_folder_brings_back_deleted_rows.md) | fixed | wrong answer | A Delta table's deleted rows were imported |
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
+| [export_spans_a_restore](export_spans_a_restore.md) | fixed | wrong answer | An export, or a resumed import, did not notice a restore |
 | [flipped_peer_frame](flipped_peer_frame.md) | fixed | wrong answer | Frames between peers had no checksum, so one flipped bit stored a wrong value or reached another tenant |
 | [folding_after_stemming](folding_after_stemming.md) | fixed | wrong answer | With `ascii_folding`, a word without its accents could miss the word with them |
 | [follower_misses_nearest_row](follower_misses_nearest_row.md) | fixed | wrong answer | A follower that was cut off left out the nearest row, if its distance was tiny |
@@ -119,6 +131,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [frozen_clock](frozen_clock.md) | fixed | wrong answer | A node that was frozen with its clock answered from old state, with default settings |
 | [frozen_owner_reports_damage](frozen_owner_reports_damage.md) | fixed | wrong answer | An owner that woke from a long freeze reported a sound namespace as damaged |
 | [fused_name_twice](fused_name_twice.md) | fixed | wrong answer | A fused row could have one name twice, for an attribute and for a computed value |
+| [fusion_drops_computed_attribute](fusion_drops_computed_attribute.md) | fixed | wrong answer | A fusion dropped one of two computed attributes of one name |
 | [fusion_rounding](fusion_rounding.md) | fixed | wrong answer | A fusion's sums were rounded to 32 bits, so with a large constant its rows came in the order of their ids |
 | [fuzzy_final_sigma](fuzzy_final_sigma.md) | fixed | wrong answer | A `Fuzzy` that ignored case took a final sigma for an edit |
 | [groups_are_cut](groups_are_cut.md) | fixed | wrong answer | A reply left out groups with no sign |
@@ -126,6 +139,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [highlight_marks_too_much](highlight_marks_too_much.md) | fixed | wrong answer | A highlight marked words in places where its phrase did not match |
 | [huge_distances](huge_distances.md) | fixed | wrong answer | A distance beyond the range of a 32-bit float was shown as another number |
 | [hyphenated_word_in_no_fragment](hyphenated_word_in_no_fragment.md) | fixed | wrong answer | A word that a line's end divided had no highlight, and was in no sentence |
+| [import_all_keeps_deleted_rows](import_all_keeps_deleted_rows.md) | fixed | wrong answer | After a rehearsal, a move kept rows that had been deleted since |
 | [import_misreads_ordinary_files](import_misreads_ordinary_files.md) | fixed | wrong answer | `freshet import` gave ordinary files wrong types, and reported success |
 | [import_resend_passes_the_gap](import_resend_passes_the_gap.md) | fixed | wrong answer | An import's resend created a namespace again that had been deleted as a repair |
 | [import_splits_a_batch_in_doubt](import_splits_a_batch_in_doubt.md) | fixed | wrong answer | An import split a batch that had already been applied, and a deleted row came back |
@@ -136,6 +150,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [large_integer](large_integer.md) | fixed | wrong answer | A float attribute rounded large integers |
 | [legal_misses_listed_spellings](legal_misses_listed_spellings.md) | fixed | wrong answer | The `legal` tokenizer missed four kinds of spelling that it promises |
 | [listing_leaves_its_prefix](listing_leaves_its_prefix.md) | fixed | wrong answer | On SeaweedFS 4.18, a listing that started before its prefix gave keys without it |
+| [listing_stops_silently](listing_stops_silently.md) | fixed | wrong answer | A listing stopped at ten million keys as if it were whole |
 | [long_integers_tie](long_integers_tie.md) | fixed | wrong answer | A score could not tell apart integers above 2^53 that round to one float |
 | [long_number](long_number.md) | fixed | wrong answer | The number 1, spelled with 700,000 zeros and an exponent, was stored as 0 |
 | [long_scores_at_extremes](long_scores_at_extremes.md) | fixed | wrong answer | Long scores that overflowed or underflowed could put rows out of order, or out of an answer |
@@ -151,6 +166,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [pages_across_a_merge](pages_across_a_merge.md) | fixed | wrong answer | Two pages of one ANN ranking can share or skip a row if the rows are indexed or merged between them |
 | [pages_across_warming](pages_across_warming.md) | fixed | wrong answer | Two ANN pages by offset can share or skip a row if only one of them finds a sieve in memory |
 | [paging](paging.md) | fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
+| [partial_delete_lets_patch_save_rows](partial_delete_lets_patch_save_rows.md) | fixed | wrong answer | A patch kept rows from a partial delete in the same write |
 | [partial_patch_never_ends](partial_patch_never_ends.md) | fixed | wrong answer | A partial patch by filter took the same rows for ever |
 | [partly_composed_word_is_missed](partly_composed_word_is_missed.md) | fixed | wrong answer | A word was missed if only some of its accents were composed |
 | [percentile_takes_next_rank](percentile_takes_next_rank.md) | fixed | wrong answer | `ApproxPercentile` gave the next value for some shares |
@@ -162,6 +178,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [probe_ends_too_soon](probe_ends_too_soon.md) | fixed | wrong answer | A follower took a false 404, or a lost entry beside an old floor, for the end of the log |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
+| [restored_namespace_is_not_listed](restored_namespace_is_not_listed.md) | fixed | wrong answer | Listings left out a restored namespace |
 | [revoked_past_is_called_damage](revoked_past_is_called_damage.md) | fixed | wrong answer | A refused key in the log was taken for damage |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
 | [same_word_other_token](same_word_other_token.md) | fixed | wrong answer | Keyword search missed words that a reader could see |
@@ -191,6 +208,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [wrapped_line_ends_sentence](wrapped_line_ends_sentence.md) | fixed | wrong answer | A line break ends a sentence, though the line was only wrapped |
 | [zero_query_ends_after_one_page](zero_query_ends_after_one_page.md) | fixed | wrong answer | A cursor ended after one page for a query of zeros |
 | [backup_gets_clusters_token](backup_gets_clusters_token.md) | fixed | security | The cluster's session token went to the backups' store |
+| [canary_has_another_key_version](canary_has_another_key_version.md) | fixed | security | A revocation was missed after a key's rotation |
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
 | [erase_misses_folders](erase_misses_folders.md) | fixed | security | `backups erase` left rows on a store that lists folder by folder |
 | [failed_log_line_kills_its_task](failed_log_line_kills_its_task.md) | fixed | security | A log that failed ended vital loops, and one that stalled hung the node |
@@ -200,11 +218,14 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |
 | [nested_prefixes](nested_prefixes.md) | fixed | security | One tenant's prefix silently covered another's |
+| [prefix_search_reads_holds](prefix_search_reads_holds.md) | fixed | security | A search by prefix showed the rows of legal holds |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
+| [revocation_is_missed](revocation_is_missed.md) | fixed | security | A revocation in other words was taken for an outage |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
 | [revoked_key_leaves_prefix_open](revoked_key_leaves_prefix_open.md) | fixed | security | A revoked read key opened another tenant's prefix to its tenant's write key |
 | [revoked_prefix_is_given_away](revoked_prefix_is_given_away.md) | fixed | security | A new tenant silently got a revoked tenant's prefix and rows |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
+| [tools_key_becomes_admin_key](tools_key_becomes_admin_key.md) | fixed | security | A client's key that was left in a shell became a node's admin key |
 | [unlisted_name_is_not_erased](unlisted_name_is_not_erased.md) | fixed | security | On SeaweedFS, a purge or an erasure of `docs.versions` left its rows |
 | [abandoned_reads_stay](abandoned_reads_stay.md) | fixed | crash or hang | What an indexer's abandoned job had read stayed in memory beside the next job's |
 | [arriving_messages_fill_memory](arriving_messages_fill_memory.md) | fixed | crash or hang | Bodies that several routers forwarded at once killed their owner |
@@ -294,9 +315,11 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [keywords_scored_every_row](keywords_scored_every_row.md) | fixed | lost service | A keyword query scored every row until it had found enough |
 | [kms_reads_back](kms_reads_back.md) | fixed | lost service | Under S3's encryption with KMS, a write took twice as long |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
+| [late_vector_fills_memory](late_vector_fills_memory.md) | fixed | lost service | One value of a new vector took memory for every earlier row |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
 | [listing_takes_too_long](listing_takes_too_long.md) | fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
+| [listings_fill_memory](listings_fill_memory.md) | fixed | lost service | Listings took a node to twice its memory |
 | [lone_survivor_blames_itself](lone_survivor_blames_itself.md) | fixed | lost service | The last of three processes took writes only after 6.5 s |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
@@ -332,6 +355,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [repeated_pauses_starve_queries](repeated_pauses_starve_queries.md) | fixed | lost service | A node that was paused again and again answered no query |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
+| [roster_reads_keep_store_saturated](roster_reads_keep_store_saturated.md) | fixed | lost service | Reads of the roster kept a slow store saturated |
 | [seal_before_repair](seal_before_repair.md) | fixed | lost service | The loss of an unacknowledged entry's only key, amid a takeover, made its namespace answer 500 |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
 | [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |
@@ -369,6 +393,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [erase_misses_deleted_branch](erase_misses_deleted_branch.md) | fixed | broken promise | `freshet erase` did not name a deleted branch that still had the rows |
 | [erase_misses_half_restore](erase_misses_half_restore.md) | fixed | broken promise | `freshet erase` missed what a killed restore had uploaded under a new name |
 | [expired_layout_on_follower](expired_layout_on_follower.md) | fixed | broken promise | A node that both held a segment and followed its namespace kept purged rows on its cache disk |
+| [export_beside_a_dropped_vector](export_beside_a_dropped_vector.md) | fixed | broken promise | An export succeeded across the drop of a vector, and could not be imported |
 | [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
 | [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
@@ -387,7 +412,9 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
 | [leaver_reports_a_copy](leaver_reports_a_copy.md) | fixed | broken promise | A process that was stopping logged that its bucket was a copy |
 | [loans_in_a_circle](loans_in_a_circle.md) | fixed | broken promise | Legal holds that were made of each other kept their rows for ever |
+| [long_past_cannot_be_copied](long_past_cannot_be_copied.md) | fixed | broken promise | A past of many small writes could not be copied |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
+| [old_owner_collects_a_restore_point](old_owner_collects_a_restore_point.md) | fixed | broken promise | During an upgrade, `verify` called a sound namespace damaged |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | fixed | broken promise | Options and constants with many digits are read slightly wrong |
 | [outage_noticed_late](outage_noticed_late.md) | fixed | broken promise | After reads had been cut off, an outage was noticed up to 8 s late |
@@ -413,6 +440,7 @@ There are 410: 11 open, 21 partly fixed, 377 fixed, 1 refuted.
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
 | [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |
+| [verify_passes_a_lost_past](verify_passes_a_lost_past.md) | fixed | broken promise | `verify` passed a namespace whose kept past was lost |
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |
 | [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |

@@ -24,7 +24,8 @@ pub(crate) async fn run(registry: Arc<Registry>) {
         stream::iter(in_use).for_each_concurrent(CONCURRENT_CHECKS, check).await;
         let due = stream::iter(context.keys.take_due_objects());
         // Objects that do not answer must not hold up the next round.
-        let checks = due.for_each_concurrent(CONCURRENT_CHECKS, |it| check_object(&registry, it)).boxed();
+        let checks =
+            due.for_each_concurrent(CONCURRENT_CHECKS, |it| check_object(&registry, it)).boxed();
         let _ = context.host.timeout(KEY_CHECK_INTERVAL, checks).await;
         context.host.sleep_until(began + KEY_CHECK_INTERVAL).await;
 
