@@ -192,6 +192,17 @@ def test_schemas_that_clash_are_a_400_only_if_the_query_relies_on_the_difference
     assert len(across(parts, top_k=9, include_attributes=["text"]).ok()["rows"]) == 2
 
 
+def test_tokenizers_clash_in_a_fuzzy_highlight_and_not_in_its_filter():
+    _, parts = named(2)
+    for part, tokenizer in zip(parts, ["word_v4", "legal"], strict=True):
+        text = {"type": "string", "fuzzy": True, "full_text_search": {"tokenizer": tokenizer}}
+        part.write(upsert_rows=[{"id": 1, "text": "It follows Roe v. Wade here."}], schema={"text": text})
+    fuzzy = ["text", "Fuzzy", "Wade", {"max_edit_distance": [{"min_query_chars": 3, "distance": 0}]}]
+    assert len(across(parts, top_k=9, filters=fuzzy).ok()["rows"]) == 2
+    highlight = {"h": ["Highlight", "text", {"rank_fragments_by": ["$fragment", *fuzzy[1:]]}]}
+    across(parts, top_k=9, compute_attributes=highlight).refused(400, saying="`full_text_search` setting of `text`")
+
+
 def test_a_dropped_vector_clashes_with_nothing():
     _, (changed, kept) = named(2)
     changed.write(upsert_rows=[{"id": 1, "vector": [1, 2]}], **EUCLIDEAN)

@@ -65,3 +65,10 @@ def test_a_percentile_takes_the_rank_that_its_decimal_share_names(namespace):
         shares = {"at": rank / 100, "just under": (rank - 0.1) / 100, "well under": (rank - 0.9) / 100}
         aggregates = {label: ["ApproxPercentile", "n", share] for label, share in shares.items()}
         assert namespace.query(aggregate_by=aggregates)["aggregations"] == dict.fromkeys(shares, 2.0**rank)
+
+
+def test_the_mean_of_equal_values_is_that_value(namespace):
+    values = [0.1, 0.7, -1 / 3, 1.7e308, 5e-324]
+    namespace.write(upsert_rows=[{"id": id, "kind": id % 5, "n": values[id % 5]} for id in range(15)])
+    groups = namespace.query(aggregate_by={"mean": ["Avg", "n"]}, group_by=["kind"])["aggregation_groups"]
+    assert [group["mean"] for group in groups] == values

@@ -6,7 +6,8 @@
 use super::limits::MAX_ATTRIBUTES_EVER;
 use super::{QueryRequest, excerpt};
 use crate::{
-    Attribute, Document, Error, Name, Output, Query, Schema, VectorAttribute, Vectors, refuse,
+    Attribute, Computation, Document, Error, Name, Output, Query, Schema, VectorAttribute, Vectors,
+    refuse,
 };
 
 /// Together with one namespace's own, they must still have a [`VectorId`](crate::VectorId) each.
@@ -128,7 +129,7 @@ impl JointSchema {
             request.bind(&narrowed).is_ok()
         };
         let harmless = Vec::from_iter(1..=self.clashes.len()).partition_point(does_without);
-        let is_returned = |it: &&Clash| it.respect == Respect::Type && self.returns(&queries, it);
+        let is_returned = |it: &&Clash| self.shows_in_rows(&queries, it);
         if let Some(clash) = self.clashes.get(harmless).or(self.clashes.iter().find(is_returned)) {
             refuse!(
                 "the schemas clash: '{}' differs from another namespace in the {} of `{}`",
@@ -140,12 +141,25 @@ impl JointSchema {
         Ok((self.schema, queries))
     }
 
-    fn returns(&self, queries: &[Query], Clash { attribute: name, .. }: &Clash) -> bool {
+    fn shows_in_rows(
+        &self,
+        queries: &[Query],
+        Clash { attribute: name, respect, .. }: &Clash,
+    ) -> bool {
         let (attribute, vector) = (self.schema.attribute(name), self.schema.vector_named(name));
         queries.iter().any(|query| {
             let Output::Rows { projection, .. } = &query.output else { return false };
-            attribute.is_some_and(|(id, _)| projection.attributes.contains(&id))
-                || vector.is_some_and(|(id, _)| projection.vectors.contains(&id))
+            match respect {
+                Respect::Type => {
+                    attribute.is_some_and(|(id, _)| projection.attributes.contains(&id))
+                        || vector.is_some_and(|(id, _)| projection.vectors.contains(&id))
+                }
+                // A `fuzzy` attribute can be highlighted without that option too, but differently.
+                Respect::FullTextSearch => projection.computed.iter().any(|(_, computation)| {
+                    matches!((computation, attribute), (Computation::Highlight(it), Some((id, _))) if it.attribute == id)
+                }),
+                _ => false,
+            }
         })
     }
 }

@@ -169,23 +169,34 @@ impl Total {
         other.extreme.iter().chain(&other.distinct).for_each(|key| self.add(key.as_key()));
     }
 
-    fn float_sum(&self) -> f64 {
-        // Both parts are brought to the scale at which neither overflows.
+    /// The exact sum, in a unit in which it does not overflow, and that unit.
+    fn scaled_sum(&self) -> (FloatSum, f64) {
         if self.huge.value().abs() * HUGE < f64::MAX / 4.0 {
-            let mut sum = self.ordinary.clone();
+            let (mut sum, rounded) = (self.ordinary.clone(), self.integer as f64);
             sum.absorb(&self.huge, HUGE);
-            return sum.value();
+            sum.add(rounded);
+            sum.add((self.integer - rounded as i128) as f64);
+            return (sum, 1.0);
         }
         let mut sum = self.huge.clone();
         sum.absorb(&self.ordinary, HUGE.recip());
-        sum.value() * HUGE
+        (sum, HUGE)
+    }
+
+    fn float_sum(&self) -> f64 {
+        let (sum, unit) = self.scaled_sum();
+        sum.value() * unit
     }
 
     fn mean(&self) -> Option<f64> {
         let terms = (self.terms > 0).then_some(self.terms as f64)?;
-        let sum = self.float_sum() + self.integer as f64;
-        // A sum can be out of range where its mean is not.
-        Some(if sum.is_finite() { sum / terms } else { self.huge.value() / terms * HUGE })
+        let (mut remainder, unit) = self.scaled_sum();
+        // This is rounded twice, so the exact remainder corrects it.
+        let rough = remainder.value() / terms;
+        let product = rough * terms;
+        remainder.add(-product);
+        remainder.add(-rough.mul_add(terms, -product));
+        Some((rough + remainder.value() / terms) * unit)
     }
 
     /// A sum of floats is infinite only if it is itself out of range.

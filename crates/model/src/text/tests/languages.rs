@@ -140,6 +140,13 @@ fn a_word_is_found_in_every_form_that_unicode_holds_equivalent() {
 }
 
 #[test]
+fn a_word_is_not_too_long_because_it_is_decomposed() {
+    let word = "정보통신망이용촉진등관련법률시행령";
+    let decomposed = String::from_iter(unicode_normalization::UnicodeNormalization::nfd(word));
+    assert!(has_phrase("true", word, &decomposed) && has_phrase("true", &decomposed, word));
+}
+
+#[test]
 fn a_word_whose_stem_is_empty_is_its_own_token() {
     for (language, word, other) in
         [("greek", "ίδια", "ξένα"), ("greek", "Όταν", "έως"), ("tamil", "உங்கள்", "பற்றி")]
