@@ -15,8 +15,9 @@ The limit on connections took no account of the limit on open files.
 
 ## Fix
 
-Connections may take at most half of the descriptors. A key file that cannot be opened for lack of them still counts as
-empty, since a revocation could otherwise be missed.
+Connections may take at most half of the descriptors. That alone was tried first, and the test still failed once, with
+its limit of 300. So a key file that cannot be opened for lack of descriptors also stays in force, if its inode and time
+of change are the same. One that has changed still counts as empty, since a revocation could otherwise be missed.
 
 ## Cost
 

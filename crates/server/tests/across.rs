@@ -234,3 +234,14 @@ async fn no_step_is_sent_while_a_member_lacks_the_feature() {
     assert!(status == 503 && reply["error"].as_str().unwrap().contains("upgraded"), "{reply}");
     assert_eq!(*network.calls_held.lock(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_names_rows_is_not_passed_to_an_owner_that_may_be_older() {
+    let older = features::ALL.iter().copied().filter(|it| it.name != FORMAT_6.name);
+    let network = Network::start(Vec::from_iter(older).leak()).await;
+    *network.held.lock() = Some(b"deletes");
+    let path = format!("/v2/namespaces/{}", network.names_on(1).next().unwrap());
+    let request = http::Request::delete(path).body(r#"{"deletes": [1]}"#.into()).unwrap();
+    let status = network.node(COORDINATOR).handle(request).await.status();
+    assert_eq!((status.as_u16(), *network.calls_held.lock()), (400, 0));
+}

@@ -340,7 +340,8 @@ impl LocalCluster {
         Ok(Arc::clone(indexers.push_mut(Arc::new(Process::new(recipe)))))
     }
 
-    fn bucket_for(&self, client_name: &str) -> ExternalBucket {
+    /// How the process of this name reaches the bucket.
+    pub fn bucket_for(&self, client_name: &str) -> ExternalBucket {
         self.options.external_bucket.clone().unwrap_or_else(|| ExternalBucket {
             location: format!("s3://{BUCKET_NAME}"),
             endpoint: self.emulator.url(),

@@ -4,6 +4,7 @@
 //! that secret stores swap.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use freshet_host::vital;
 use freshet_server::Keys;
+use rustix::io::Errno;
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
 /// A read that takes longer, as on a mount that hangs, counts as failed.
@@ -22,13 +24,14 @@ const MAX_FAILED_READS: u32 = 3;
 /// key, and so does every entry of a file that stays unreadable.
 pub fn follow(path: PathBuf, keys: Keys) -> Result<()> {
     let about = || format!("cannot use the key file {}", path.display());
-    let text = read(&path).with_context(about)?;
+    let mut reader = Reader::default();
+    let text = reader.read(&path).with_context(about)?;
     if let Some(problem) = keys.load(&text).into_iter().next() {
         return Err(problem).with_context(about);
     }
     let (sender, reads) = sync_channel(0);
     vital::thread("key-file", move || {
-        while sender.send(read(&path)).is_ok() {
+        while sender.send(reader.read(&path)).is_ok() {
             std::thread::sleep(READ_INTERVAL);
         }
     })?;
@@ -36,9 +39,27 @@ pub fn follow(path: PathBuf, keys: Keys) -> Result<()> {
     Ok(())
 }
 
-/// A byte that is not UTF-8 spoils at most the entry that it is in.
-fn read(path: &Path) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&std::fs::read(path)?).into_owned())
+/// What was last read, with the file's inode and time of change just before.
+#[derive(Default)]
+struct Reader(Option<((u64, i64, i64), String)>);
+
+impl Reader {
+    /// Any client can use up the file descriptors. It takes none to see that the file is unchanged.
+    fn read(&mut self, path: &Path) -> io::Result<String> {
+        let version = path.metadata().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))?;
+        let lacks_descriptor =
+            |it: &_| matches!(Errno::from_io_error(it), Some(Errno::MFILE | Errno::NFILE));
+        match (std::fs::read(path), &self.0) {
+            // A byte that is not UTF-8 spoils at most the entry that it is in.
+            (Ok(bytes), _) => {
+                Ok(self.0.insert((version, String::from_utf8_lossy(&bytes).into())).1.clone())
+            }
+            (Err(ref error), Some((last, text))) if lacks_descriptor(error) && *last == version => {
+                Ok(text.clone())
+            }
+            (Err(error), _) => Err(error),
+        }
+    }
 }
 
 fn apply(reads: &Receiver<io::Result<String>>, keys: &Keys, mut in_force: String) {

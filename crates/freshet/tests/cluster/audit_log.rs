@@ -241,7 +241,7 @@ async fn a_record_that_a_full_disk_cut_off_is_written_whole() {
     for flags in [&[&*format!("--audit-log={}", file.display())][..], &[]] {
         let cluster = Cluster::start(1, flags).await;
         let (node, client) = (cluster.node(0), cluster.client(0));
-        crate::key_lifecycle::restart_after(node, "trap '' XFSZ").await;
+        crate::key_lifecycle::restart_after(&node, "trap '' XFSZ").await;
         post(&client, CASE, ROWS).await;
         let log = if flags.is_empty() { node.log() } else { &file };
         let pid = Pid::from_raw(node.pid().unwrap() as i32);

@@ -270,7 +270,7 @@ pub async fn restart_after(node: &freshet_local::Process, setup: &str) {
 async fn one_tenants_uploads_cannot_use_up_the_file_descriptors() {
     let tenants = Tenants::start().await;
     let node = tenants.cluster.node(0);
-    restart_after(node, "ulimit -n 300").await;
+    restart_after(&node, "ulimit -n 300").await;
     let key = tenants.mint("loader --access write --prefix a-").await;
     let head = format!(
         "POST /v2/namespaces/a-1 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {key}\r\n\

@@ -295,7 +295,7 @@ impl GroupCommit {
         let (backlog, identity) = (&mut tenure.backlog.lock(), submission.identity);
         // A refusal may quote a value, and a namespace that does not exist has no key to store it under.
         if self.sequencer.schema().is_none()
-            && matches!(&submission.content, Content::Write(it) if it.request.names_a_key())
+            && submission.content.names_a_key()
             && let Some(unquoted) = answer.as_ref().err().and_then(without_values)
         {
             let _unquoted = self.sequencer.record(identity, Err(unquoted), backlog, time);

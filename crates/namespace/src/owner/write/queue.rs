@@ -85,10 +85,20 @@ pub(super) enum Content {
     Unchanged(Answer, Target),
 }
 
+impl Content {
+    /// Whether its request asks for a customer's key.
+    pub fn names_a_key(&self) -> bool {
+        match self {
+            Self::Write(write) => write.request.names_a_key(),
+            Self::Unchanged(_, target) => *target == Target::Log { names_a_key: true },
+        }
+    }
+}
+
 /// Where an attempt would have been saved, had it changed anything.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Target {
-    Log,
+    Log { names_a_key: bool },
     Head,
 }
 

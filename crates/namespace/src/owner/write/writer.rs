@@ -133,7 +133,8 @@ impl Writer {
         };
         // This reply is drawn from the state, like a query's.
         may_reply?;
-        Box::pin(self.answer_unchanged(call, identity, answer)).await
+        let target = Target::Log { names_a_key: request.names_a_key() };
+        Box::pin(self.answer_unchanged_at(target, call, identity, answer)).await
     }
 
     /// After a 429, an SDK's resend of a write that repeats another byte for byte could not be told from a
@@ -224,7 +225,7 @@ impl Writer {
         identity: Identity,
         answer: Answer,
     ) -> Result<WriteOutcome, Failure> {
-        self.answer_unchanged_at(Target::Log, call, identity, answer).await
+        self.answer_unchanged_at(Target::Log { names_a_key: false }, call, identity, answer).await
     }
 
     /// See [`Self::answer_unchanged`].
