@@ -146,6 +146,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Model checking](model-checking.md)
 - [Black-box fault runs](fault-runs.md)
 - [Checking the promises from outside](promise-checks.md)
+- [Independent testers after `format-6`](testers-after-format-6.md)
 - [Trying to break the newest features](breaking-new-features.md)
 - [An hour's search for leaks](soak.md)
 - [Following the manual as a newcomer](reading-the-manual.md)
