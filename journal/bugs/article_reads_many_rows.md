@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_legal_query_with_an_article_reads_no_row_that_lacks_its_other_words` and `a_request_is_charged_for_every_reading_of_its_texts` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_legal_query_with_an_article_reads_no_row_that_lacks_its_other_words` and `a_request_is_charged_for_every_reading_of_its_texts` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_dropped_word_stands_for_one_word_at_the_ends_of_a_phrase_too` and `a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_dropped_word_stands_for_one_word_at_the_ends_of_a_phrase_too` and `a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_glob_matches_characters_and_not_bytes` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_glob_matches_characters_and_not_bytes` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `only_the_places_where_a_phrase_matches_are_marked` in `crates/api/tests/wire/filters.rs`
+- **Test:** `only_the_places_where_a_phrase_matches_are_marked` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `any_initials_are_one_word_across_a_line_break`, `a_cited_code_is_one_word_across_a_line_break` in `crates/model/src/text/tests/`; `a_legal_query_finds_the_wrapped_text_that_it_was_copied_from` in `crates/api/tests/wire/filters.rs`
+- **Test:** `any_initials_are_one_word_across_a_line_break`, `a_cited_code_is_one_word_across_a_line_break` in `crates/model/src/text/tests/`; `a_legal_query_finds_the_wrapped_text_that_it_was_copied_from` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it ended
 

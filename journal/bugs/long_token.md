@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_query_cannot_be_filtered_by_a_word_that_is_too_long_to_index` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_query_cannot_be_filtered_by_a_word_that_is_too_long_to_index` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it showed
 

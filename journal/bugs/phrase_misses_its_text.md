@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_legal_query_finds_the_random_text_that_it_was_copied_from` and `spaced_letters_are_found_both_apart_and_joined` in `crates/api/tests/wire/filters.rs`; `an_index_counts_no_word_for_another_reading` in `crates/search/tests/search/text/mod.rs`
+- **Test:** `a_legal_query_finds_the_random_text_that_it_was_copied_from` and `spaced_letters_are_found_both_apart_and_joined` in `crates/api/tests/wire/text_filters.rs`; `an_index_counts_no_word_for_another_reading` in `crates/search/tests/search/text/mod.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_phrase_of_stop_words_matches_by_the_reading_that_joins_its_letters` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_phrase_of_stop_words_matches_by_the_reading_that_joins_its_letters` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` in `crates/api/tests/wire/filters.rs`
+- **Test:** `a_legal_phrase_finds_the_possessive_of_initials_with_or_without_their_periods` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it ended
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_request_is_charged_for_every_reading_of_its_texts` in `crates/api/tests/wire/filters.rs`; `only_the_legal_tokenizer_charges_for_the_other_readings_of_initials` in `testing/simulation/tests/scenarios/bodies.rs`
+- **Test:** `a_request_is_charged_for_every_reading_of_its_texts` in `crates/api/tests/wire/text_filters.rs`; `only_the_legal_tokenizer_charges_for_the_other_readings_of_initials` in `testing/simulation/tests/scenarios/bodies.rs`
 
 ## How it showed
 

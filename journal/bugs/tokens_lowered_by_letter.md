@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_word_that_ends_with_a_sigma_is_found_in_either_case`, `final_sigmas_are_found_in_a_text_that_mixes_their_cases`, `every_token_filter_ignores_the_case_of_each_final_sigma` and `a_token_with_too_many_final_sigmas_is_refused_unless_it_is_dropped` in `crates/api/tests/wire/filters.rs`; `the_spellings_of_final_sigmas_are_one_token_in_every_index` in `crates/search/tests/search/text/mod.rs`
+- **Test:** `a_word_that_ends_with_a_sigma_is_found_in_either_case`, `final_sigmas_are_found_in_a_text_that_mixes_their_cases`, `every_token_filter_ignores_the_case_of_each_final_sigma` and `a_token_with_too_many_final_sigmas_is_refused_unless_it_is_dropped` in `crates/api/tests/wire/text_filters.rs`; `the_spellings_of_final_sigmas_are_one_token_in_every_index` in `crates/search/tests/search/text/mod.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `two_spaced_initials_without_the_last_period_are_one_word_before_any_other`, `a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name`, `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters`, `two_spaced_initials_of_a_jurisdiction_need_no_last_period`, `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` and `a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials` in `crates/model/src/text/tests/`; `a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_initials` in `crates/api/tests/wire/filters.rs`
+- **Test:** `two_spaced_initials_without_the_last_period_are_one_word_before_any_other`, `a_letter_that_begins_a_sentence_is_a_word_after_the_initials_of_any_name`, `the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters`, `two_spaced_initials_of_a_jurisdiction_need_no_last_period`, `a_letter_that_ends_a_sentence_is_a_word_though_it_makes_a_jurisdiction_with_the_next` and `a_letter_that_begins_a_sentence_is_a_word_though_the_last_one_ended_with_initials` in `crates/model/src/text/tests/`; `a_legal_query_finds_its_own_words_wherever_it_begins_and_ends_among_spaced_initials` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it ended
 

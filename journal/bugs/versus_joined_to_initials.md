@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_v_of_a_caption_in_capitals_stays_apart_from_any_initials`, `the_v_of_a_caption_without_spaces_stays_apart`, `the_v_between_parties_is_not_joined_to_their_initials` in `crates/model/src/text/tests/`; `a_legal_phrase_finds_a_caption_in_any_case` in `crates/api/tests/wire/filters.rs`
+- **Test:** `the_v_of_a_caption_in_capitals_stays_apart_from_any_initials`, `the_v_of_a_caption_without_spaces_stays_apart`, `the_v_between_parties_is_not_joined_to_their_initials` in `crates/model/src/text/tests/`; `a_legal_phrase_finds_a_caption_in_any_case` in `crates/api/tests/wire/text_filters.rs`
 
 ## How it ended
 

@@ -8,5 +8,6 @@ mod openapi;
 mod queries;
 mod replies;
 mod schemas;
+mod text_filters;
 mod values;
 mod writes;
