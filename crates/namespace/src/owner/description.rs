@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_format::ObjectId;
-use freshet_model::{Error, Properties, Schema, Size};
+use freshet_model::{Error, LifeId, Properties, Schema, Size};
 use freshet_search::{Checkpoint, SegmentInfo};
 use freshet_storage::head::claims::Claims;
 use freshet_storage::indexer::job::{Inputs, Work};
@@ -36,13 +36,17 @@ pub struct Description {
     pub(crate) purge_times: Vec<(ObjectId, i64)>,
     /// The tail, oldest first.
     pub(crate) folds: Vec<Work>,
+    /// An earlier build does not say.
+    #[serde(default)]
+    pub(crate) life: Option<LifeId>,
 }
 
 impl Description {
     pub(crate) fn of(tenure: &Tenure, state: State, purging: &Purging) -> Result<Self, Error> {
         let (context, State { documents, tail, properties, .. }) = (&tenure.context, state);
         let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
-        let snapshot = documents.into_live(&tenure.name)?.snapshot;
+        let live = documents.into_live(&tenure.name)?;
+        let (life, snapshot) = (Some(live.life()), live.snapshot);
         let mut purge_times = purge_times(&snapshot, purging, ceiling, now);
         if purging.request.is_some() {
             purge_times.iter_mut().for_each(|(_, due)| *due = AT_ONCE);
@@ -57,6 +61,7 @@ impl Description {
             folds: plan_folds(&schema, &tail, &tenure.claims, keep_tombstones),
             schema,
             properties,
+            life,
         })
     }
 

@@ -348,15 +348,16 @@ impl Owner {
 
     /// Identifies a copy into this namespace. `None` if that has documents or is read-only, so that it
     /// will be refused.
-    pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
-        let key = identity.stored_key();
+    pub async fn copy_id(&self, identity: Identity) -> Option<CopyId> {
+        let Tenure { context, name, head, .. } = &*self.tenure;
+        let generation = renewals::copy_generation(context, &head.lock().await.head);
         let if_empty = |state: &State| {
             state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;
-            live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(state.generation)
+            live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(())
         };
-        let generation = self.replica().read(if_empty).ok()??;
-        Some(CopyId { destination: self.tenure.name.clone(), generation, key })
+        self.replica().read(if_empty).ok()??;
+        Some(CopyId { destination: name.clone(), generation, key: identity.stored_key() })
     }
 
     /// Makes `staged` hold the described snapshot of the source. Its tail is folded by an indexer, or by

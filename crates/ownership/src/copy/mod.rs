@@ -10,9 +10,10 @@
 //! A snapshot must have every write that was acknowledged before its request was first sent. Only an
 //! idempotency key shows that an attempt is a resend, which may use the snapshot of an earlier one.
 //! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
-//! segments that are new in it. If it finds the source deleted, the earlier snapshot may be the last
-//! of that data, so a request that is like the earlier one in every way finishes that.
-//! If the destination has lost that snapshot, the request gets the restore point that the deletion left.
+//! segments that are new in it.
+//!
+//! A resend stays with the life of the source that its call began with. If that has been deleted, it gets the restore
+//! point that the deletion left, whatever has the name by then. Once that has ended, it finishes the earlier snapshot.
 
 mod source;
 
@@ -22,7 +23,8 @@ use std::time::Duration;
 use freshet_model::{Affected, CopyKind, CopyRequest, Error, Properties, WriteOutcome};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
-    Asker, Call, Failure, Freshness, Identity, Source, check_undo_is_on, no_longer_owner,
+    Asker, Call, Failure, Freshness, Identity, MAX_RESEND_WAIT, Source, check_undo_is_on,
+    no_longer_owner, source_was_replaced,
 };
 use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
@@ -140,6 +142,14 @@ impl<'a> Attempt<'a> {
 
     async fn await_staging(&self) -> Result<Staging, Failure> {
         let owner = self.owned.for_request();
+        if self.begins_call()
+            && self.owned.incoming_copy.is_busy()
+            && self.request.kind != CopyKind::Undelete
+        {
+            // Its turn may come only for its resend, which the source must not take for that of an abandoned call.
+            self.ask_source().await?;
+            self.owned.incoming_copy.note_new_call(self.request);
+        }
         let mut turn = self.owned.incoming_copy.take_turn().await;
         // Asked only now, since another attempt may have finished the copy while this one waited.
         if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), self.identity).await? {
@@ -159,7 +169,8 @@ impl<'a> Attempt<'a> {
         let deadline = self.renewed_call().deadline;
         let (documents, properties) = owner.tenure().read(owner.replica(), deadline, look).await?;
         self.check_destination(&documents, &properties)?;
-        if new.is_some() {
+        if let Some(snapshot) = &new {
+            turn.life = snapshot.source.life();
             (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
         }
         // In its own task, which keeps the turn until it is done even if this attempt has gone.
@@ -196,27 +207,48 @@ impl<'a> Attempt<'a> {
             let source = self.owned.owner.describe_deleted(self.renewed_call().deadline).await?;
             return Ok(Some(HeldSnapshot { source, failures: 0, _renewals: None }));
         }
+        let may_finish = is_alike && !self.begins_call();
+        let is_anonymous = !self.identity.may_be_resend();
+        // Until then the source knows of the copy, and would have given its last state if it still had that.
+        let now = self.registry.context.host.now();
+        let is_prompt =
+            progress.unchanged_since.is_none_or(|it| now + DESCRIBE_LIMIT < it + MAX_RESEND_WAIT);
+        let is_replaced =
+            |new: &Source| new.life().zip(progress.life).is_some_and(|(new, old)| new != old);
+        match self.ask_source().await {
+            Err(Error::NotFound(_)) if may_finish && (!is_anonymous || is_prompt) => Ok(None),
+            // The past does not change, so what has since become too early is still right.
+            Err(Error::Invalid(_)) if may_finish && self.request.as_of.is_some() => Ok(None),
+            Ok(new) if may_finish && is_replaced(&new.source) => match is_anonymous {
+                true => Err(source_was_replaced(&self.request.source)),
+                false => Ok(None),
+            },
+            asked => asked.map(Some),
+        }
+    }
+
+    /// Whether it says that no attempt came before it.
+    fn begins_call(&self) -> bool {
+        matches!(self.identity, Identity::Numbered { retry_count: 0, .. })
+    }
+
+    /// Has the source's owner record the copy, and describe a snapshot for it.
+    async fn ask_source(&self) -> Result<HeldSnapshot, Error> {
         let (registry, source) = (self.registry.clone(), self.request.source.clone());
         let host = &self.registry.context.host;
-        let id = self.owned.owner.copy_id(self.identity);
+        let id = self.owned.owner.copy_id(self.identity).await;
         let asker = Asker {
             copy: id.clone(),
-            takes_fallback: !is_alike || failures >= FAILURES_BEFORE_NEW_SNAPSHOT,
+            takes_fallback: !self.begins_call(),
             may_be_resend: self.identity.may_be_resend(),
             as_of: self.request.as_of,
         };
         let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
-        let (describer, described) =
-            match asked.map_err(|_| unavailable("the source is not open"))? {
-                Err(Error::NotFound(_)) if is_alike => return Ok(None),
-                // The past does not change, so what has since become too early is still right.
-                Err(Error::Invalid(_)) if is_alike => return Ok(None),
-                asked => asked?,
-            };
+        let (describer, described) = asked.map_err(|_| unavailable("the source is not open"))??;
         let parts = if let Source::Present(it) = &described { it.parts() } else { Vec::new() };
         let renewals = async move { renew(&registry, &source, describer, parts, id).await };
         let renewals = Some(host.spawn(renewals));
-        Ok(Some(HeldSnapshot { source: described, failures: 0, _renewals: renewals }))
+        Ok(HeldSnapshot { source: described, failures: 0, _renewals: renewals })
     }
 
     async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {

@@ -8,14 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::{Instant, Task};
-use freshet_model::CopyRequest;
+use freshet_model::{CopyRequest, LifeId};
 use freshet_namespace::{MAX_RESEND_WAIT, Source, StagedCopy};
 use freshet_storage::receipts::RequestHash;
+use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
 /// One for each namespace, so a copy from another source takes the place of an abandoned one.
 #[derive(Default)]
-pub(crate) struct IncomingCopy(Arc<AsyncMutex<Progress>>);
+pub(crate) struct IncomingCopy {
+    progress: Arc<AsyncMutex<Progress>>,
+    /// The request of a call without a key that has begun during another's turn.
+    new_call: Mutex<Option<CopyRequest>>,
+}
 
 /// The sole right to go on with the copy.
 pub(crate) type Turn = OwnedMutexGuard<Progress>;
@@ -25,6 +30,8 @@ pub(crate) struct Progress {
     pub staged: StagedCopy,
     /// The request that its snapshot was taken for, with its idempotency key if it has one.
     pub taken_for: Option<(CopyRequest, Option<RequestHash>)>,
+    /// The life of the source that the snapshot is of.
+    pub life: Option<LifeId>,
     /// That snapshot, until all of it is staged.
     pub unstaged: Option<HeldSnapshot>,
     /// What the last staging found damaged or missing, if anything.
@@ -54,15 +61,28 @@ impl Progress {
 
 impl IncomingCopy {
     pub async fn take_turn(&self) -> Turn {
-        let mut turn = self.0.clone().lock_owned().await;
+        let mut turn = self.progress.clone().lock_owned().await;
         turn.idle_since = None;
+        if let Some(request) = self.new_call.lock().take() {
+            turn.taken_for.take_if(|earlier| *earlier == (request, None));
+        }
         turn
+    }
+
+    /// Keeps the resends of this new call from finishing the snapshot of an earlier one that was like it.
+    pub fn note_new_call(&self, request: &CopyRequest) {
+        *self.new_call.lock() = Some(request.clone());
+    }
+
+    /// Whether a request would have to wait for its turn.
+    pub fn is_busy(&self) -> bool {
+        self.progress.try_lock().is_err()
     }
 
     /// Abandons a copy that nobody has come back for, and says whether one is still under way.
     /// Its rows may have been deleted from the source, so attempts that hang up keep it for a limited time.
     pub fn expire_or_is_under_way(&self, now: Instant, collect_within: Duration) -> bool {
-        let Ok(mut progress) = self.0.try_lock() else { return true };
+        let Ok(mut progress) = self.progress.try_lock() else { return true };
         let longest = (collect_within / 4).max(2 * MAX_RESEND_WAIT);
         let unwanted = *progress.idle_since.get_or_insert(now) + MAX_RESEND_WAIT;
         if unwanted.min(*progress.unchanged_since.get_or_insert(now) + longest) <= now {

@@ -148,6 +148,9 @@ pub struct Head {
     /// For the list call.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size: Option<SizeHint>,
+    /// The generation that the latest copy into it began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_copy: Option<Generation>,
     /// The latest copy into it that ran in the background.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filled_by: Option<FinishedCopy>,
@@ -299,6 +302,7 @@ impl Head {
             deleted_at: None,
             erasure: None,
             size: None,
+            last_copy: None,
             filled_by: None,
             restored_from: None,
             restores: Restores::default(),

@@ -21,7 +21,8 @@ const MAX_COPIES: usize = 1024;
 pub struct CopyId {
     /// The namespace that is to be filled.
     pub destination: Name,
-    /// The destination's. A finished copy raises it, so no later request can get what was kept for that.
+    /// The destination's [`last_copy`](crate::head::Head::last_copy), or without `format-7` its generation.
+    /// A finished copy raises it, so no later request can get what was kept for that.
     pub generation: Generation,
     /// A hash that stands for its idempotency key.
     pub key: Option<u128>,

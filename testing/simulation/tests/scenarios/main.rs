@@ -12,6 +12,7 @@ mod cold_opens;
 mod commits;
 mod containment;
 mod copies;
+mod copy_lives;
 mod copy_sources;
 mod crowding;
 mod cut_links;

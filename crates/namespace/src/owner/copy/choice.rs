@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_model::request::format_datetime;
-use freshet_model::{Error, refuse};
+use freshet_model::{Error, Name, refuse};
 use freshet_storage::errors::not_found;
 use freshet_storage::head::Head;
 use freshet_storage::head::past::Past;
@@ -23,7 +23,7 @@ pub const MAX_RESEND_WAIT: Duration = Duration::from_secs(30);
 pub struct Asker {
     /// `None` if the copy is going to be refused.
     pub copy: Option<CopyId>,
-    /// The destination has no snapshot that it could finish.
+    /// False if the request says that it begins a call, which no earlier deletion can have cut short.
     #[serde(rename = "takes_spare")]
     pub takes_fallback: bool,
     /// The request has a key, or a retry count above zero.
@@ -43,7 +43,7 @@ pub(super) enum Choice {
 impl Choice {
     /// `state` is in line with `head`.
     pub fn make(tenure: &Tenure, head: &Head, state: &State, asker: &Asker) -> Result<Self, Error> {
-        let fallback = fallback(tenure, head, asker);
+        let fallback = fallback(tenure, head, asker)?;
         match (asker.as_of, fallback) {
             (None, Some(point)) => Ok(Self::of(point)),
             (None, None) => state.documents.clone().into_live(&tenure.name).map(|_| Self::Present),
@@ -84,12 +84,34 @@ impl Choice {
     }
 }
 
-/// Only a key shows that a request is not for a new namespace of the same name. One that shows no sign of being
-/// a resend gets what a deletion has left for no longer than a destination would have waited for it.
-fn fallback<'a>(tenure: &Tenure, head: &'a Head, asker: &Asker) -> Option<&'a RestorePoint> {
-    let copy = asker.copy.as_ref().filter(|_| asker.takes_fallback)?;
-    let is_recent = tenure.age() < tenure.renewals.heard(copy)? + MAX_RESEND_WAIT;
-    let is_its_own =
-        copy.key.is_some() || head.contents.is_none() && (asker.may_be_resend || is_recent);
-    head.restore_points.fallback_for(copy).filter(|_| is_its_own)
+/// What the deletion of its source has left for this copy, if the request is taken for its resend.
+///
+/// Only a key proves that. A retry count suggests it, and so does coming as soon as a resend would. One of those signs
+/// is enough while the name is unused. If it has another namespace, that takes both, and one alone is refused.
+fn fallback<'a>(
+    tenure: &Tenure,
+    head: &'a Head,
+    asker: &Asker,
+) -> Result<Option<&'a RestorePoint>, Error> {
+    let Some(copy) = asker.copy.as_ref().filter(|_| asker.takes_fallback) else { return Ok(None) };
+    let Some(point) = head.restore_points.fallback_for(copy) else { return Ok(None) };
+    let is_recent = tenure.renewals.was_heard_within(copy, MAX_RESEND_WAIT, tenure.age());
+    let is_its_own = match &head.contents {
+        _ if copy.key.is_some() => true,
+        None => asker.may_be_resend || is_recent,
+        Some(_) if asker.as_of.is_some() => asker.may_be_resend,
+        // The deletion has been undone.
+        Some(present) if present.life() == point.past.contents.life() => false,
+        Some(_) if asker.may_be_resend == is_recent => is_recent,
+        Some(_) => return Err(source_was_replaced(&tenure.name)),
+    };
+    Ok(is_its_own.then_some(point))
+}
+
+/// The refusal of a request that could be for either of two namespaces that have had one `name`.
+pub fn source_was_replaced(name: &Name) -> Error {
+    Error::Invalid(format!(
+        "'{name}' has become another namespace since an earlier attempt at this copy: send a new \
+         `Idempotency-Key` to copy the present one, or `as_of` for the earlier one"
+    ))
 }

@@ -30,6 +30,7 @@ use crate::owner::collect::Collector;
 use crate::owner::description::Description;
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::renewals::copy_generation;
 use crate::owner::retention::inherit_settings;
 use crate::owner::tenure::Tenure;
 use crate::state::State;
@@ -259,14 +260,14 @@ impl OutgoingCopies {
         self.save(&mut saved, head).await
     }
 
-    /// The copies whose destination is seen to have moved on.
+    /// The copies whose destination is seen to have been filled by a copy.
     async fn find_ended(&self) -> BTreeSet<CopyId> {
         let context = &self.tenure.context;
         let copies = self.tenure.renewals.copies();
         let if_ended = |copy: CopyId| async move {
             let read = SavedHead::read(&context.bucket, &copy.destination);
             let saved = context.host.timeout(REVIEW_STEP, read).await.ok()?.ok()??;
-            (saved.head.generation > copy.generation).then_some(copy)
+            (copy_generation(context, &saved.head) > copy.generation).then_some(copy)
         };
         let judged = stream::iter(copies).map(if_ended).buffer_unordered(CONCURRENT_READS);
         judged.filter_map(std::future::ready).collect().await

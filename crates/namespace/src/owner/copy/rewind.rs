@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use freshet_model::{Error, Name, Size};
+use freshet_model::{Error, LifeId, Name, Size};
 use freshet_search::Checkpoint;
 use freshet_storage::head::claims::Claims;
 use freshet_storage::head::past::Past;
@@ -25,6 +25,16 @@ pub enum Source {
     Present(Description),
     /// The namespace as it was.
     Past(Rewind),
+}
+
+impl Source {
+    /// Which of the namespaces that have had its name it is of, if that is known.
+    pub fn life(&self) -> Option<LifeId> {
+        match self {
+            Self::Present(description) => description.life,
+            Self::Past(rewind) => Some(rewind.past.contents.life()),
+        }
+    }
 }
 
 /// A namespace as of one commit stamp.
@@ -82,6 +92,7 @@ impl Rewind {
             properties: past.properties.clone(),
             size: Size::default(),
             hidden: Checkpoint::default(),
+            life: Some(past.contents.life()),
             schema,
             segments,
         })

@@ -29,6 +29,7 @@ use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
+use crate::owner::renewals::counts_copies;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
     find_lost_receipts, find_revoked_receipts, find_unloaded_receipts,
@@ -267,6 +268,9 @@ async fn swap(
             let now = tenure.context.host.wall_time();
             let stamp = sequencer.stamp(now);
             replacement.install(&mut head, stamp, now)?;
+            if !is_deletion && replacement.undoes.is_none() && counts_copies(&tenure.context) {
+                head.last_copy = Some(head.generation);
+            }
             head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
             (Update::Replace(replacement.documents), replacement.outputs)
         }
