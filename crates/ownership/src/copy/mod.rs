@@ -20,7 +20,7 @@ mod source;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_model::{Affected, CopyKind, CopyRequest, Error, Properties, WriteOutcome};
+use freshet_model::{Affected, CopyKind, CopyRequest, Error, LifeId, Properties, WriteOutcome};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
     Asker, Call, Failure, Freshness, Identity, MAX_RESEND_WAIT, Source, check_undo_is_on,
@@ -147,7 +147,7 @@ impl<'a> Attempt<'a> {
             && self.request.kind != CopyKind::Undelete
         {
             // Its turn may come only for its resend, which the source must not take for that of an abandoned call.
-            self.ask_source().await?;
+            self.ask_source(None).await?;
             self.owned.incoming_copy.note_new_call(self.request);
         }
         let mut turn = self.owned.incoming_copy.take_turn().await;
@@ -213,16 +213,13 @@ impl<'a> Attempt<'a> {
         let now = self.registry.context.host.now();
         let is_prompt =
             progress.unchanged_since.is_none_or(|it| now + DESCRIBE_LIMIT < it + MAX_RESEND_WAIT);
-        let is_replaced =
-            |new: &Source| new.life().zip(progress.life).is_some_and(|(new, old)| new != old);
-        match self.ask_source().await {
+        let life = progress.life.filter(|_| {
+            may_finish || !is_anonymous && progress.taken_for.as_ref() == Some(&signature)
+        });
+        match self.ask_source(life).await {
             Err(Error::NotFound(_)) if may_finish && (!is_anonymous || is_prompt) => Ok(None),
             // The past does not change, so what has since become too early is still right.
             Err(Error::Invalid(_)) if may_finish && self.request.as_of.is_some() => Ok(None),
-            Ok(new) if may_finish && is_replaced(&new.source) => match is_anonymous {
-                true => Err(source_was_replaced(&self.request.source)),
-                false => Ok(None),
-            },
             asked => asked.map(Some),
         }
     }
@@ -233,7 +230,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Has the source's owner record the copy, and describe a snapshot for it.
-    async fn ask_source(&self) -> Result<HeldSnapshot, Error> {
+    async fn ask_source(&self, life: Option<LifeId>) -> Result<HeldSnapshot, Error> {
         let (registry, source) = (self.registry.clone(), self.request.source.clone());
         let host = &self.registry.context.host;
         let id = self.owned.owner.copy_id(self.identity).await;
@@ -242,6 +239,7 @@ impl<'a> Attempt<'a> {
             takes_fallback: !self.begins_call(),
             may_be_resend: self.identity.may_be_resend(),
             as_of: self.request.as_of,
+            life,
         };
         let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
         let (describer, described) = asked.map_err(|_| unavailable("the source is not open"))??;

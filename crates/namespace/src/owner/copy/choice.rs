@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_model::request::format_datetime;
-use freshet_model::{Error, Name, refuse};
+use freshet_model::{Error, LifeId, Name, refuse};
 use freshet_storage::errors::not_found;
 use freshet_storage::head::Head;
 use freshet_storage::head::past::Past;
@@ -31,6 +31,9 @@ pub struct Asker {
     /// It wants no change whose commit stamp is later than this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub as_of: Option<i64>,
+    /// The life that an earlier attempt at it has begun to copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub life: Option<LifeId>,
 }
 
 /// What a copy is to read.
@@ -46,7 +49,11 @@ impl Choice {
         let fallback = fallback(tenure, head, asker)?;
         match (asker.as_of, fallback) {
             (None, Some(point)) => Ok(Self::of(point)),
-            (None, None) => state.documents.clone().into_live(&tenure.name).map(|_| Self::Present),
+            (None, None) => match state.documents.clone().into_live(&tenure.name)?.life() {
+                life if asker.life.is_none_or(|it| it == life) => Ok(Self::Present),
+                _ if asker.may_be_resend => Err(not_found(&tenure.name)),
+                _ => Err(source_was_replaced(&tenure.name)),
+            },
             (Some(stamp), _) => Self::as_of(tenure, head, state, stamp).or_else(|refusal| {
                 fallback.filter(|it| it.past.first_stamp() <= stamp).map(Self::of).ok_or(refusal)
             }),
