@@ -225,10 +225,13 @@ fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace(
 fn a_copy_that_was_deferred_while_it_ran_is_finished_though_its_source_was_deleted() {
     tell(adjust, async |client| {
         let (copy, stall) = Stalled::begin(client, None).await;
-        client.perform(NAME, Operation::Delete).await;
         let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
         let body = json!({"copy_from_namespace": NAME});
-        let location = location(send(client, 0, request, &body).await);
+        let deletion = async {
+            sleep(ms(3_000)).await;
+            client.perform(NAME, Operation::Delete).await
+        };
+        let location = location(tokio::join!(send(client, 0, request, &body), deletion).0);
         drop(stall);
         assert_eq!(fetch(client, 1, &location).await, 200);
         assert_eq!(client.insist(0, &copy.name, &READ).await.0, copy.rows);
