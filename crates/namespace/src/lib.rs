@@ -44,7 +44,7 @@ pub use follower::{Follower, Followers, Upstream};
 pub use inline_budget::InlineBudget;
 pub use owner::Owner;
 pub use owner::collect::{Collector, Output};
-pub use owner::copy::choice::{Asker, MAX_RESEND_WAIT, source_was_replaced};
+pub use owner::copy::choice::{Asker, MAX_RESEND_WAIT};
 pub use owner::copy::incoming::StagedCopy;
 pub use owner::copy::rewind::{Rewind, Source};
 pub use owner::description::Description;

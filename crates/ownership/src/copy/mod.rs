@@ -24,7 +24,7 @@ use freshet_model::{Affected, CopyKind, CopyRequest, Error, LifeId, Properties, 
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
     Asker, Call, Failure, Freshness, Identity, MAX_RESEND_WAIT, Source, check_undo_is_on,
-    no_longer_owner, source_was_replaced,
+    no_longer_owner,
 };
 use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;

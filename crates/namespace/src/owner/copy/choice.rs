@@ -116,7 +116,7 @@ fn fallback<'a>(
 }
 
 /// The refusal of a request that could be for either of two namespaces that have had one `name`.
-pub fn source_was_replaced(name: &Name) -> Error {
+fn source_was_replaced(name: &Name) -> Error {
     Error::Invalid(format!(
         "'{name}' has become another namespace since an earlier attempt at this copy: send a new \
          `Idempotency-Key` to copy the present one, or `as_of` for the earlier one"
