@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use freshet_storage::head::{Generation, HeadSummary};
+use freshet_model::LifeId;
+use freshet_storage::head::Head;
 use tokio::time::sleep;
 
 use super::Workload;
@@ -43,7 +44,8 @@ impl Workload {
 
     /// Gives the answer, and when the attempt that it stands for was sent. Any of these attempts could
     /// be a new request, so one that succeeds must have the writes that came after the others.
-    /// Only if it finds the source deleted may it finish the copy that one of them began.
+    /// Only once the life that the call began with has ended may it be of that life. It must then still have the writes
+    /// that came before the last attempt that was sent in that life.
     async fn copy_without_key(
         &self,
         source: &str,
@@ -55,16 +57,18 @@ impl Workload {
         let (first_began, mut had_doubt) = (client.moment(), false);
         // So impatient at first that attempts are abandoned at every step of a copy.
         let mut patience = dice.span(ms(1_000));
+        let (first_life, mut last_in_life) = (self.life_of(source), first_began);
+        let is_in_life = || first_life.is_some() && self.life_of(source) == first_life;
         for retry_count in 0..=MAX_RETRY_COUNT {
-            let life = self.life_of(source);
             let (node, began) = (client.any_node(), client.moment());
+            if is_in_life() {
+                last_in_life = began;
+            }
             match client.send_numbered(node, backup, copy, retry_count, patience).await {
                 Attempt::Answered(Answer::Yes)
-                    if retry_count > 0
-                        && self.plan().deletes_namespaces()
-                        && (life.is_none() || self.life_of(source) != life) =>
+                    if retry_count > 0 && self.plan().deletes_namespaces() && !is_in_life() =>
                 {
-                    return (Answer::Yes, first_began);
+                    return (Answer::Yes, last_in_life);
                 }
                 Attempt::Answered(answer) => return (answer, began),
                 Attempt::Refused(_) => {}
@@ -88,9 +92,9 @@ impl Workload {
         panic!("stuck: `{backup}` never answered {copy:?}");
     }
 
-    /// The generation of the namespace if it exists. Every deletion raises that.
-    fn life_of(&self, name: &str) -> Option<Generation> {
+    /// `None` if the namespace does not exist.
+    fn life_of(&self, name: &str) -> Option<LifeId> {
         let stored = self.client.fleet.world.storage.read(&format!("heads/{name}"))?;
-        HeadSummary::decode(&stored).filter(|head| head.exists).map(|head| head.generation)
+        Some(Head::decode(&stored).ok()?.contents?.life())
     }
 }
