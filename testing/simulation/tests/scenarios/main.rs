@@ -13,6 +13,7 @@ mod commits;
 mod conditions;
 mod containment;
 mod copies;
+mod copy_lives;
 mod copy_sources;
 mod crowding;
 mod cut_links;
