@@ -14,7 +14,7 @@ const INDEXING_WAIT: Duration = Duration::from_secs(5);
 pub fn status(error: &Error) -> u16 {
     match error {
         Error::Invalid(_) => 400,
-        Error::OverQuota(_) => 403,
+        Error::OverQuota(_) | Error::Forbidden(_) => 403,
         Error::NotFound(_) => 404,
         Error::Indexing(_) | Error::NameInUse(_) => 409,
         Error::TooLarge(_) => 413,
@@ -22,6 +22,7 @@ pub fn status(error: &Error) -> u16 {
         Error::KeyRefused(_) => 424,
         Error::Overloaded { .. } => 429,
         Error::Damaged(_) => 500,
+        Error::CopyFailed(cause) => status(cause),
         Error::Unavailable(_)
         | Error::SnapshotLost
         | Error::Unsettled(_)

@@ -24,6 +24,9 @@ pub enum Error {
     /// The API key has reached a limit on what it may store.
     #[error("{0}")]
     OverQuota(String),
+    /// The API key lacks a right.
+    #[error("{0}")]
+    Forbidden(String),
     /// The idempotency key belongs to another request.
     #[error("this `Idempotency-Key` was used for a different request; give each change its own")]
     KeyReused,
@@ -74,6 +77,9 @@ pub enum Error {
     /// The store will not use the customer's key that the namespace is under.
     #[error("the encryption key has been revoked, or cannot be used: {0}")]
     KeyRefused(String),
+    /// Damage or a refused key has ended a copy in the background, whose polls must all say so even if that passes.
+    #[error("{0}")]
+    CopyFailed(Box<Self>),
     /// Several nodes have died while opening the namespace, or it does not fit this one. Until it is
     /// tried again, it can only be deleted.
     #[error("{reason}")]

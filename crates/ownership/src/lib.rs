@@ -26,6 +26,7 @@ mod release_request;
 mod revocation;
 mod transfer;
 
+pub use copy::Background;
 pub use follower_rpc::Following;
 pub use namespaces::{Namespaces, Status};
 pub use peer::{Subject, subject};

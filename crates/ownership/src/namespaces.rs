@@ -327,17 +327,16 @@ impl Namespaces {
         Box::pin(copy::copy(&self.registry, &self.local_indexer, call, request, identity)).await
     }
 
-    /// The same for a copy that its client polls, with the time at which it ended. Once it may not be begun
-    /// any more, because its receipt could have expired, the one that is under way can still be finished.
+    /// The same for a copy that its client polls, with the time at which it ended.
     pub async fn copy_in_background(
         &self,
         call: &Call,
         request: &CopyRequest,
         identity: Identity,
-        may_begin: bool,
+        background: copy::Background,
     ) -> Result<(WriteOutcome, i64), Failure> {
         let (registry, local) = (&self.registry, &self.local_indexer);
-        Box::pin(copy::in_background(registry, local, (call, request), identity, may_begin)).await
+        Box::pin(copy::in_background(registry, local, (call, request), identity, background)).await
     }
 
     /// Deletes the namespace.

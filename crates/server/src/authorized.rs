@@ -59,6 +59,7 @@ impl Authorized {
             retry_count: identity::retry_count(&head.headers),
             was_deferred: false,
             is_token_old: false,
+            starts: None,
             may_be_copied: false,
             probes: None,
             step: None,

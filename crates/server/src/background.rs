@@ -1,8 +1,9 @@
 //! Copies that go on with no client waiting, as turbopuffer's `start_copy_from` begins them.
 //!
 //! Such a copy is a [deferred](crate::deferral) change that a node fetches for its client, again and again until it
-//! has an answer. The node that issues the token begins at once, and so does any other that is polled. All their
-//! attempts have one key, so the copy is made once, and it outlives any of those nodes.
+//! has an answer. The owner first judges the start, and takes the snapshot. The node that issues the token then begins,
+//! and so does any other that is polled. All their attempts have one key, so the copy is made once, it outlives any of
+//! those nodes, and they all learn the one ending that the owner has recorded.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_api as api;
-use freshet_cluster::FORMAT_6;
+use freshet_cluster::FORMAT_7;
 use freshet_governor::Tenant;
 use freshet_model::{CopyRequest, Error};
 use freshet_storage::errors::unavailable;
@@ -18,7 +19,7 @@ use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token};
+use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token, finished};
 use crate::forward::Request;
 use crate::gzip;
 use crate::records::LateRecord;
@@ -35,8 +36,8 @@ const RESEND_PAUSE: Duration = Duration::from_secs(1);
 /// An attempt at a copy that is running lasts 45 s, so these last for a day.
 const MAX_ATTEMPTS: usize = 2000;
 
-/// `None` while the copy is running.
-type Ending = watch::Receiver<Option<Bytes>>;
+/// `None` while the copy is running. An error is a failure to find out, which says nothing of the copy.
+type Ending = watch::Receiver<Option<Result<Bytes, Reply>>>;
 
 /// The copies that one node is seeing through.
 pub(crate) struct BackgroundCopies {
@@ -50,35 +51,52 @@ impl BackgroundCopies {
         Arc::new(Self { router, deferrals, copies: Mutex::default() })
     }
 
-    /// Answers a request to start a copy, or with its `token` a poll of it. If it starts one, `record` gets
-    /// the reply with which that ends.
-    pub(crate) async fn answer(
+    /// Answers a request to start a copy, or the fetch of one that was `deferred`. `make` takes it to the owner
+    /// as it would any change. If the copy starts, `record` gets the reply with which it ends.
+    pub(crate) async fn start<F: Future<Output = Reply>>(
         self: &Arc<Self>,
-        request: Request,
-        token: Option<&Token>,
+        mut request: Request,
+        deferred: Option<&Token>,
+        make: impl FnOnce(Request) -> F,
         record: LateRecord,
     ) -> Result<Reply, Reply> {
-        let Some(token) = token else {
-            let copy = self.parse(&request)?;
-            let mut reply = Reply::forbidden();
-            if request.grant.as_ref().is_some_and(|grant| grant.covers(&copy.source)) {
-                let (token, text) = self.deferrals.issue_carrying(&request);
-                self.see_through(request, token, Some(record))?;
-                reply = Reply::ok(api::render_started(&text));
+        if let Some(deferred) = deferred {
+            self.deferrals.take_up(&mut request, deferred).await?;
+        }
+        let copy = self.parse(&request)?;
+        let mut reply = Reply::forbidden();
+        if request.grant.as_ref().is_some_and(|grant| grant.covers(&copy.source)) {
+            let (token, text) = self.deferrals.issue_carrying(&request);
+            self.make_room(request.tenant, &token)?;
+            let starts = Some(Box::new(token.key));
+            reply = make(Request { starts, accepts_gzip: false, ..request.clone() }).await;
+            if reply.status == 200 {
+                self.see_through(request, token, Some(record));
+                let started = Reply::ok(api::render_started(&text));
+                reply = if deferred.is_some() { finished(started) } else { started };
             }
-            reply.facts.details().note_copy(&copy);
-            return Ok(reply);
-        };
-        let mut ending = self.see_through(request, token.clone(), None)?;
+        }
+        reply.facts.details().note_copy(&copy);
+        Ok(reply)
+    }
+
+    /// Says how the copy that has this `token` stands.
+    pub(crate) async fn poll(
+        self: &Arc<Self>,
+        request: Request,
+        token: &Token,
+    ) -> Result<Reply, Reply> {
+        self.make_room(request.tenant, token)?;
+        let mut ending = self.see_through(request, token.clone(), None);
         let ended = async { ending.wait_for(Option::is_some).await.ok()?.clone() };
         let ending = self.router.owner.host.timeout(POLL_WAIT, ended).await.ok().flatten();
-        Ok(Reply::ok(api::render_poll(token.issued_ms, ending.as_deref())))
+        Ok(Reply::ok(api::render_poll(token.issued_ms, ending.transpose()?.as_deref())))
     }
 
     /// Refuses at once what no owner would accept.
     fn parse(&self, request: &Request) -> Result<CopyRequest, Reply> {
         let owner = &self.router.owner;
-        if !owner.cluster.view().roster.all_have(FORMAT_6) {
+        if !owner.cluster.view().roster.all_have(FORMAT_7) {
             return Err(
                 unavailable("no copy runs in the background until every node is upgraded").into()
             );
@@ -94,24 +112,30 @@ impl BackgroundCopies {
         Ok(api::parse_background_copy(&body)?)
     }
 
+    /// Refuses a further copy if the tenant has its share. Starts that are under way are bounded as requests are.
+    fn make_room(&self, tenant: Tenant, token: &Token) -> Result<(), Error> {
+        let (mut copies, own) = (self.copies.lock(), (tenant, 0)..=(tenant, u128::MAX));
+        if !copies.contains_key(&(tenant, token.key.0))
+            && copies.range(own.clone()).count() >= MAX_COPIES
+            && copies.extract_if(own, |_, ending| ending.borrow().is_some()).next().is_none()
+        {
+            let reason = "this key has too many copies running".into();
+            return Err(Error::Overloaded { reason, retry_after: RESEND_PAUSE });
+        }
+        Ok(())
+    }
+
     /// Starts resending the copy, unless this node is doing so already.
     fn see_through(
         self: &Arc<Self>,
         request: Request,
         token: Token,
         record: Option<LateRecord>,
-    ) -> Result<Ending, Error> {
+    ) -> Ending {
         let (tenant, RequestHash(key)) = (request.tenant, token.key);
         let mut copies = self.copies.lock();
         if let Some(ending) = copies.get(&(tenant, key)) {
-            return Ok(ending.clone());
-        }
-        let own = (tenant, 0)..=(tenant, u128::MAX);
-        if copies.range(own.clone()).count() >= MAX_COPIES
-            && copies.extract_if(own, |_, ending| ending.borrow().is_some()).next().is_none()
-        {
-            let reason = "this key has too many copies running".into();
-            return Err(Error::Overloaded { reason, retry_after: RESEND_PAUSE });
+            return ending.clone();
         }
         let (this, (end, ending)) = (self.clone(), watch::channel(None));
         copies.insert((tenant, key), ending.clone());
@@ -121,18 +145,26 @@ impl BackgroundCopies {
             if let Some(record) = record {
                 record.close(&reply);
             }
-            let now = this.router.owner.host.wall_time();
-            end.send_replace(Some(match reply.status {
+            let body = match reply.status {
                 // Only the owner knows when it ended.
                 200 => reply.body,
-                status => api::render_ending(status, &reply.body, now).into(),
-            }));
+                status if is_ending(&reply) => {
+                    api::render_ending(status, &reply.body, this.router.owner.host.wall_time())
+                        .into()
+                }
+                _ => {
+                    this.copies.lock().remove(&(tenant, key));
+                    end.send_replace(Some(Err(reply)));
+                    return;
+                }
+            };
+            end.send_replace(Some(Ok(body)));
             // If it has been pushed out meanwhile, its place may be another's.
             if this.router.owner.host.timeout(ENDING_TIME, end.closed()).await.is_err() {
                 this.copies.lock().remove(&(tenant, key));
             }
         });
-        Ok(ending)
+        ending
     }
 
     async fn resend_until_answered(&self, mut request: Request, token: &Token) -> Reply {
@@ -154,8 +186,15 @@ impl BackgroundCopies {
         if let Err(refusal) = Box::pin(self.deferrals.take_up(request, token)).await {
             return refusal;
         }
-        // Unlike the key of an SDK's deferred attempt, this one is that of the whole call.
-        (request.id, request.was_deferred, request.retry_count) = (host.random(), false, None);
-        Box::pin(self.router.route(request, arrival)).await
+        request.id = host.random();
+        Box::pin(self.router.route(&request.of_copy(token.key), arrival)).await
+    }
+}
+
+/// Whether the copy's own failure is what `refusal` tells, and not that of an attempt to find out.
+fn is_ending(refusal: &Reply) -> bool {
+    match refusal.status {
+        424 | 500 => refusal.is_final,
+        status => status < 500 && status != 429,
     }
 }

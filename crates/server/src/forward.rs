@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
-use freshet_model::{Error, Name};
+use freshet_model::{CopyRequest, Error, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::Operation;
-use crate::keys::{Grant, Tenant};
+use crate::keys::{Access, Grant, Tenant};
 use crate::reply::Reply;
 use crate::step::Step;
 
@@ -34,6 +34,9 @@ pub(crate) struct Request {
     /// Whether that was so long ago that the key's receipt may have ended.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_token_old: bool,
+    /// Set if it only starts a copy in the background, to the key of that copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) starts: Option<Box<RequestHash>>,
     pub(crate) retry_count: Option<u8>,
     /// Whether its client's transport may send it twice, with the same count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -66,6 +69,7 @@ impl Request {
             is_key_random: false,
             was_deferred: false,
             is_token_old: false,
+            starts: None,
             retry_count: None,
             may_be_copied: false,
             probes: None,
@@ -77,6 +81,20 @@ impl Request {
         }
     }
 
+    /// An attempt at the copy in the background that this request starts or polls, and that has this `key`.
+    pub(crate) fn of_copy(&self, key: RequestHash) -> Self {
+        Self {
+            idempotency_key: Some(key),
+            is_key_random: true,
+            // Unlike the key of an SDK's deferred attempt, this one is that of the whole copy.
+            was_deferred: false,
+            // Its start has been judged, so it passes a gap in the receipts as a first attempt does.
+            retry_count: Some(0),
+            starts: None,
+            ..self.clone()
+        }
+    }
+
     pub(crate) fn query_text(&self) -> QueryText {
         match self.operation {
             Operation::Query | Operation::Part => {
@@ -84,6 +102,13 @@ impl Request {
             }
             _ => QueryText::default(),
         }
+    }
+
+    pub(crate) fn may_copy(&self, copy: &CopyRequest) -> bool {
+        self.grant.as_ref().is_some_and(|grant| {
+            grant.covers(&copy.source)
+                && (copy.read_only != Some(false) || grant.access == Access::Admin)
+        })
     }
 
     pub(crate) fn may_delete(&self) -> bool {

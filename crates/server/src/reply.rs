@@ -103,7 +103,7 @@ impl Reply {
 
     /// The same whether or not the namespace exists.
     pub(crate) fn forbidden() -> Self {
-        Self::refusal(StatusCode::FORBIDDEN, "this API key does not allow that")
+        forbidden().into()
     }
 
     pub(crate) fn may_not_delete() -> Self {
@@ -139,12 +139,19 @@ impl Reply {
     }
 }
 
+pub(crate) fn forbidden() -> Error {
+    Error::Forbidden("this API key does not allow that".into())
+}
+
 impl From<Error> for Reply {
     fn from(error: Error) -> Self {
         Self {
             status: freshet_api::status(&error),
             retry_after: freshet_api::retry_after(&error),
-            is_final: matches!(error, Error::Ambiguous | Error::NameInUse(_)),
+            is_final: matches!(
+                error,
+                Error::Ambiguous | Error::NameInUse(_) | Error::CopyFailed(_)
+            ),
             resend: match error {
                 Error::Overloaded { .. } | Error::Unavailable(_) => Resend::Safe,
                 Error::Overtaken => Resend::Overtaken,

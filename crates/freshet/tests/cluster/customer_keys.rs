@@ -278,3 +278,28 @@ async fn a_restore_that_is_resumed_under_another_key_leaves_nothing_under_the_fi
     tool(&cluster, &format!("{restore} --rekey key-1=key-2")).await.ok();
     assert_under(&cluster, "namespaces/back/segments/", "key-2", &[""]).await;
 }
+
+#[tokio::test]
+async fn a_revoked_key_does_not_make_a_poll_say_that_a_finished_copy_has_failed() {
+    let cluster = start(2).await;
+    let client = cluster.client(0);
+    create(&client, "matter", "key-1").await;
+    let body = json!({"copy_from_namespace": "matter"});
+    let started = client
+        .send("POST", "/v2/namespaces/copy/async", body.to_string())
+        .await
+        .unwrap()
+        .ok()
+        .unwrap();
+    let path = format!("/v1/namespaces/copy/operations/{}", started["token"].as_str().unwrap());
+    let poll = async |node| cluster.client(node).get(&path).await.unwrap().ok().unwrap();
+    until_true("the copy ends", async || poll(0).await["status"] == "finished").await;
+    // This write's receipt ends up in an object that is under the key.
+    let mut copy = Table::new("copy", 16);
+    copy.upsert(&cluster.client(0).with_header("idempotency-key", "write"), 0..1, 2).await;
+    copy.until_indexed(&client).await;
+    revoke(&cluster, &["key-1"]).await;
+    until_true("the key is refused", async || status_of_query(&client, "copy").await == 424).await;
+    until_true("the poll ends", async || poll(1).await["status"] == "finished").await;
+    assert_eq!(poll(1).await["result"]["success"]["rows_affected"], 500);
+}

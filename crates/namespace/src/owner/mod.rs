@@ -293,6 +293,11 @@ impl Owner {
         self.writer.answer_unchanged(call, identity, Err(refusal)).await
     }
 
+    /// Saves the receipt of a request that starts a copy in the background, unless the receipts refuse it.
+    pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        self.writer.note_start(call, identity).await
+    }
+
     /// Deletes the namespace.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         self.writer.delete(call, identity).await

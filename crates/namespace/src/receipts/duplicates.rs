@@ -122,6 +122,15 @@ fn judge_count(
 }
 
 impl Verdict {
+    /// Refuses an attempt that would change something, unless it is to be applied.
+    pub fn check_applies(&self) -> Result<(), Error> {
+        match self {
+            Self::Apply => Ok(()),
+            Self::MayBeLate => Err(Error::Overtaken),
+            _ => Err(ambiguous()),
+        }
+    }
+
     /// What to tell an attempt that has changed nothing, and by itself would get `answer`.
     pub fn qualify(&self, answer: Answer) -> Answer {
         match (self, answer) {

@@ -7,8 +7,9 @@
 //! Fetching the token applies the change under that key. An attempt that was abandoned, or that a
 //! transport has sent again, has nobody to fetch its token.
 //!
-//! That costs a round trip, so only two kinds of first attempt are deferred:
+//! That costs a round trip, so only three kinds of first attempt are deferred:
 //! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
+//! - the start of a copy in the background, whose resend must get a token for the very same copy;
 //! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
 //!
 //! A later attempt is never deferred, since an earlier one may have been applied.
@@ -16,7 +17,7 @@
 mod held;
 mod token;
 
-use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, Service, Standing, Wire};
+use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, FORMAT_7, Service, Standing, Wire};
 use freshet_governor::{Governor, Tenant};
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
@@ -62,9 +63,10 @@ impl Deferrals {
     /// The 202 for a first attempt that was refused, or a deletion that was not even tried. `None` if
     /// the refusal must stand.
     pub(crate) fn defer(&self, request: &Request, head: &Head, resend: Resend) -> Option<Reply> {
+        let is_start = request.operation == Operation::StartCopy;
         let body = match resend {
-            // The answer to its fetch would be that of a poll.
-            _ if request.operation == Operation::StartCopy => return None,
+            // An earlier build would take its fetch for a poll.
+            _ if is_start && !self.cluster.view().roster.all_have(FORMAT_7) => return None,
             Resend::Safe | Resend::Overtaken if request.body.len() <= MAX_CARRIED_BYTES => {
                 Body::Carried(request.body.clone())
             }
@@ -74,7 +76,7 @@ impl Deferrals {
             }
             _ => return None,
         };
-        let (_, token) = self.issue(request, body);
+        let (_, token) = self.issue(request, body, is_start);
         // A relative address also works behind a proxy that serves the API under a prefix.
         let root = "../".repeat(head.uri.path().matches('/').count() - 1);
         let location = format!("{root}v1/namespaces/{}/operations/{token}", request.name);
@@ -85,10 +87,10 @@ impl Deferrals {
 
     /// A token that carries the body of `request`, which must be small, and that token's text.
     pub(crate) fn issue_carrying(&self, request: &Request) -> (Token, String) {
-        self.issue(request, Body::Carried(request.body.clone()))
+        self.issue(request, Body::Carried(request.body.clone()), false)
     }
 
-    fn issue(&self, request: &Request, body: Body) -> (Token, String) {
+    fn issue(&self, request: &Request, body: Body, is_start: bool) -> (Token, String) {
         let random =
             || RequestHash(u128::from(self.host.random()) << 64 | u128::from(self.host.random()));
         let token = Token {
@@ -96,6 +98,7 @@ impl Deferrals {
             operation: request.operation,
             issued_ms: self.host.wall_time(),
             issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
+            is_start,
             gzipped: request.gzipped,
             body,
         };
@@ -146,7 +149,7 @@ impl Deferrals {
 
 /// Whether a change that may be deferred always is.
 pub(crate) fn is_always_deferred(operation: Operation) -> bool {
-    operation == Operation::Delete
+    matches!(operation, Operation::Delete | Operation::StartCopy)
 }
 
 /// What the fetch of a token says of the change's `reply`. A failure keeps its status, so that the SDK

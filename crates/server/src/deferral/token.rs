@@ -36,6 +36,9 @@ pub(crate) struct Token {
     /// The node that issued it, and that node's uptime then.
     #[serde(default)]
     pub(super) issuer: Option<(Incarnation, Duration)>,
+    /// Whether it stands for the deferred start of a copy in the background, and not for that copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_start: bool,
     pub(super) gzipped: bool,
     pub(super) body: Body,
 }
@@ -54,6 +57,11 @@ pub(super) enum Body {
 type Audience<'a> = (&'a Name, Tenant);
 
 impl Token {
+    /// Whether fetching it polls a copy in the background.
+    pub(crate) fn is_polled(&self) -> bool {
+        self.operation == Operation::StartCopy && !self.is_start
+    }
+
     pub(super) fn seal(&self, host: &Host, secret: &Secret, audience: Audience<'_>) -> String {
         let nonce: [u8; NONCE_LEN] = std::array::from_fn(|_| host.random() as u8);
         let mut bytes = Vec::new();

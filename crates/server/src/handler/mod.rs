@@ -16,9 +16,9 @@ use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
-use freshet_model::{CopyKind, CopyRequest, Error, Name, PurgeChange};
+use freshet_model::{CopyKind, CopyRequest, Error, Name, PurgeChange, WriteOutcome};
 use freshet_namespace::{Call, Failure, Identity, Presence};
-use freshet_ownership::{Namespaces, ReplicaSet};
+use freshet_ownership::{Background, Namespaces, ReplicaSet};
 use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ use crate::handler::running::Running;
 use crate::keys::quotas::exceeded;
 use crate::keys::{Access, Quotas};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
-use crate::reply::{News, Reply, Resend};
+use crate::reply::{News, Reply, Resend, forbidden};
 use crate::{gzip, identity, listing};
 
 /// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
@@ -291,11 +291,9 @@ impl Owner {
             api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
             api::Write::Copy(copy) => facts.details().note_copy(copy),
         }
-        if let api::Write::Copy(CopyRequest { source, read_only, .. }) = &write
-            && !work.request.grant.as_ref().is_some_and(|grant| {
-                grant.covers(source) && (*read_only != Some(false) || grant.access == Access::Admin)
-            })
-        {
+        let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
+        // For a copy in the background that is an ending, which must be recorded.
+        if is_forbidden && work.request.operation != Operation::StartCopy {
             return Ok(Reply::forbidden());
         }
         if !work.request.may_delete() && matches!(&write, api::Write::Batch(it) if it.removes()) {
@@ -303,21 +301,22 @@ impl Owner {
         }
         let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
-        let refusal = self.check_quotas(work, &write).await?;
+        let refusal =
+            if is_forbidden { Some(forbidden()) } else { self.check_quotas(work, &write).await? };
         self.check_writable(work)?;
         let kind = if let api::Write::Copy(request) = &write { Some(request.kind) } else { None };
         let mut finished_at = None;
         let outcome = match (refusal, write) {
-            // It may be an earlier attempt at this very write that reached the limit.
-            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
-            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
-            (None, api::Write::Copy(request)) if request.kind == CopyKind::Background => {
-                let may_begin = !work.request.is_token_old;
-                let copied = namespaces.copy_in_background(call, &request, identity, may_begin);
-                let (outcome, stamp) = copied.await?;
+            (refusal, api::Write::Copy(copy)) if copy.kind == CopyKind::Background => {
+                let copied =
+                    self.copy_in_background(work.request, (call, &copy), identity, refusal);
+                let (outcome, stamp) = copied.boxed().await?;
                 finished_at = Some(stamp);
                 outcome
             }
+            // It may be an earlier attempt at this very write that reached the limit.
+            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
+            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
             (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
         };
         facts.details().note_outcome(&outcome);
@@ -334,6 +333,22 @@ impl Owner {
             }
         };
         Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
+    }
+
+    /// Starts that copy, or attempts to finish it.
+    async fn copy_in_background(
+        &self,
+        request: &Request,
+        (call, copy): (&Call, &CopyRequest),
+        identity: Identity,
+        refusal: Option<Error>,
+    ) -> Result<(WriteOutcome, i64), Failure> {
+        let (identity, starter) = match request.starts.as_deref() {
+            Some(key) => (identity::of(&self.host, &request.of_copy(*key)).await, Some(identity)),
+            None => (identity, None),
+        };
+        let background = Background { starter, may_begin: !request.is_token_old, refusal };
+        self.namespaces.copy_in_background(call, copy, identity, background).await
     }
 
     /// Parses a call that is a copy, but has an address of its own.

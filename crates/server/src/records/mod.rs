@@ -253,10 +253,10 @@ impl<'a> OpenRecord<'a> {
             id: Some(self.id),
             grant: Some(&self.authorized.grant),
             endpoint: Some(&self.authorized.endpoint),
-            occasion: if self.authorized.token.is_some() {
-                Occasion::Fetch
-            } else {
-                Occasion::Request
+            occasion: match self.authorized.token.as_deref() {
+                Some(token) if token.is_polled() => Occasion::Poll,
+                Some(_) => Occasion::Fetch,
+                None => Occasion::Request,
             },
             status: UNANSWERED,
             is_unsettled: true,

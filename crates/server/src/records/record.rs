@@ -50,8 +50,10 @@ pub(crate) struct Record<'a> {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Occasion {
     Request,
-    /// A request for the answer to a deferred change, or to a copy in the background.
+    /// A request for the answer to a deferred change.
     Fetch,
+    /// The same for a copy in the background.
+    Poll,
     /// Such a copy has ended.
     EndOfCopy,
 }
@@ -121,8 +123,7 @@ impl Record<'_> {
     }
 
     fn is_poll(&self) -> bool {
-        self.occasion == Occasion::Fetch
-            && matches!(self.endpoint, Some(Endpoint::Namespace(_, Operation::StartCopy)))
+        self.occasion == Occasion::Poll
     }
 
     fn change(&self) -> Option<Operation> {

@@ -109,8 +109,12 @@ pub enum Refusal {
     WrongShape(String),
     NotFound(String),
     TooLarge(String),
+    /// Or [`Error::Forbidden`], which a client cannot tell from it.
     OverQuota(String),
     NameInUse(String),
+    /// This and the next are causes of [`Error::CopyFailed`], and need `format-7`.
+    KeyRefused(String),
+    Damaged(String),
 }
 
 impl Refusal {
@@ -122,8 +126,12 @@ impl Refusal {
             Error::WrongShape(text) => Self::WrongShape(cut(text)),
             Error::NotFound(text) => Self::NotFound(cut(text)),
             Error::TooLarge(text) => Self::TooLarge(cut(text)),
-            Error::OverQuota(text) => Self::OverQuota(cut(text)),
+            Error::OverQuota(text) | Error::Forbidden(text) => Self::OverQuota(cut(text)),
             Error::NameInUse(text) => Self::NameInUse(cut(text)),
+            Error::CopyFailed(cause) => match &**cause {
+                Error::KeyRefused(text) => Self::KeyRefused(cut(text)),
+                damage => Self::Damaged(cut(&damage.to_string())),
+            },
             _ => return None,
         })
     }
@@ -134,7 +142,9 @@ impl Refusal {
         | Self::NotFound(text)
         | Self::TooLarge(text)
         | Self::OverQuota(text)
-        | Self::NameInUse(text)) = self;
+        | Self::NameInUse(text)
+        | Self::KeyRefused(text)
+        | Self::Damaged(text)) = self;
         text
     }
 }
@@ -148,6 +158,8 @@ impl From<Refusal> for Error {
             Refusal::TooLarge(text) => Self::TooLarge(text),
             Refusal::OverQuota(text) => Self::OverQuota(text),
             Refusal::NameInUse(text) => Self::NameInUse(text),
+            Refusal::KeyRefused(text) => Self::CopyFailed(Self::KeyRefused(text).into()),
+            Refusal::Damaged(text) => Self::CopyFailed(Self::Damaged(text).into()),
         }
     }
 }

@@ -12,14 +12,19 @@ use super::*;
 const OTHER: &str = "deferred";
 const PATH: &str = "/v2/namespaces/deferred";
 
-async fn send(client: &Client, node: usize, request: Builder, body: &Value) -> Response<Bytes> {
+pub(super) async fn send(
+    client: &Client,
+    node: usize,
+    request: Builder,
+    body: &Value,
+) -> Response<Bytes> {
     let (host, node) =
         (client.fleet.computer(node).unwrap().host(), client.fleet.node(node).unwrap());
     let request = request.body(Bytes::from(body.to_string())).unwrap();
     host.spawn(async move { node.handle(request).await }).await
 }
 
-fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Builder {
+pub(super) fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Builder {
     request
         .header("prefer", "respond-async")
         .header("x-stainless-lang", language)
@@ -34,7 +39,7 @@ async fn delete(client: &Client, language: &str, retry_count: u16) -> Response<B
     send(client, 0, from_sdk(Request::delete(PATH), language, retry_count), &Value::Null).await
 }
 
-fn location(response: Response<Bytes>) -> String {
+pub(super) fn location(response: Response<Bytes>) -> String {
     assert_eq!(response.status(), 202, "{response:?}");
     response.headers()["location"].to_str().unwrap().strip_prefix("../..").unwrap().into()
 }

@@ -265,6 +265,13 @@ impl GroupCommit {
         };
         let unchanged = match &submission.content {
             Content::Unchanged(answer) => answer.clone(),
+            Content::Start => {
+                let started =
+                    verdict.check_applies().and_then(|()| self.check_presence(submission.presence));
+                return Some(started.map(|()| {
+                    self.sequencer.record_start(submission.identity, self.tenure.age())
+                }));
+            }
             Content::Write(write) => match self.prepare(write, &verdict, reply).await {
                 Ok(Prepared::Later) => return None,
                 Ok(Prepared::Unchanged(outcome)) => Ok(outcome),

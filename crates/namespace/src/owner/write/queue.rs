@@ -40,7 +40,7 @@ impl Submission {
     pub fn held_bytes(&self) -> u64 {
         match &self.content {
             Content::Write(write) => write.held_bytes,
-            Content::Unchanged(_) => 0,
+            Content::Unchanged(_) | Content::Start => 0,
         }
     }
 }
@@ -81,6 +81,8 @@ impl Queue {
 
 pub(super) enum Content {
     Write(Write),
+    /// The attempt starts a copy in the background. It counts as a change, though only its receipt is saved.
+    Start,
     /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
     Unchanged(Answer),
 }

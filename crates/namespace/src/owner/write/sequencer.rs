@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_host::Instant;
-use freshet_model::{Changes, Error, Schema};
+use freshet_model::{Changes, Error, Schema, WriteOutcome};
 use freshet_search::Snapshot;
 use freshet_storage::age::Age;
 use freshet_storage::log::Entry;
@@ -162,6 +162,13 @@ impl Sequencer {
         self.add_receipt(identity, receipt);
         self.add_receipt(identity, description);
         answer
+    }
+
+    /// Adds the receipt of a request that starts a copy in the background.
+    pub fn record_start(&mut self, identity: Identity, age: Age) -> WriteOutcome {
+        let outcome = WriteOutcome::default();
+        self.add_receipt(identity, issue(identity, Ok(&outcome), true, age));
+        outcome
     }
 
     fn add_receipt(&mut self, identity: Identity, receipt: Option<Receipt>) {

@@ -29,7 +29,7 @@ use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
 use crate::owner::fence::Saved;
 use crate::owner::tenure::Tenure;
-use crate::receipts::duplicates::{Answer, Verdict, ambiguous};
+use crate::receipts::duplicates::{Answer, Verdict};
 use crate::receipts::identity::Identity;
 use crate::receipts::table::ReceiptTable;
 use crate::state::{State, backlog_bytes};
@@ -240,6 +240,11 @@ impl Writer {
         Ok(answer?)
     }
 
+    /// See [`Owner::note_start`](crate::Owner::note_start).
+    pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        self.submit(call, identity, Content::Start).await?.map(drop).ok_or_else(no_longer_owner)
+    }
+
     /// `None` if the namespace does not exist.
     async fn committed_snapshot(&self, deadline: Instant) -> Result<Option<Snapshot>, Failure> {
         let mut documents = self.tenure.replica.documents()?;
@@ -360,9 +365,7 @@ impl Writer {
         }
         match verdict? {
             Verdict::Repeat(answer) => Ok(Some(answer?)),
-            Verdict::Apply => Ok(None),
-            Verdict::Ambiguous(_) => Err(ambiguous().into()),
-            Verdict::MayBeLate => Err(Error::Overtaken.into()),
+            verdict => Ok(verdict.check_applies().map(|()| None)?),
         }
     }
 }

@@ -1,0 +1,330 @@
+//! One attempt at a copy: choosing its snapshot, staging that, and swapping it in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_model::{Affected, CopyKind, CopyRequest, Error, LifeId, Properties, WriteOutcome};
+use freshet_namespace::state::{Documents, State};
+use freshet_namespace::{
+    Asker, Call, Failure, Freshness, Identity, MAX_RESEND_WAIT, Source, check_undo_is_on,
+    no_longer_owner,
+};
+use freshet_storage::errors::unavailable;
+use freshet_storage::features::FORMAT_7;
+use freshet_storage::indexer::Indexer;
+use freshet_storage::receipts::{Refusal, RequestHash};
+use freshet_storage::retention::copies::FinishedCopy;
+use tokio::sync::oneshot;
+
+use super::source::{DESCRIBE_LIMIT, ask_owner, borrow, renew};
+use crate::registry::Registry;
+use crate::registry::incoming_copy::{HeldSnapshot, Progress, Turn};
+use crate::registry::intent::{Creation, Intent};
+use crate::registry::owned::Owned;
+
+/// How long past an ordinary write's deadline a request waits for staging, and then for the swap.
+/// Together they are less than the router's patience, so that the client is told what happened.
+const STAGING_OVERRUN: Duration = Duration::from_secs(20);
+const SWAP_LIMIT: Duration = Duration::from_secs(8);
+
+/// A snapshot may fail for a reason that a new one would not have. So after this many failures of one
+/// snapshot a resend asks for a new one, and after the second number the old one is given up.
+const FAILURES_BEFORE_NEW_SNAPSHOT: u32 = 3;
+const MAX_FAILURES: u32 = 20;
+
+/// The destination's side. With no indexer in the cluster, `local` folds the source's tail.
+pub(crate) async fn copy(
+    registry: &Arc<Registry>,
+    local: &Indexer,
+    call: &Call,
+    request: &CopyRequest,
+    identity: Identity,
+) -> Result<WriteOutcome, Failure> {
+    Attempt::begin(registry, local, (call, request), identity).await?.run().await
+}
+
+/// One attempt at a copy, on the destination's owner.
+pub(super) struct Attempt<'a> {
+    registry: &'a Arc<Registry>,
+    pub owned: Arc<Owned>,
+    local: &'a Indexer,
+    call: &'a Call,
+    request: &'a CopyRequest,
+    identity: Identity,
+    /// Whether it may take a first snapshot, and not only go on from an earlier attempt.
+    pub may_begin: bool,
+    /// What it gets, unless the copy has ended already.
+    pub refusal: Option<Error>,
+}
+
+pub(super) enum Staging {
+    /// An earlier attempt with this key has finished the copy.
+    Repeat(WriteOutcome),
+    /// A snapshot that this attempt may use is staged.
+    Complete(Turn),
+    /// It is being staged, by a task that gives the turn back.
+    Begun(oneshot::Receiver<Result<Turn, Error>>),
+}
+
+impl<'a> Attempt<'a> {
+    /// Opens the destination.
+    pub async fn begin(
+        registry: &'a Arc<Registry>,
+        local: &'a Indexer,
+        (call, request): (&'a Call, &'a CopyRequest),
+        identity: Identity,
+    ) -> Result<Self, Failure> {
+        let mut creation = Creation::Always;
+        if request.kind == CopyKind::Undelete {
+            check_undo_is_on(&registry.context, "undoing a deletion")?;
+            creation = Creation::Never.or_for_receipt(identity);
+        } else if request.source == call.name {
+            // Its snapshot would be taken before the destination is found empty, and undo what came between.
+            return Err(Error::Invalid("a namespace cannot be copied onto itself".into()).into());
+        } else if request.as_of.is_some() {
+            check_undo_is_on(&registry.context, "`as_of`")?;
+        }
+        let intent = Intent { may_claim: call.may_claim, creation, ..Intent::default() };
+        let owned = registry.open(&call.name, intent, call.deadline).await?;
+        Ok(Self { registry, owned, local, call, request, identity, may_begin: true, refusal: None })
+    }
+
+    pub async fn run(&self) -> Result<WriteOutcome, Failure> {
+        let (host, deadline) = (&self.registry.context.host, self.call.deadline + STAGING_OVERRUN);
+        let is_running = |_| unavailable("the copy is still running; send it again to finish it");
+        let staged = match host.until(deadline, self.begin_staging()).await.map_err(is_running)? {
+            Ok(Staging::Repeat(outcome)) => return Ok(outcome),
+            Ok(Staging::Complete(turn)) => Ok(turn),
+            Ok(Staging::Begun(staged)) => {
+                let staged = host.until(deadline, staged).await.map_err(is_running)?;
+                staged.map_err(|_| no_longer_owner())?.map_err(Failure::from)
+            }
+            Err(failure) => Err(failure),
+        };
+        match staged {
+            Ok(turn) => self.swap_in(turn).await,
+            Err(failure) => self.fail(failure).await,
+        }
+    }
+
+    /// Stops the other attempts if the failure is final. The source may yet be created, or the destination emptied.
+    pub async fn fail(&self, failure: Failure) -> Result<WriteOutcome, Failure> {
+        let Failure::Error(mut error) = failure else { return Err(failure) };
+        if self.request.kind == CopyKind::Background
+            && matches!(error, Error::KeyRefused(_) | Error::Damaged(_))
+            && self.registry.context.cluster.view().roster.is_on(FORMAT_7)
+        {
+            error = Error::CopyFailed(error.into());
+        }
+        if Refusal::of(&error).is_none() {
+            return Err(error.into());
+        }
+        self.owned.owner.refuse(&self.renewed_call(), self.identity, error).await
+    }
+
+    /// What the head remembers of this very copy.
+    pub async fn recorded_end(&self) -> Result<Option<FinishedCopy>, Error> {
+        if self.request.kind != CopyKind::Background {
+            return Ok(None);
+        }
+        let finished = self.owned.owner.filled_by(self.renewed_call().deadline).await?;
+        Ok(finished.filter(|finished| Some(finished.key) == self.identity.stored_key()))
+    }
+
+    pub async fn begin_staging(&self) -> Result<Staging, Failure> {
+        let owner = self.owned.for_request();
+        if self.begins_call()
+            && self.owned.incoming_copy.is_busy()
+            && self.request.kind != CopyKind::Undelete
+        {
+            // Its turn may come only for its resend, which the source must not take for that of an abandoned call.
+            self.ask_source(None).await?;
+            self.owned.incoming_copy.note_new_call(self.request);
+        }
+        let mut turn = self.owned.incoming_copy.take_turn().await;
+        // Asked only now, since another attempt may have finished the copy while this one waited.
+        if let Some(FinishedCopy { rows, logical_bytes, .. }) = self.recorded_end().await? {
+            let upserted = Some(Affected { rows, ids: Vec::new() });
+            let outcome = WriteOutcome { upserted, logical_bytes, ..WriteOutcome::default() };
+            return Ok(Staging::Repeat(outcome));
+        }
+        if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), self.identity).await? {
+            return Ok(Staging::Repeat(outcome));
+        }
+        self.refusal.clone().map_or(Ok(()), Err)?;
+        let new = self.choose_snapshot(&turn).await?;
+        if new.is_none() && turn.staged.is_complete() {
+            return Ok(Staging::Complete(turn));
+        }
+        // The swap checks this too, but by then the work would be wasted.
+        let look = |state: &State| (state.documents.clone(), state.properties.clone());
+        let deadline = self.renewed_call().deadline;
+        let (documents, properties) = owner.tenure().read(owner.replica(), deadline, look).await?;
+        self.check_destination(&documents, &properties)?;
+        if let Some(snapshot) = &new {
+            turn.life = snapshot.source.life();
+            (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
+        }
+        // In its own task, which keeps the turn until it is done even if this attempt has gone.
+        let (done, finished) = oneshot::channel();
+        let (owned, local) = (self.owned.clone(), self.local.clone());
+        let request = self.request.clone();
+        self.registry.context.host.detach(async move {
+            let staged = stage(&owned, &mut turn, &request, &local).await;
+            let _ = done.send(staged.map(|()| turn));
+        });
+        Ok(Staging::Begun(finished))
+    }
+
+    /// What this attempt has in common with the others at its request.
+    fn signature(&self) -> (CopyRequest, Option<RequestHash>) {
+        (self.request.clone(), self.identity.key_of_whole_call())
+    }
+
+    /// A new snapshot, or `None` if this attempt is to finish the one in `progress`.
+    async fn choose_snapshot(&self, progress: &Progress) -> Result<Option<HeldSnapshot>, Error> {
+        let signature = self.signature();
+        let is_alike = progress.has_snapshot() && progress.taken_for.as_ref() == Some(&signature);
+        let is_resend = is_alike && signature.1.is_some();
+        let failures = progress.unstaged.as_ref().map_or(0, |snapshot| snapshot.failures);
+        if is_resend && failures < FAILURES_BEFORE_NEW_SNAPSHOT {
+            return Ok(None);
+        }
+        if !self.may_begin && progress.taken_for.as_ref() != Some(&signature) {
+            let reason = "this copy is not running, and its outcome is no longer known: \
+                          unless the destination has documents, start it again";
+            return Err(Error::Invalid(reason.into()));
+        }
+        if self.request.kind == CopyKind::Undelete {
+            let source = self.owned.owner.describe_deleted(self.renewed_call().deadline).await?;
+            return Ok(Some(HeldSnapshot { source, failures: 0, _renewals: None }));
+        }
+        let may_finish = is_alike && !self.begins_call();
+        let is_anonymous = !self.identity.may_be_resend();
+        // Until then the source knows of the copy, and would have given its last state if it still had that.
+        let now = self.registry.context.host.now();
+        let is_prompt =
+            progress.unchanged_since.is_none_or(|it| now + DESCRIBE_LIMIT < it + MAX_RESEND_WAIT);
+        let life = progress.life.filter(|_| {
+            may_finish || !is_anonymous && progress.taken_for.as_ref() == Some(&signature)
+        });
+        match self.ask_source(life).await {
+            Err(Error::NotFound(_)) if may_finish && (!is_anonymous || is_prompt) => Ok(None),
+            // The past does not change, so what has since become too early is still right.
+            Err(Error::Invalid(_)) if may_finish && self.request.as_of.is_some() => Ok(None),
+            asked => asked.map(Some),
+        }
+    }
+
+    /// Whether it says that no attempt came before it.
+    fn begins_call(&self) -> bool {
+        matches!(self.identity, Identity::Numbered { retry_count: 0, .. })
+    }
+
+    /// Has the source's owner record the copy, and describe a snapshot for it.
+    async fn ask_source(&self, life: Option<LifeId>) -> Result<HeldSnapshot, Error> {
+        let (registry, source) = (self.registry.clone(), self.request.source.clone());
+        let host = &self.registry.context.host;
+        let id = self.owned.owner.copy_id(self.identity).await;
+        let asker = Asker {
+            copy: id.clone(),
+            takes_fallback: !self.begins_call(),
+            may_be_resend: self.identity.may_be_resend(),
+            as_of: self.request.as_of,
+            life,
+        };
+        let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
+        let (describer, described) = asked.map_err(|_| unavailable("the source is not open"))??;
+        let parts = if let Source::Present(it) = &described { it.parts() } else { Vec::new() };
+        let renewals = async move { renew(&registry, &source, describer, parts, id).await };
+        let renewals = Some(host.spawn(renewals));
+        Ok(HeldSnapshot { source: described, failures: 0, _renewals: renewals })
+    }
+
+    async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {
+        let allowed = |state: &State| self.check_destination(&state.documents, &state.properties);
+        self.take_loan(&mut turn).await?;
+        let (owner, call) = (&self.owned.owner, self.renewed_call());
+        let result = owner.finish_copy(&call, self.identity, allowed, &mut turn.staged).await;
+        // After a final answer the key may come again for a new request, which needs a new snapshot.
+        if matches!(result, Ok(_) | Err(Failure::Error(Error::Invalid(_) | Error::NameInUse(_)))) {
+            *turn = Progress::default();
+        }
+        result
+    }
+
+    /// Has the source lend whatever segments the staged copy has not copied.
+    async fn take_loan(&self, progress: &mut Progress) -> Result<(), Error> {
+        let segments = progress.staged.to_borrow();
+        if segments.is_empty() {
+            return Ok(());
+        }
+        let loan = self.owned.owner.terms_of_loan().await?;
+        if !borrow(self.registry, &self.request.source, segments, &loan).await? {
+            progress.staged = Default::default();
+            return Err(unavailable(
+                "the source has let go of the snapshot; send the request again",
+            ));
+        }
+        progress.staged.note_loan(loan);
+        Ok(())
+    }
+
+    fn check_destination(
+        &self,
+        documents: &Documents,
+        properties: &Properties,
+    ) -> Result<(), Error> {
+        if self.request.kind == CopyKind::Undelete && documents.existing()?.is_some() {
+            return Err(Error::NameInUse(self.call.name.to_string()));
+        }
+        properties.check_writable()?;
+        if documents.existing()?.is_some_and(|live| live.snapshot.size().rows > 0) {
+            let name = &self.call.name;
+            return Err(Error::Invalid(format!("the destination '{name}' already has documents")));
+        }
+        Ok(())
+    }
+
+    /// The call, with time for one more step. A large copy outlasts an ordinary write's deadline.
+    pub fn renewed_call(&self) -> Call {
+        let deadline = self.call.deadline.max(self.registry.context.host.now() + SWAP_LIMIT);
+        Call { deadline, ..self.call.clone() }
+    }
+}
+
+/// Stages the snapshot in `progress`, and keeps it for another try if that may succeed.
+async fn stage(
+    owned: &Owned,
+    progress: &mut Progress,
+    request: &CopyRequest,
+    local: &Indexer,
+) -> Result<(), Error> {
+    let owner = &owned.owner;
+    let mut snapshot = progress.unstaged.take().expect("a snapshot was chosen");
+    progress.unchanged_since = None;
+    let source = snapshot.source.clone();
+    let staged = tokio::select! {
+        biased;
+        // A later owner could publish none of it, since the names are of this epoch.
+        _ = owner.tenure().ended() => Err(no_longer_owner()),
+        staged = owner.stage_copy(&mut progress.staged, request, source, local) => staged,
+    };
+    let outcome = if staged.is_ok() { "done" } else { "failed" };
+    metrics::counter!("freshet_copy_stagings_total", "outcome" => outcome).increment(1);
+    snapshot.failures += 1;
+    let may_succeed_later =
+        !matches!(staged, Ok(()) | Err(Error::Damaged(_) | Error::KeyRefused(_)));
+    if may_succeed_later && snapshot.failures < MAX_FAILURES {
+        progress.unstaged = Some(snapshot);
+    }
+    match staged {
+        // A restore point has ended, or a successor has swept our output. Neither is damage. The next attempt
+        // takes a new snapshot, and if that meets the very same, the source is damaged.
+        Err(Error::Damaged(reason)) if progress.damage.as_ref() != Some(&reason) => {
+            progress.damage = Some(reason.clone());
+            Err(unavailable(format!("the copy lost one of its objects: {reason}")))
+        }
+        staged => staged,
+    }
+}

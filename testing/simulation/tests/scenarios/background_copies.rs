@@ -1,0 +1,106 @@
+//! Copies that a client starts, and then polls.
+
+use http::Request;
+use serde_json::{Value, json};
+
+use super::copies::{KEY, adjust, segments};
+use super::deferrals::{from_sdk, location, send};
+use super::*;
+
+const START: &str = "/v2/namespaces/copy/async";
+
+async fn start(client: &Client, request: http::request::Builder) -> http::Response<bytes::Bytes> {
+    send(client, 0, request, &json!({"copy_from_namespace": NAME})).await
+}
+
+fn body_of(reply: &http::Response<bytes::Bytes>) -> Value {
+    assert_eq!(reply.status(), 200, "{reply:?}");
+    serde_json::from_slice(reply.body()).unwrap()
+}
+
+/// The status with which the copy that was `started` has ended.
+async fn ending(client: &Client, node: usize, started: &Value) -> u64 {
+    let path = format!("/v1/namespaces/copy/operations/{}", started["token"].as_str().unwrap());
+    for _ in 0..30 {
+        let poll = body_of(&send(client, node, Request::get(&path), &Value::Null).await);
+        if poll["status"] == "finished" {
+            return poll["result"]["error"]["status_code"].as_u64().unwrap_or(200);
+        }
+    }
+    panic!("the copy does not end");
+}
+
+#[test]
+fn a_copy_has_its_snapshot_before_its_client_has_the_token() {
+    tell(adjust, async |client| {
+        create(client).await;
+        let rows = client.perform(NAME, READ).await;
+        let started = body_of(&start(client, Request::post(START)).await);
+        client.perform(NAME, remove(3)).await;
+        client.perform(NAME, Operation::Delete).await;
+        assert_eq!(ending(client, 1, &started).await, 200);
+        assert_eq!(client.insist(0, "copy", &READ).await.0, rows);
+    });
+}
+
+#[test]
+fn a_late_attempt_to_start_a_copy_does_not_undo_its_deletion() {
+    for language in ["go", "python"] {
+        tell(adjust, async |client| {
+            create(client).await;
+            let attempt = |count| start(client, from_sdk(Request::post(START), language, count));
+            assert_eq!(ending(client, 1, &body_of(&attempt(1).await)).await, 200);
+            client.insist(KEY, "copy", &Operation::Delete).await;
+            for count in [0, 2] {
+                attempt(count).await;
+                sleep(ms(10_000)).await;
+                assert_eq!(client.insist(0, "copy", &READ).await.0, Answer::Absent);
+            }
+        });
+    }
+}
+
+#[test]
+fn an_sdk_that_loses_a_reply_to_its_start_gets_a_token_for_the_same_copy() {
+    tell(adjust, async |client| {
+        create(client).await;
+        let address = location(start(client, from_sdk(Request::post(START), "python", 0)).await);
+        for node in 0..2 {
+            let fetched = body_of(
+                &send(client, node, Request::get(address.trim_start_matches("/..")), &Value::Null)
+                    .await,
+            );
+            assert_eq!(ending(client, node, &fetched["result"]["success"]).await, 200);
+        }
+    });
+}
+
+#[test]
+fn no_copy_starts_under_the_key_of_another_request() {
+    tell(adjust, async |client| {
+        create(client).await;
+        client.insist(KEY, "copy", &upsert(client, [1], 0)).await;
+        let deletion = Request::delete("/v2/namespaces/copy").header("idempotency-key", "used");
+        body_of(&send(client, 0, deletion, &Value::Null).await);
+        let reply = start(client, Request::post(START).header("idempotency-key", "used")).await;
+        assert_eq!(reply.status(), 422);
+    });
+}
+
+#[test]
+fn no_poll_makes_a_copy_that_was_reported_as_failed() {
+    tell(adjust, async |client| {
+        let storage = &client.fleet.world.storage;
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        let key = &segments(client, NAME)[0];
+        let exact = storage.read(key);
+        storage.overwrite(key, None);
+        let started = body_of(&start(client, Request::post(START)).await);
+        assert_eq!(ending(client, 0, &started).await, 500);
+        storage.overwrite(key, exact);
+        client.fleet.replace_all().await;
+        assert_eq!(ending(client, 1, &started).await, 500);
+        assert_eq!(client.insist(0, "copy", &READ).await.0, Answer::Absent);
+    });
+}
