@@ -40,7 +40,7 @@ impl Submission {
     pub fn held_bytes(&self) -> u64 {
         match &self.content {
             Content::Write(write) => write.held_bytes,
-            Content::Unchanged(_) | Content::Start => 0,
+            Content::Unchanged(..) | Content::Start => 0,
         }
     }
 }
@@ -84,7 +84,14 @@ pub(super) enum Content {
     /// The attempt starts a copy in the background. It counts as a change, though only its receipt is saved.
     Start,
     /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
-    Unchanged(Answer),
+    Unchanged(Answer, Target),
+}
+
+/// Where an attempt would have been saved, had it changed anything.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Target {
+    Log,
+    Head,
 }
 
 pub(super) struct Write {
