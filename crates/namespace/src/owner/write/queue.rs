@@ -93,6 +93,7 @@ impl Content {
         match self {
             Self::Write(write) => write.request.names_a_key(),
             Self::Unchanged(_, target) => *target == Target::Log { names_a_key: true },
+            Self::Start => false,
         }
     }
 }
