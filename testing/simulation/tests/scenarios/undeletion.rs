@@ -40,7 +40,7 @@ fn a_deletion_during_a_purge_can_be_undone_and_the_purge_still_ends() {
 }
 
 #[test]
-fn a_purge_that_had_no_indexer_is_not_done_while_a_later_deletion_keeps_its_rows() {
+fn a_deletion_is_refused_while_a_purge_waits_for_an_indexer() {
     tell(
         |plan| plan.settings.retention = Some(100 * HOUR),
         async |client| {
@@ -50,14 +50,15 @@ fn a_purge_that_had_no_indexer_is_not_done_while_a_later_deletion_keeps_its_rows
             client.perform(NAME, remove(7)).await;
             let rows = client.perform(NAME, READ).await;
             client.perform(NAME, Operation::Purge).await;
-            client.perform(NAME, Operation::Delete).await;
-            client.fleet.replace_all().await;
-            sleep(10 * MINUTE).await;
+            let url = format!("/v2/namespaces/{NAME}");
+            assert_eq!(client.status_of(0, "DELETE", url, Value::Null).await, 429);
             assert_eq!(purge_status(client, NAME).await["is_purging"], true);
-            assert_eq!(rewind(client, stamp).await, Answer::Absent);
-            assert_eq!(undelete(client).await, rows);
+            client.fleet.replace_all().await;
+            client.perform(NAME, Operation::Delete).await;
             await_purge(client, NAME).await;
             assert_eq!(holding_row_7(client), [""; 0]);
+            assert_eq!(rewind(client, stamp).await, Answer::TooEarly);
+            assert_eq!(undelete(client).await, rows);
         },
     );
 }
