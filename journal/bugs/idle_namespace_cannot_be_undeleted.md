@@ -17,5 +17,7 @@ nothing.
 
 ## Fix
 
-The time is always whole. A deletion waits up to five seconds for rewriting that is due. If that does not suffice, those
-rows can outlast their deadline by the time to undelete. We chose that over losing the live rows.
+The time is always whole. A deletion has the rows that would outlast their deadline rewritten at once, and gets a 429 if
+that is not done in 15 s. The first fix went on after five seconds, and so let those rows stay past their deadline.
+`a_deletion_is_refused_until_overdue_rows_are_rewritten_so_that_they_keep_their_deadline` shows that. With no indexer in
+the cluster a deletion does not wait, since the deadline then counts from an indexer's return.

@@ -15,9 +15,6 @@ No restore point was retained while a purge ran, since it might hold the rows th
 
 ## Fix
 
-A deletion is always retained. It first waits up to five seconds for the rewriting, and its point records whether that
-was done. If so, the purge ends beside it, with no `purged_at`. If not, the point serves only `undelete`, and the purge
-is not done until the point has ended, the namespace has come back and been rewritten, or an admin purges again.
-
-We weighed refusing the deletion, which would make it depend on an indexer and would purge nothing sooner. A wait of ten
-seconds outlasted the simulated client's patience, so its deletion never ended.
+A deletion is always retained. It first waits for the rewriting, and gets a 429 if that is not done in 15 s, so during a
+purge it depends on an indexer. The purge then ends beside its point, with no `purged_at`. The first fix went on after
+five seconds instead, which caused [another bug](successor_keeps_no_past.md).

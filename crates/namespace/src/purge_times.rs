@@ -28,6 +28,18 @@ pub(crate) fn purge_times(
     times
 }
 
+/// Whether a segment holds rows or ids that were deleted before this time of day.
+pub(crate) fn has_deleted_before(snapshot: &Snapshot, purging: &Purging, time: i64) -> bool {
+    let is_older = |dates: &[(ObjectId, i64)], segment| {
+        dates.iter().any(|&(dated, since)| dated == segment && since < time)
+    };
+    let mut segments = snapshot.segments().map(|(segment, hidden)| (segment.info(), hidden));
+    segments.any(|(info, hidden)| {
+        hidden > 0 && is_older(&purging.hidden_since, info.object)
+            || info.tombstones > 0 && is_older(&purging.tombstones_since, info.object)
+    })
+}
+
 /// Whether no segment or entry has anything left that a purge on request is to remove.
 pub(crate) fn is_rewritten(snapshot: &Snapshot, purging: &Purging) -> bool {
     match purging.request {

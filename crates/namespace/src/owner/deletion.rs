@@ -13,16 +13,11 @@ use freshet_storage::position::Position;
 
 use crate::context::Context;
 use crate::failure::no_longer_owner;
+use crate::owner::overdue;
 use crate::owner::retention::period;
 use crate::owner::tenure::Tenure;
-use crate::purge_times::{is_rewritten, purge_times};
-use crate::state::State;
 
-/// How long a deletion waits for segments to be rewritten, and the pause between its looks.
-const REWRITING_LIMIT: Duration = Duration::from_secs(5);
-const REWRITING_POLL: Duration = Duration::from_millis(100);
-
-/// How long it waits for this node to learn of a feature that is on.
+/// How long a deletion waits for this node to learn of a feature that is on.
 const FEATURE_LIMIT: Duration = Duration::from_secs(10);
 
 /// How long it waits to see whether its log is still its own.
@@ -48,11 +43,8 @@ async fn prepare_point(tenure: &Tenure) -> Result<(), Error> {
     if let Err(failure) = tenure.replica.documents()?.existing() {
         return find_unloaded_log(tenure, &head, failure).await;
     }
-    // No indexer rewrites a restore point. If none comes in time, the live rows matter more than the deleted ones.
-    let host = &tenure.context.host;
-    let limit = host.now() + REWRITING_LIMIT;
-    while !head.properties.read_only && host.now() < limit && would_delay_purge(tenure).await? {
-        host.sleep(REWRITING_POLL).await;
+    if !head.properties.read_only {
+        overdue::before_deletion(tenure, &head).await;
     }
     Ok(())
 }
@@ -72,18 +64,6 @@ async fn learn_whether_undo_is_on(
         Ok(true) => Ok(()),
         _ => Err(unavailable("a feature is being turned on")),
     }
-}
-
-/// Whether a restore point that was taken now would keep what a purge was asked to remove, or what is due to go.
-async fn would_delay_purge(tenure: &Tenure) -> Result<bool, Error> {
-    let (context, saved) = (&tenure.context, tenure.head.lock().await);
-    let (purging, now) = (&saved.head.purging, context.host.wall_time());
-    tenure.replica.read(|state: &State| {
-        state.documents.snapshot().is_some_and(|snapshot| {
-            let times = purge_times(snapshot, purging, context.settings.purge_within, now);
-            !is_rewritten(snapshot, purging) || times.iter().any(|(_, due)| *due <= now)
-        })
-    })
 }
 
 /// A restore point needs only the places of the entries, and the claim has sealed those.

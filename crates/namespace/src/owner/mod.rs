@@ -15,6 +15,7 @@ pub(crate) mod head_change;
 pub(crate) mod index;
 pub(crate) mod leaving;
 mod live_keys;
+mod overdue;
 pub(crate) mod part;
 pub(crate) mod purge;
 mod query;

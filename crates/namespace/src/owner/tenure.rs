@@ -68,6 +68,10 @@ pub struct Tenure {
     pub(crate) unloaded_since: Age,
     /// And the places of that log's entries, once a deletion has looked for them.
     pub(crate) unloaded_log: OnceLock<Positions>,
+    /// A deletion has waited for the purging of what was deleted before this time of day.
+    pub(crate) hastened: tokio::sync::watch::Sender<i64>,
+    /// When a copy filled the namespace, while writes wait for the rewriting of its overdue rows.
+    pub(crate) filled_overdue: parking_lot::Mutex<Option<Instant>>,
     pub(crate) clock: AgeClock,
     pub(crate) replica: Arc<Replica>,
     /// Held across a swap and the update of the replica that follows it.
@@ -128,6 +132,8 @@ impl Tenure {
             log_ends,
             unloaded_since: unloaded.map_or(saved.head.age, |it| it.since),
             unloaded_log: OnceLock::new(),
+            hastened: Default::default(),
+            filled_overdue: Default::default(),
             claims: saved.head.claims.clone(),
             inherited_end: state.documents.existing().is_ok().then_some(end),
             name: replica.name().clone(),

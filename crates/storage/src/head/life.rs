@@ -55,6 +55,11 @@ impl Head {
         let Filling { contents, purge_within, hidden_since, tombstones_since, .. } = filling;
         self.clear();
         self.restore_points.end_absence(contents.updated_at);
+        // Such a point served only to undo the deletion, and the purge has waited for it.
+        self.restore_points.edit(|point| {
+            let is_spent = point.delays_purge();
+            point.retained.take_if(|_| is_spent);
+        });
         self.size = filling.size.map(|size| SizeHint::new(size, contents.updated_at));
         self.contents = Some(contents);
         self.properties = filling.properties;

@@ -100,6 +100,13 @@ impl Purging {
         Some(if since == AT_ONCE || since > now { AT_ONCE } else { due })
     }
 
+    /// With all that was deleted before this time due at once.
+    pub fn hastened(mut self, before: i64) -> Self {
+        let dated = self.hidden_since.iter_mut().chain(&mut self.tombstones_since);
+        dated.filter(|(_, since)| *since < before).for_each(|(_, since)| *since = AT_ONCE);
+        self
+    }
+
     /// Makes all that it says of the segment `from` apply to its copy.
     pub fn rename(&mut self, from: ObjectId, to: ObjectId) {
         let dated = self.hidden_since.iter_mut().chain(&mut self.tombstones_since);

@@ -120,3 +120,47 @@ fn a_namespace_that_was_restored_from_a_backup_of_a_purge_can_be_undeleted() {
         },
     );
 }
+
+#[test]
+fn a_deletion_is_refused_until_overdue_rows_are_rewritten_so_that_they_keep_their_deadline() {
+    tell(
+        |plan| plan.settings.purge_within = 8 * MINUTE,
+        async |client| {
+            let (fleet, rows) = (&client.fleet, create_with_deleted_row(client).await);
+            let deadline =
+                fleet.world.now() + freshet_simulation::purge_deadline(&fleet.plan.settings);
+            let rewriting = fleet.world.hold_uploads(INDEXER);
+            sleep(8 * MINUTE).await;
+            let url = format!("/v2/namespaces/{NAME}");
+            assert_eq!(client.status_of(0, "DELETE", url, Value::Null).await, 429);
+            drop(rewriting);
+            client.perform(NAME, Operation::Delete).await;
+            sleep(deadline - fleet.world.now()).await;
+            assert_eq!(holding_row_7(client), [""; 0]);
+            assert_eq!(undelete(client).await, rows);
+        },
+    );
+}
+
+#[test]
+fn a_write_straight_after_an_undeletion_does_not_keep_a_deleted_row_for_a_second_retention() {
+    tell(
+        |plan| (plan.settings.purge_within, plan.settings.retention) = (4 * MINUTE, Some(HOUR / 2)),
+        async |client| {
+            let fleet = &client.fleet;
+            create_with_deleted_row(client).await;
+            let deadline =
+                fleet.world.now() + freshet_simulation::purge_deadline(&fleet.plan.settings);
+            client.perform(NAME, Operation::Delete).await;
+            sleep(29 * MINUTE).await;
+            let rewriting = fleet.world.hold_uploads(INDEXER);
+            undelete(client).await;
+            tokio::join!(client.perform(NAME, upsert(client, [30], 0)), async {
+                sleep(ms(3_000)).await;
+                drop(rewriting);
+            });
+            sleep(deadline - fleet.world.now()).await;
+            assert_eq!(holding_row_7(client), [""; 0]);
+        },
+    );
+}

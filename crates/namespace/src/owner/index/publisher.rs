@@ -74,6 +74,7 @@ impl PublisherHandle {
             updates: tenure.replica.watch(),
             is_retiring: is_retiring.subscribe(),
             awaited_at: awaited_at.subscribe(),
+            hastened: tenure.hastened.subscribe(),
             tenure: tenure.clone(),
             collector,
         };
@@ -108,6 +109,7 @@ struct Publisher {
     updates: watch::Receiver<()>,
     is_retiring: watch::Receiver<bool>,
     awaited_at: watch::Receiver<Instant>,
+    hastened: watch::Receiver<i64>,
 }
 
 /// A job. Dropping it cancels the job, and abandons its segment.
@@ -144,7 +146,7 @@ impl Publisher {
         let saved = self.tenure.head.lock().await;
         let (position, receipts) = (saved.head.position, saved.head.receipts.clone());
         let checkpointed = saved.head.checkpoint.clone().map_or(Vec::new(), |info| info.segments);
-        let purging = saved.head.purging.clone();
+        let purging = saved.head.purging.clone().hastened(*self.hastened.borrow_and_update());
         let expiry = self.tenure.next_expiry(&saved.head);
         if self.replacements != saved.head.replacements() {
             self.replacements = saved.head.replacements();
@@ -221,7 +223,7 @@ impl Publisher {
     }
 
     async fn wait(&mut self, alarm: Option<Instant>) {
-        let Self { tenure, folds, merges, updates, is_retiring, awaited_at, .. } = self;
+        let Self { tenure, folds, merges, updates, is_retiring, awaited_at, hastened, .. } = self;
         let giving_way = merges.iter().filter_map(|job| job.gives_way_at);
         let alarm = giving_way.filter(|time| *time > tenure.context.host.now()).chain(alarm).min();
         let job_finished = poll_fn(|context| {
@@ -237,6 +239,7 @@ impl Publisher {
             Ok(()) = updates.changed() => {}
             Ok(()) = is_retiring.changed() => {}
             Ok(()) = awaited_at.changed() => {}
+            Ok(()) = hastened.changed() => {}
             Some(()) = OptionFuture::from(alarm.map(|time| host.sleep_until(time))) => {}
         }
     }

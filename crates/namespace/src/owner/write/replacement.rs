@@ -67,11 +67,6 @@ impl Replacement {
             (live.created_at, live.given_life) =
                 (past.contents.created_at, past.contents.given_life);
             within = past.purging.within;
-            // A purge that was waiting for the point can now rewrite its segments.
-            head.restore_points.edit(|point| {
-                let is_spent = point.delays_purge();
-                point.retained.take_if(|it| is_spent && it.until_stamp == deletion);
-            });
         }
         head.fill(Filling {
             contents: live.contents(),

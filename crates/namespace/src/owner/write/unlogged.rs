@@ -28,12 +28,12 @@ use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
-use crate::owner::purge;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
     find_lost_receipts, find_revoked_receipts, find_unloaded_receipts,
 };
 use crate::owner::tenure::Tenure;
+use crate::owner::{overdue, purge};
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Verdict, ambiguous, issue};
 use crate::receipts::identity::Identity;
@@ -247,6 +247,7 @@ async fn swap(
     let mut saved = tenure.head.lock().await;
     let mut head = tenure.revise(&saved);
     if is_deletion {
+        overdue::check_deletion(tenure, &head)?;
         let cluster = tenure.context.cluster.view().roster.cluster_id();
         let pulse = Some(tenure.context.cluster.pulse_mark());
         head.deletion = Some(Deletion { cluster, pulse, end: paused.end });
@@ -265,7 +266,10 @@ async fn swap(
             }
             head.position = paused.end;
             let now = tenure.context.host.wall_time();
-            let stamp = sequencer.stamp(now);
+            // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
+            let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
+            let stamp =
+                head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
             replacement.install(&mut head, stamp, now)?;
             head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
             (Update::Replace(replacement.documents), replacement.outputs)
@@ -322,6 +326,7 @@ async fn swap(
     }
     if let Some(documents) = &replacement {
         sequencer.restart(documents);
+        overdue::note_filled(tenure, &saved.head);
     }
     for receipt in issued {
         sequencer.receipts.remember(receipt);

@@ -28,6 +28,7 @@ use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
 use crate::owner::fence::Saved;
+use crate::owner::overdue;
 use crate::owner::tenure::Tenure;
 use crate::receipts::duplicates::{Answer, Verdict, ambiguous};
 use crate::receipts::identity::Identity;
@@ -99,6 +100,7 @@ impl Writer {
         first: Option<FirstBinding>,
     ) -> Result<WriteOutcome, Failure> {
         let tenure = &self.tenure;
+        overdue::before_write(tenure).await?;
         // A write that reaches the log need not wait for a silence to end, so this counts only below.
         let may_reply = tenure.check_not_silent();
         let committed = self.committed_snapshot(call.deadline).await?;

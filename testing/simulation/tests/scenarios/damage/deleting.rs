@@ -203,3 +203,40 @@ fn a_deletion_straight_after_undo_is_turned_on_can_be_undone() {
         told.unwrap();
     }
 }
+
+#[test]
+fn a_second_deletion_that_drops_lost_receipts_leaves_the_first_to_be_undone() {
+    let as_by_default = |plan: &mut Plan| plan.settings = Default::default();
+    let told = tell_adjusted(0, &Objects::new(), as_by_default, async |rig| {
+        rig.append(NAME, 0..3).await;
+        let rows = rig.rows(NAME).await;
+        let delete = |key| rig.call("DELETE", "/v2/namespaces/tenant", json!({}), Some(key));
+        assert_eq!(delete("first").await.0, 200);
+        rig.keys("namespaces/tenant/receipts/").iter().for_each(|key| _ = rig.replace(key, None));
+        rig.restart_node().await;
+        assert_eq!(delete("second").await.0, 200);
+        let undelete = rig.call("POST", "/v1/namespaces/tenant/undelete", json!({}), None);
+        assert_eq!((undelete.await.0, rig.rows(NAME).await), (200, rows));
+    });
+    told.unwrap();
+}
+
+#[test]
+fn a_purge_that_damage_interrupted_ends_once_the_name_is_used_again() {
+    let for_a_day = |plan: &mut Plan| plan.settings.retention = Some(ms(86_400_000));
+    let told = tell_adjusted(0, &Objects::new(), for_a_day, async |rig| {
+        let purge = |method| rig.call(method, "/v1/namespaces/tenant/purge", json!({}), None);
+        rig.append(NAME, 0..3).await;
+        rig.index(NAME).await;
+        rig.kill_indexer();
+        rig.write(NAME, &[], &[1]).await;
+        assert_eq!(purge("POST").await.0, 200);
+        rig.replace(&rig.keys("namespaces/tenant/segments/").pop_first().unwrap(), None);
+        rig.fleet.replace_all().await;
+        assert_eq!((rig.rows(NAME).await, rig.delete(NAME).await), (Err(500), 200));
+        rig.append(NAME, 3..5).await;
+        sleep(ms(600_000)).await;
+        assert_eq!(purge("GET").await.1["is_purging"], false);
+    });
+    told.unwrap();
+}
