@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use freshet_emulator::{Faults, Profile};
+use freshet_emulator::{Faults, Profile, Quirk};
 use freshet_local::{Client, Latency};
 use serde_json::{Value, json};
 
@@ -12,24 +12,26 @@ use crate::table::{Table, page_from};
 use crate::tool::tool;
 
 const SEAL_BYTES: u64 = 128;
+/// Too few for the ids of 500 rows.
+const OUTLINE_BYTES: u64 = 500;
 
-fn under(key: &str) -> Value {
+pub fn under(key: &str) -> Value {
     json!({"mode": "customer-managed", "key_name": key})
 }
 
-async fn revoke(cluster: &Cluster, keys: &[&str]) {
+pub async fn revoke(cluster: &Cluster, keys: &[&str]) {
     let all = Profile { latency: Some(Latency::between(2, 10)), ..Profile::default() };
     let revoked_keys = keys.iter().map(ToString::to_string).collect();
     cluster.set_faults(&Faults { all, revoked_keys, ..Faults::default() }).await.unwrap();
 }
 
-async fn start(nodes: usize) -> Cluster {
+pub async fn start(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes, &["--grace", "200ms"]).await;
     revoke(&cluster, &[]).await;
     cluster
 }
 
-async fn create(client: &Client, name: &str, key: &str) -> Table {
+pub async fn create(client: &Client, name: &str, key: &str) -> Table {
     let mut table = Table::new(name, 16);
     let mut batch = table.batch(0..500, 1);
     batch["encryption"] = under(key);
@@ -46,6 +48,10 @@ async fn assert_under(cluster: &Cluster, prefix: &str, key: &str, kinds: &[&str]
         serde_json::from_value(keys.unwrap().ok().unwrap()).unwrap();
     let sizes = cluster.objects(prefix).await.unwrap();
     keys.retain(|path, _| sizes.get(path) != Some(&SEAL_BYTES) && !path.contains("/image-"));
+    // Receipts that list no ids are outside the key.
+    keys.retain(|path, its| {
+        !(path.contains("/receipts/") && its.is_empty() && sizes[path] < OUTLINE_BYTES)
+    });
     assert!(keys.values().all(|its| its == key), "{keys:?}");
     assert!(kinds.iter().all(|kind| keys.keys().any(|path| path.contains(kind))), "{keys:?}");
 }
@@ -58,7 +64,7 @@ fn has_file_of(folder: &Path, name: &str) -> bool {
     })
 }
 
-async fn status_of_query(client: &Client, name: &str) -> u16 {
+pub async fn status_of_query(client: &Client, name: &str) -> u16 {
     settled(async || client.query(name, &page_from(0)).await).await.status
 }
 
@@ -67,6 +73,9 @@ async fn every_object_with_rows_is_under_the_key_through_indexing_copies_holds_a
     let cluster = start(1).await;
     let client = cluster.client(0);
     let mut matter = create(&client, "matter", "key-1").await;
+    let mut with_ids = matter.batch(0..500, 1);
+    with_ids["return_affected_ids"] = true.into();
+    matter.write(&client, &with_ids).await;
     matter.until_indexed(&client).await;
     cluster.indexer(0).terminate().await;
     matter.upsert(&client, 400..600, 2).await;
@@ -217,8 +226,12 @@ async fn a_hold_under_a_revoked_key_can_be_lifted_but_not_by_a_duplicate() {
     let set_hold = async |read_only: bool, idempotency_key: &str| {
         let client = cluster.client(0).with_header("idempotency-key", idempotency_key);
         let body = json!({"read_only": read_only}).to_string();
-        settled(async || client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await)
-            .await;
+        // While the key is revoked, a lift is answered with a 500.
+        until_true("the update is answered", async || {
+            let reply = client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await;
+            reply.is_ok_and(|it| it.status != 503)
+        })
+        .await;
         let listed = settled(async || client.get("/v1/namespaces?include=usage").await).await;
         listed.ok().unwrap()["namespaces"][0]["read_only"] == true
     };
@@ -277,4 +290,54 @@ async fn a_restore_that_is_resumed_under_another_key_leaves_nothing_under_the_fi
     revoke(&cluster, &[]).await;
     tool(&cluster, &format!("{restore} --rekey key-1=key-2")).await.ok();
     assert_under(&cluster, "namespaces/back/segments/", "key-2", &[""]).await;
+}
+
+#[tokio::test]
+async fn a_revocation_is_noticed_though_the_store_does_not_mention_a_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let mut secret = create(&client, "secret", "key-1").await;
+    secret.until_indexed(&client).await;
+    cluster.indexer(0).terminate().await;
+    secret.upsert(&client, 0..10, 2).await;
+    let (quirks, revoked_keys) =
+        (vec![Quirk::DeniesKeysPlainly], vec!["key-1".into(), "typo".into()]);
+    cluster.set_faults(&Faults { quirks, revoked_keys, ..Faults::default() }).await.unwrap();
+
+    let mistyped = json!({"upsert_rows": [{"id": 1}], "encryption": under("typo")});
+    assert_eq!(client.write("new", &mistyped).await.unwrap().status, 424);
+    until_true("it is noticed", async || status_of_query(&client, "secret").await == 424).await;
+    cluster.node(0).kill().await;
+    cluster.node(0).start().await.unwrap();
+    settled(async || client.send("DELETE", "/v2/namespaces/secret", "").await).await.ok().unwrap();
+}
+
+#[tokio::test]
+async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_the_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await.until_indexed(&client).await;
+    // What is stored by this call is under no key, and so stays readable.
+    for path in cluster.objects("canaries/").await.unwrap().keys() {
+        let path = format!("/_control/objects/{path}");
+        cluster.control().send("PUT", &path, "").await.unwrap().ok().unwrap();
+    }
+    revoke(&cluster, &["key-1"]).await;
+    until_true("it is noticed", async || status_of_query(&client, "secret").await == 424).await;
+    revoke(&cluster, &[]).await;
+    until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
+}
+
+#[tokio::test]
+async fn rows_are_not_served_for_long_under_a_key_whose_canary_alone_keeps_failing() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await;
+    let canary = cluster.objects("canaries/").await.unwrap().pop_first().unwrap().0;
+    let key_contains = canary.rsplit('/').next().unwrap().into();
+    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    until_true("it is shut", async || status_of_query(&client, "secret").await == 424).await;
+    revoke(&cluster, &[]).await;
+    until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
 }
