@@ -4,8 +4,10 @@ use anyhow::{Context, Result, bail};
 use freshet_bucket::{Bucket, CloudStore};
 use freshet_cluster::{Adoption, HEADS_PREFIX, RosterVersion};
 use freshet_format::DecodeError;
+use freshet_format::envelope::Stored;
 use freshet_host::Host;
 use freshet_server::net::{NetworkThreads, Peers};
+use freshet_storage::features;
 use freshet_storage::head::Head;
 use freshet_storage::list::list_all;
 use futures::{StreamExt, TryStreamExt};
@@ -37,9 +39,8 @@ pub fn run(Arguments { bucket: url, force }: Arguments) -> Result<()> {
         let host = Host::system(1);
         let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
         let peers = Peers::new(host.clone(), NetworkThreads::start(2)?);
-        let newest_owner =
-            newest_owner(&bucket).await.with_context(|| format!("cannot adopt {url}"))?;
-        let adoption = Adoption { force, newest_owner, features: freshet_storage::features::ALL };
+        let found = read_heads(&bucket).await.with_context(|| format!("cannot adopt {url}"))?;
+        let adoption = Adoption { force, features: features::ALL, ..found };
         let adopting = freshet_cluster::adopt(&host, &bucket, &peers, adoption).await;
         adopting.with_context(|| format!("cannot adopt {url}"))?;
         println!("{url} is now a cluster of its own. Start its nodes and indexers.");
@@ -47,19 +48,28 @@ pub fn run(Arguments { bucket: url, force }: Arguments) -> Result<()> {
     })
 }
 
-/// See [`Adoption::newest_owner`]. The roster may be from long before the heads, or from before an
-/// earlier adoption, so only they can say.
-async fn newest_owner(bucket: &Bucket) -> Result<Option<RosterVersion>> {
-    let admitted = async |key: String| {
-        let owner = match bucket.get(&key).await?.map(|object| Head::decode(&object.body)) {
-            Some(Ok(head)) => head.owner,
-            Some(Err(DecodeError::Unsupported(reason))) => bail!("{key} was {reason}"),
-            // That costs one namespace, which `freshet verify` names, and must not cost the others.
-            Some(Err(DecodeError::Damaged(_))) | None => None,
-        };
-        Ok(owner.map_or(RosterVersion(0), |owner| owner.admitted))
+/// The roster may be from long before the heads, or from before an earlier adoption, so only they can say how far
+/// the cluster had come.
+async fn read_heads(bucket: &Bucket) -> Result<Adoption> {
+    let read = async |key: String| match bucket
+        .get(&key)
+        .await?
+        .map(|object| Head::decode(&object.body))
+    {
+        Some(Ok(head)) => Ok((head.owner, head.required_features())),
+        Some(Err(DecodeError::Unsupported(reason))) => bail!("{key} was {reason}"),
+        // That costs one namespace, which `freshet verify` names, and must not cost the others.
+        Some(Err(DecodeError::Damaged(_))) | None => Ok((None, Vec::new())),
     };
     let heads = futures::stream::iter(list_all(bucket, HEADS_PREFIX).await?);
-    let versions = heads.map(|head| admitted(head.key)).buffer_unordered(CONCURRENT_READS);
-    versions.try_fold(None, async |newest, version| Ok(newest.max(Some(version)))).await
+    let mut heads = heads.map(|head| read(head.key)).buffer_unordered(CONCURRENT_READS);
+    let mut found = Adoption::default();
+    while let Some((owner, required)) = heads.try_next().await? {
+        let admitted = owner.map_or(RosterVersion(0), |owner| owner.admitted);
+        found.newest_owner = found.newest_owner.max(Some(admitted));
+        found
+            .in_use
+            .extend(required.into_iter().flat_map(features::up_to).map(|it| it.name.into()));
+    }
+    Ok(found)
 }

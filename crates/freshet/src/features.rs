@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use freshet_bucket::{Bucket, CloudStore};
 use freshet_cluster::{Roster, read_roster, turn_on};
 use freshet_host::Host;
-use freshet_storage::features::{ALL, FORMATS};
+use freshet_storage::features::{ALL, up_to};
 
 /// The flags of `freshet features`.
 #[derive(clap::Args)]
@@ -32,8 +32,7 @@ pub fn run(Arguments { bucket: url, enable }: Arguments) -> Result<()> {
         if let Some(name) = enable {
             let feature = ALL.iter().find(|feature| feature.name == name);
             let feature = feature.with_context(|| format!("this build has no feature `{name}`"))?;
-            let earlier = FORMATS.iter().position(|it| it == feature).unwrap_or(0);
-            for &feature in FORMATS[..earlier].iter().chain([feature]) {
+            for feature in up_to(*feature) {
                 let turned_on = turn_on(&host, &bucket, feature).await;
                 turned_on.with_context(|| format!("cannot turn `{name}` on at {url}"))?;
             }

@@ -82,13 +82,14 @@ pub fn run(Arguments { prefix, dry_run, wait, jobs, connection }: Arguments) -> 
     connection.run(async |remote| {
         let entries = survey(&remote, &prefix).await?;
         ensure!(!entries.is_empty(), "no namespace has ever had the prefix {prefix:?}");
-        let proofs = entries.iter().filter_map(|it| it.dates.proof(&it.id));
-        proofs.for_each(|line| println!("{line}"));
-        let doomed = unerased(&entries);
+        // A listing shows only heads. A write or a restore that was cut short may have left rows since a purge.
+        let doomed = entries.iter().filter(|it| !it.read_only);
         if dry_run {
-            doomed.iter().for_each(|name| println!("would erase {name}"));
+            let again = |it: &Entry| if it.dates.purged_at.is_some() { " again" } else { "" };
+            doomed.for_each(|it| println!("would erase {}{}", it.id, again(it)));
             return report_spared(&remote, &prefix).await;
         }
+        let doomed = Vec::from_iter(doomed.map(|it| it.id.clone()));
         confirm(&prefix, &doomed)?;
         let wait = Duration::from_secs(wait.into());
         let job = |name, _| erase(remote.clone(), name, wait);
@@ -142,7 +143,7 @@ async fn erase(remote: Remote, name: Name, wait: Duration) -> Result<()> {
         }
         let body = accepted(reply).context("purging")?;
         let Purge { is_purging, dates } = serde_json::from_slice(&body).context(NOT_A_NODE)?;
-        if let Some(line) = dates.proof(&name) {
+        if let Some(line) = dates.proof(&name).filter(|_| !is_purging) {
             println!("{line}");
             return Ok(());
         }

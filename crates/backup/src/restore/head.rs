@@ -46,6 +46,7 @@ pub(super) fn reserved_epoch(head: &Head) -> Option<Epoch> {
 pub(super) fn reserve(head: &mut Head, now: i64) {
     let epoch = reserved_epoch(head).unwrap_or(head.epoch);
     end_reservation(head);
+    head.erasure = None;
     let schema = Arc::new(Schema::new(ScalarType::Uint, Vec::new(), Vec::new()));
     let contents = Contents::created(schema, 0);
     let (log, properties, purging, old_entries) = Default::default();

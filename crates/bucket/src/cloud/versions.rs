@@ -3,14 +3,16 @@
 //! Asking for the bucket's settings would take a permission that nodes need for nothing else. But S3 and
 //! Azure name a version in their reply to a PUT only if they keep it. Google always names one, so there
 //! we look for a version that has been replaced. A process makes a PUT every second, and so soon learns of a change.
+//!
+//! R2 names versions too, but has none. It is believed only once it says that it does not implement reading one.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use object_store::path::Path;
-use object_store::{Error, GetOptions, PutResult};
+use object_store::{Error, GetOptions, GetResult, PutResult};
 use parking_lot::Mutex;
 
-use super::errors::failed;
+use super::errors::{failed, has_code};
 use super::provider::{Client, Provider};
 use crate::genuine::Call;
 use crate::{Precondition, StoreError, Tag};
@@ -24,6 +26,8 @@ pub(super) struct Versions {
     are_kept: AtomicBool,
     /// On Google, the object that was last swapped, and the generation that it had.
     replaced: Mutex<Option<(Path, String)>>,
+    /// Elsewhere, the object whose PUT last named a version, and that version.
+    named: Mutex<Option<(Path, String)>>,
 }
 
 impl Versions {
@@ -36,22 +40,30 @@ impl Versions {
         reply: &PutResult,
     ) {
         if provider != Provider::Google {
-            let names_one =
-                reply.version.as_ref().is_some_and(|it| !it.is_empty() && it != NO_VERSION);
-            self.are_kept.fetch_or(names_one, Relaxed);
+            if let Some(version) =
+                reply.version.clone().filter(|it| !it.is_empty() && it != NO_VERSION)
+            {
+                *self.named.lock() = Some((path, version));
+            }
         } else if let Precondition::Matches(Tag(generation)) = when {
             *self.replaced.lock() = Some((path, generation));
         }
     }
 
     pub(super) async fn are_kept(&self, client: &dyn Client) -> Result<bool, StoreError> {
+        let named = self.named.lock().clone();
+        if let Some((path, version)) = named.filter(|_| !self.are_kept.load(Relaxed)) {
+            match read(client, &path, &version).await {
+                Err(error) if has_code(&error, &["NotImplemented"]) => {}
+                // Nodes need no permission to read versions.
+                Ok(_) | Err(Error::PermissionDenied { .. }) => self.are_kept.store(true, Relaxed),
+                Err(_) => return Ok(true),
+            }
+        }
         let replaced = self.replaced.lock().clone();
         if let Some((path, generation)) = replaced {
-            let (version, extensions) = (Some(generation), Call::Get.mark());
-            let options =
-                GetOptions { version: version.clone(), extensions, ..GetOptions::default() };
-            let is_kept = match client.get_opts(&path, options).await {
-                Ok(found) => found.meta.version == version,
+            let is_kept = match read(client, &path, &generation).await {
+                Ok(found) => found.meta.version == Some(generation),
                 Err(Error::NotFound { .. }) => false,
                 Err(error) => return Err(failed(error)),
             };
@@ -59,4 +71,9 @@ impl Versions {
         }
         Ok(self.are_kept.load(Relaxed))
     }
+}
+
+async fn read(client: &dyn Client, path: &Path, version: &str) -> Result<GetResult, Error> {
+    let (version, extensions) = (Some(version.into()), Call::Get.mark());
+    client.get_opts(path, GetOptions { version, extensions, ..GetOptions::default() }).await
 }

@@ -6,6 +6,7 @@
 //! it would lose no data, because it amounts to evicting every member. But those members would stop
 //! serving until restarted, so it first asks them, and refuses if one runs on this store.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped, Unreachable};
@@ -53,6 +54,7 @@ pub enum AdoptError {
 }
 
 /// What the operator and the rest of the bucket say.
+#[derive(Default)]
 pub struct Adoption {
     /// Members that do not answer are taken to be dead or to run elsewhere, and a lost roster is replaced.
     pub force: bool,
@@ -60,6 +62,8 @@ pub struct Adoption {
     pub newest_owner: Option<RosterVersion>,
     /// What to turn on if the roster is lost, since any of them may have been on.
     pub features: &'static [Feature],
+    /// The features that heads show to have been on, whatever an old roster says.
+    pub in_use: BTreeSet<String>,
 }
 
 /// Gives the copy in `bucket` a new secret and no members.
@@ -67,7 +71,7 @@ pub async fn adopt(
     host: &Host,
     bucket: &Bucket,
     transport: &dyn Transport,
-    Adoption { force, newest_owner, features }: Adoption,
+    Adoption { force, newest_owner, features, in_use }: Adoption,
 ) -> Result<(), AdoptError> {
     let object = bucket.get(ROSTER_KEY).await?;
     let mut copied = match object.as_ref().map(|object| Roster::decode(&object.body)) {
@@ -89,8 +93,9 @@ pub async fn adopt(
         copied.lease = copied.lease.max(pulse::longest_lease(bucket).await?);
     }
     // The floor stays until a process replaces it, and must not make the new roster look old.
-    let named = newest_owner.max(roster_floor::read_any_version(bucket).await?);
-    let named = named.unwrap_or(copied.version);
+    let (floor, were_on) = roster_floor::read_any(bucket).await?.unzip();
+    let named = newest_owner.max(floor).unwrap_or(copied.version);
+    copied.features.extend(were_on.into_iter().flatten().chain(in_use));
     let adopted = copied.adopted(named, bucket.location(), Secret::random(host), host.random());
     let tag = object.map(|object| object.tag);
     match bucket.swap(ROSTER_KEY, tag.as_ref(), envelope::encode(&adopted)).await {

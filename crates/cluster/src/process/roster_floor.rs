@@ -16,6 +16,7 @@
 //! which each owner looks at its head before it answers. Such a floor is replaced by one with a new
 //! origin, which is a blind spot in turn for a node that slept through both the loss and the repair.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,9 @@ struct RosterFloor {
     /// Drawn by whoever found no usable floor, and kept by all who raise it. Earlier builds drop it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin: Option<u64>,
+    /// The roster's, so that the repair of an old roster turns none off. Earlier builds drop them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    features: BTreeSet<String>,
 }
 
 impl Stored for RosterFloor {
@@ -105,18 +109,20 @@ pub async fn is_roster_behind_floor(bucket: &Bucket) -> Result<bool, Unreachable
     }))
 }
 
-/// The version in the floor, whichever cluster's it is.
-pub(super) async fn read_any_version(
+/// The version and the features in the floor, whichever cluster's it is.
+pub(super) async fn read_any(
     bucket: &Bucket,
-) -> Result<Option<RosterVersion>, Unreachable> {
+) -> Result<Option<(RosterVersion, BTreeSet<String>)>, Unreachable> {
     let object = bucket.get(ROSTER_FLOOR_KEY).await?;
-    Ok(object.and_then(|it| envelope::decode::<RosterFloor>(&it.body).ok()).map(|it| it.version))
+    Ok(object
+        .and_then(|it| envelope::decode::<RosterFloor>(&it.body).ok())
+        .map(|it| (it.version, it.features)))
 }
 
 /// Whether the floor in `bucket` has come through an adoption that the roster has not.
 pub async fn is_roster_from_before_adoption(bucket: &Bucket) -> Result<bool, Unreachable> {
     // The floor is read first, as above.
-    let floor = read_any_version(bucket).await?;
+    let floor = read_any(bucket).await?.map(|(version, _)| version);
     let roster = bucket.get(ROSTER_KEY).await?.and_then(|it| Roster::decode(&it.body).ok());
     Ok(roster.zip(floor).is_some_and(|(roster, floor)| roster.is_an_adoption_behind(floor)))
 }
@@ -151,7 +157,8 @@ async fn swap_up_to(shared: &Shared, wanted: RosterVersion) -> Result<(), Unreac
             floor => {
                 let origin = floor.map_or_else(|| Some(shared.host.random()), |it| it.origin);
                 let (cluster, version) = (roster.cluster_id(), roster.version);
-                let body = envelope::encode(&RosterFloor { cluster, version, origin });
+                let features = roster.features.clone();
+                let body = envelope::encode(&RosterFloor { cluster, version, origin, features });
                 let tag = object.map(|it| it.tag);
                 match shared.bucket.swap(ROSTER_FLOOR_KEY, tag.as_ref(), body).await {
                     Swapped::Saved(_) => version,

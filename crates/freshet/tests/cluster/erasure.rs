@@ -1,5 +1,6 @@
 //! Erasing a client's namespaces with proof, and listing sizes, as an administrator would.
 
+use freshet_local::{Faults, Profile};
 use serde_json::{Value, json};
 
 use crate::access::{Tenants, send};
@@ -120,4 +121,41 @@ async fn a_retention_or_a_time_to_purge_needs_a_unit() {
             tool(&cluster, &format!("{command} {flag} 30 --help")).await.failed("needs a unit");
         }
     }
+}
+
+/// Erases `acme-a`, and lets `refill` store rows under `folder` until it is stuck at the `failing` keys and is killed.
+async fn erase_again_after(folder: &str, failing: &str, refill: impl AsyncFnOnce(&Cluster)) {
+    let cluster = Cluster::start(1, &["--grace=1s"]).await;
+    call(&cluster, "POST", "/v2/namespaces/acme-a", ROWS).await;
+    tool(&cluster, "backup --to s3://backups/b").await.ok();
+    tool(&cluster, "erase --prefix acme-").await.ok();
+    let has_rows = async || {
+        let left = cluster.objects(&format!("namespaces/acme-a/{folder}/")).await.unwrap();
+        left.iter().any(|(_, bytes)| *bytes != 128)
+    };
+    assert!(!has_rows().await);
+    let all =
+        Profile { key_contains: failing.into(), unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    tokio::select! {
+        () = refill(&cluster) => panic!("it was not cut short"),
+        () = until_true("rows are stored", has_rows) => cluster.node(0).kill().await,
+    }
+    cluster.set_faults(&Faults::default()).await.unwrap();
+    cluster.node(0).start().await.unwrap();
+    tool(&cluster, "erase --prefix acme-").await.ok();
+    assert!(!has_rows().await);
+}
+
+#[tokio::test]
+async fn erasing_reaches_a_first_write_that_was_cut_short_after_a_purge() {
+    let write = async |it: &Cluster| _ = call(it, "POST", "/v2/namespaces/acme-a", ROWS).await;
+    erase_again_after("log", "heads/acme-a", write).await;
+}
+
+#[tokio::test]
+async fn erasing_reaches_a_restore_that_was_cut_short_after_a_purge() {
+    let restore =
+        async |it: &Cluster| _ = tool(it, "restore --from s3://backups/b acme-a").await.ok();
+    erase_again_after("segments", "live/a/acme-a", restore).await;
 }

@@ -163,3 +163,26 @@ async fn an_older_builds_receipts_in_another_namespace_are_damage() {
     });
     assert_eq!(status.await, 500);
 }
+
+#[tokio::test]
+async fn adopting_an_old_roster_turns_no_feature_off_and_no_other_on() {
+    for is_floor_lost in [false, true] {
+        let cluster = older_cluster().await;
+        cluster.node(0).start().await.unwrap();
+        let (client, old) =
+            (cluster.client(0), crate::verify::read(&cluster, "freshet/roster").await);
+        tool(&cluster, "features --enable format-6").await.ok();
+        cluster.node(0).restart().await.unwrap();
+        settled(async || client.delete("cases").await).await.ok().unwrap();
+        cluster.node(0).kill().await;
+        plant(&cluster, "freshet/roster", Some(old)).await;
+        if is_floor_lost {
+            plant(&cluster, "freshet/roster-floor", None).await;
+        }
+        tool(&cluster, "adopt --force --bucket s3://freshet").await.ok();
+        let listed = tool(&cluster, "features").await.ok().stdout;
+        for line in ["format-5: on", "format-6: on", "format-7: off"] {
+            assert!(listed.contains(line), "{listed}");
+        }
+    }
+}

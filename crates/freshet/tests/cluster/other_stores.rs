@@ -137,3 +137,21 @@ async fn the_doctor_reports_old_versions() {
     let ran = tool_on_bucket(&server.at("s3://freshet/versioned"), "doctor --rounds 1").await.ok();
     assert!(ran.stdout.contains("KEPT"), "{ran:?}");
 }
+
+#[tokio::test]
+async fn a_store_that_names_versions_keeps_them_unless_it_cannot_read_any() {
+    for (status, body, are_kept) in [
+        (501, "<Error><Code>NotImplemented</Code></Error>", false),
+        (403, "<Error><Code>AccessDenied</Code></Error>", true),
+        (503, "<Error><Code>SlowDown</Code></Error>", true),
+    ] {
+        let server = Server::start().await;
+        server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });
+        let direct = server.at("s3://freshet/named");
+        let proxy = Proxy::start(&direct.endpoint).await;
+        proxy.forge("versionId=", Forgery { status, headers: "", body });
+        let store = store(&ExternalBucket { endpoint: proxy.url.clone(), ..direct });
+        store.put("key", "body".into(), freshet_bucket::Precondition::Absent).await.unwrap();
+        assert_eq!(store.keeps_versions().await.unwrap(), are_kept, "{status}");
+    }
+}

@@ -73,6 +73,7 @@ impl Head {
     pub fn delete(&mut self, stamp: i64) {
         self.clear();
         self.deleted_at = Some(stamp);
+        self.deleted_in = self.mirroring.is_none().then_some((stamp, self.generation));
     }
 
     /// Starts the next generation, with nothing of the namespace that was there.
@@ -88,5 +89,21 @@ impl Head {
         self.unloaded = None;
         self.restored_from = None;
         self.raise_generation();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_date_of_a_deletion_is_not_shown_for_a_later_one_by_an_older_build() {
+        let mut head = Head::unwritten();
+        head.delete(7);
+        assert_eq!(head.overview().deleted_at, Some(7));
+        // That is all that such a build changes, by a creation and by a deletion.
+        head.raise_generation();
+        head.raise_generation();
+        assert_eq!(head.overview().deleted_at, None);
     }
 }

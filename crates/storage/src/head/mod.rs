@@ -142,6 +142,9 @@ pub struct Head {
     /// The commit stamp of its latest deletion.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted_at: Option<i64>,
+    /// That stamp with the generation that it began, while a build may come that deletes without a stamp.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_in: Option<(i64, Generation)>,
     /// The latest purge of a deleted namespace.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub erasure: Option<Erasure>,
@@ -298,6 +301,7 @@ impl Head {
             copies: Copies::default(),
             restore_points: RestorePoints::default(),
             deleted_at: None,
+            deleted_in: None,
             erasure: None,
             size: None,
             filled_by: None,
@@ -449,7 +453,12 @@ impl Head {
 
     /// What it says to those who list it, or ask about its purging.
     pub fn overview(&self) -> Overview {
-        let erasure = self.erasure.filter(|it| it.generation == self.generation);
+        let erasure = self
+            .erasure
+            .filter(|it| it.generation == self.generation && self.restore_points.is_empty());
+        let is_outdated = |stamp| {
+            self.deleted_in.is_some_and(|(at, began)| at == stamp && began != self.generation)
+        };
         let mut properties = self.properties.clone();
         if self.is_deleted() {
             // A deleted branch has its parent's rows for as long as its past is kept.
@@ -459,7 +468,7 @@ impl Head {
         Overview {
             properties,
             is_deleted: self.is_deleted(),
-            deleted_at: self.deleted_at.filter(|_| self.is_deleted()),
+            deleted_at: self.deleted_at.filter(|it| self.is_deleted() && !is_outdated(*it)),
             purged_at: erasure.map(|it| it.purged_at),
             ..self.contents.as_ref().map(|it| hints::measure(it, self.size)).unwrap_or_default()
         }

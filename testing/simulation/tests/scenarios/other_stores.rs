@@ -509,7 +509,7 @@ fn a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it() {
             let computer = world::Computer::new(world, "operator", Default::default());
             let host = computer.host();
             let (bucket, transport) = (world.bucket(OPERATOR, &host), world.transport(OPERATOR));
-            let adoption = Adoption { force: true, newest_owner: None, features: &[] };
+            let adoption = Adoption { force: true, ..Adoption::default() };
             adopt(&host, &bucket, &*transport, adoption).await.unwrap();
             peers().for_each(|it| fleet.start(it));
             sleep(ms(10_000)).await;

@@ -51,9 +51,10 @@ impl Borrower {
     /// The terms for a new loan. Whatever becomes of it, a later head will show that they have run out.
     pub async fn terms(self: &Arc<Self>) -> Result<Loan, Error> {
         let Tenure { context, name, epoch, replica, .. } = &*self.tenure;
+        let origin = self.tenure.head.lock().await.head.origin;
         let generation = replica.read(|state| state.generation)?;
         let until = self.tenure.age() + TIME_TO_TAKE_UP;
-        let loan = Loan { borrower: name.clone(), epoch: *epoch, generation, until };
+        let loan = Loan { borrower: name.clone(), origin, epoch: *epoch, generation, until };
         // If we die, the marker brings a successor, whose claim is that head.
         let reason_for_marker = self.collector.keep_marker();
         self.collector.ensure_marker().await?;

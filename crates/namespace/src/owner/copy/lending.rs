@@ -9,8 +9,8 @@ use freshet_model::Error;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::past::Past;
 use freshet_storage::head::restore_points::RestorePoint;
-use freshet_storage::head::{Contents, Head};
-use freshet_storage::lineage::current_head::read_current_head;
+use freshet_storage::head::{Contents, Head, SavedHead};
+use freshet_storage::lineage::current_head::{look_for_head, read_current_head};
 use freshet_storage::retention::loan::Loan;
 use futures::{StreamExt, stream};
 
@@ -45,12 +45,29 @@ pub(super) fn point_for_loan(
 /// The ids of the points whose borrowers name none of their segments, and never will.
 pub(super) async fn find_ended_loans(tenure: &Tenure) -> BTreeSet<u64> {
     let context = &tenure.context;
-    let mut points = tenure.head.lock().await.head.restore_points.all().to_vec();
+    let (mut points, is_purging) = {
+        let head = &tenure.head.lock().await.head;
+        (head.restore_points.all().to_vec(), head.purging.request.is_some())
+    };
     points.retain(|point| point.loan.is_some());
     let if_ended = |RestorePoint { id, past, loan, .. }: RestorePoint| async move {
-        let read = read_current_head(&context.bucket, &loan.as_ref()?.borrower);
-        let head = context.host.timeout(READ_LIMIT, read).await.ok()?.ok()??.head;
-        (!head.may_take_up(&loan?) && !past.parts().any(|part| head.needs(part))).then_some(id)
+        let loan = &loan?;
+        let read = async {
+            match read_current_head(&context.bucket, &loan.borrower).await? {
+                None if is_purging => look_for_head(&context.bucket, &loan.borrower).await,
+                found => Ok(found),
+            }
+        };
+        // What has been removed by hand could be put back, so only an administrator's purge gives it up.
+        let has_ended = match context.host.timeout(READ_LIMIT, read).await.ok()?.ok()? {
+            None => is_purging,
+            Some(SavedHead { head, .. }) => {
+                let is_another = loan.origin.is_some() && loan.origin != head.origin;
+                (is_purging && is_another || !head.may_take_up(loan))
+                    && !past.parts().any(|part| head.needs(part))
+            }
+        };
+        has_ended.then_some(id)
     };
     let judged = stream::iter(points).map(if_ended).buffer_unordered(MAX_LOANS);
     judged.filter_map(std::future::ready).collect().await

@@ -240,3 +240,35 @@ fn a_purge_that_damage_interrupted_ends_once_the_name_is_used_again() {
     });
     told.unwrap();
 }
+
+#[test]
+fn a_purge_ends_the_loan_of_a_hold_that_was_removed_by_hand_but_not_of_one_that_is_damaged() {
+    for (is_removed, is_used_again) in [(false, false), (true, false), (true, true)] {
+        tell_afresh(async |rig| {
+            rig.append(NAME, 0..3).await;
+            rig.index(NAME).await;
+            // Its epoch is then later than that of a new namespace.
+            rig.append("held", 0..1).await;
+            assert_eq!(rig.delete("held").await, 200);
+            rig.restart_node().await;
+            let copies = rig.world.hold_uploads(NODE);
+            let hold = json!({"branch_from_namespace": NAME, "read_only": true});
+            assert_eq!(rig.call("POST", "/v2/namespaces/held", hold, None).await.0, 200);
+            rig.kill_all();
+            drop(copies);
+            rig.kill_all_and_let_requests_land().await;
+            let all = ["heads/held", "floors/held", "namespaces/held/", "chores/held/"];
+            let lost = all[..if is_removed { 4 } else { 1 }].iter().flat_map(|it| rig.keys(it));
+            lost.for_each(|key| _ = rig.replace(&key, None));
+            rig.fleet.replace_all().await;
+            if is_used_again {
+                rig.append("held", 0..1).await;
+            }
+            let purge = |method| rig.call(method, "/v1/namespaces/tenant/purge", json!({}), None);
+            assert_eq!((rig.delete(NAME).await, purge("POST").await.0), (200, 200));
+            sleep(ms(600_000)).await;
+            assert_eq!(purge("GET").await.1["is_purging"], !is_removed);
+            assert_eq!(rig.keys("namespaces/tenant/segments/").is_empty(), is_removed);
+        });
+    }
+}
