@@ -40,7 +40,7 @@ fn a_deletion_during_a_purge_can_be_undone_and_the_purge_still_ends() {
 }
 
 #[test]
-fn a_purge_that_had_no_indexer_is_not_done_while_a_later_deletion_keeps_its_rows() {
+fn a_deletion_is_refused_while_a_purge_waits_for_an_indexer() {
     tell(
         |plan| plan.settings.retention = Some(100 * HOUR),
         async |client| {
@@ -50,14 +50,15 @@ fn a_purge_that_had_no_indexer_is_not_done_while_a_later_deletion_keeps_its_rows
             client.perform(NAME, remove(7)).await;
             let rows = client.perform(NAME, READ).await;
             client.perform(NAME, Operation::Purge).await;
-            client.perform(NAME, Operation::Delete).await;
-            client.fleet.replace_all().await;
-            sleep(10 * MINUTE).await;
+            let url = format!("/v2/namespaces/{NAME}");
+            assert_eq!(client.status_of(0, "DELETE", url, Value::Null).await, 429);
             assert_eq!(purge_status(client, NAME).await["is_purging"], true);
-            assert_eq!(rewind(client, stamp).await, Answer::Absent);
-            assert_eq!(undelete(client).await, rows);
+            client.fleet.replace_all().await;
+            client.perform(NAME, Operation::Delete).await;
             await_purge(client, NAME).await;
             assert_eq!(holding_row_7(client), [""; 0]);
+            assert_eq!(rewind(client, stamp).await, Answer::TooEarly);
+            assert_eq!(undelete(client).await, rows);
         },
     );
 }
@@ -116,6 +117,50 @@ fn a_namespace_that_was_restored_from_a_backup_of_a_purge_can_be_undeleted() {
             });
             let undone = client.insist(client.unique(), "restored", &Operation::Undelete).await.0;
             assert_eq!((undone, client.insist(0, "restored", &READ).await.0), (Answer::Yes, rows));
+        },
+    );
+}
+
+#[test]
+fn a_deletion_is_refused_until_overdue_rows_are_rewritten_so_that_they_keep_their_deadline() {
+    tell(
+        |plan| plan.settings.purge_within = 8 * MINUTE,
+        async |client| {
+            let (fleet, rows) = (&client.fleet, create_with_deleted_row(client).await);
+            let deadline =
+                fleet.world.now() + freshet_simulation::purge_deadline(&fleet.plan.settings);
+            let rewriting = fleet.world.hold_uploads(INDEXER);
+            sleep(8 * MINUTE).await;
+            let url = format!("/v2/namespaces/{NAME}");
+            assert_eq!(client.status_of(0, "DELETE", url, Value::Null).await, 429);
+            drop(rewriting);
+            client.perform(NAME, Operation::Delete).await;
+            sleep(deadline - fleet.world.now()).await;
+            assert_eq!(holding_row_7(client), [""; 0]);
+            assert_eq!(undelete(client).await, rows);
+        },
+    );
+}
+
+#[test]
+fn a_write_straight_after_an_undeletion_does_not_keep_a_deleted_row_for_a_second_retention() {
+    tell(
+        |plan| (plan.settings.purge_within, plan.settings.retention) = (4 * MINUTE, Some(HOUR / 2)),
+        async |client| {
+            let fleet = &client.fleet;
+            create_with_deleted_row(client).await;
+            let deadline =
+                fleet.world.now() + freshet_simulation::purge_deadline(&fleet.plan.settings);
+            client.perform(NAME, Operation::Delete).await;
+            sleep(29 * MINUTE).await;
+            let rewriting = fleet.world.hold_uploads(INDEXER);
+            undelete(client).await;
+            tokio::join!(client.perform(NAME, upsert(client, [30], 0)), async {
+                sleep(ms(3_000)).await;
+                drop(rewriting);
+            });
+            sleep(deadline - fleet.world.now()).await;
+            assert_eq!(holding_row_7(client), [""; 0]);
         },
     );
 }
