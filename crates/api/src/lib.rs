@@ -41,7 +41,7 @@ pub use query::{ReplyOptions, check_length, parse_query, parse_recall};
 pub use reply::{
     QueryReply, Returned, RowId, Timing, describe_recall, render_branch, render_delete,
     render_error, render_ids, render_metadata, render_purged_cache, render_query, render_recall,
-    render_schema, render_warm, render_write,
+    render_schema, render_stamps, render_warm, render_write,
 };
 pub use reply_size::is_brief_reply;
 pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};

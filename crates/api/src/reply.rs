@@ -1,6 +1,7 @@
 //! Replies. Those to queries and writes go straight into one buffer; the rare ones are built as
 //! trees first. Every number written is finite, since JSON has no other kind.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::Write as _;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
     Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Precision,
-    QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector, WriteOutcome,
+    QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Value, Vector, WriteOutcome,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -146,10 +147,23 @@ impl<'a> QueryReply<'a> {
         out.text(r#","restarts":"#).json(&timing.stages.restarts());
         out.text(r#","cache_hit_ratio":"#).json(&ratio);
         out.text(r#","cache_temperature":"#).json(temperature(ratio));
-        out.text(r#","last_included_write_at":"#).quoted(format_datetime(outcome.updated_at));
+        match &outcome.stamps {
+            Stamps::One(stamp) => {
+                out.text(r#","last_included_write_at":"#).quoted(format_datetime(*stamp));
+            }
+            Stamps::Each(stamps) => {
+                out.text(r#","last_included_writes":"#).json(&render_stamps(stamps));
+            }
+            Stamps::InDoubt => {}
+        }
         out.text("}}");
         out.bytes
     }
+}
+
+/// The time of each namespace's stamp.
+pub fn render_stamps(stamps: &[(Name, i64)]) -> BTreeMap<Name, String> {
+    stamps.iter().map(|(name, it)| (name.clone(), format_datetime(*it).to_string())).collect()
 }
 
 /// A row's id, with its namespace if the request had several.

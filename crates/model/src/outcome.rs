@@ -123,8 +123,19 @@ pub struct QueryOutcome {
     pub size: Size,
     /// The share of the blocks needed that did not have to come from the bucket.
     pub cache_hit_ratio: f64,
-    /// The commit stamp of the last change in the snapshot, in milliseconds since 1970.
-    pub updated_at: i64,
+    /// Which state the snapshot is.
+    pub stamps: Stamps,
+}
+
+/// The commit stamps of the last changes that a query saw, in milliseconds since 1970.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Stamps {
+    /// That of its one namespace.
+    One(i64),
+    /// No one time stands for several namespaces, since a write to one can be under way when another has a later one.
+    Each(Vec<(Name, i64)>),
+    /// Its answer is right in several states, and nobody yet knows which is the true one.
+    InDoubt,
 }
 
 /// How much a namespace holds.

@@ -1,12 +1,13 @@
 //! What a record needs to know of a request's body and its answer. Only an owner parses those, so this
 //! travels back to the router with the reply.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_api::{self as api, Returned};
 use freshet_governor::Stages;
 use freshet_model::request::{WriteRequest, format_datetime};
-use freshet_model::{CopyRequest, MetadataUpdate, Name, QueryOutcome, WriteOutcome};
+use freshet_model::{CopyRequest, MetadataUpdate, Name, QueryOutcome, Stamps, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
 /// A record lists at most this many ids, which is as many as one query can return.
@@ -23,7 +24,7 @@ pub(crate) struct Facts {
 }
 
 /// A query's stages, the bytes that it searched, what it returned, and the commit stamp of the last write
-/// that it saw. The fields have no names, since those would travel with every reply.
+/// that it saw, or 0. The fields have no names, since those would travel with every reply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Search(pub Stages, pub u64, pub Returned, pub i64);
 
@@ -35,6 +36,8 @@ pub(crate) struct Details {
     /// Those of a query across namespaces.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) namespaces: Vec<Name>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    last_included_writes: BTreeMap<Name, String>,
     /// It asks to delete rows, or to drop an attribute.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) removes: bool,
@@ -88,9 +91,12 @@ impl Facts {
     ) -> (Vec<u8>, Self) {
         let reply = api::QueryReply::new(outcome, options);
         let returned = reply.returned();
-        let search =
-            Search(timing.stages, outcome.size.logical_bytes, returned, outcome.updated_at);
+        let stamp = if let Stamps::One(stamp) = outcome.stamps { stamp } else { 0 };
+        let search = Search(timing.stages, outcome.size.logical_bytes, returned, stamp);
         let mut facts = Self { search: Some(search), details: None };
+        if let Stamps::Each(stamps) = &outcome.stamps {
+            facts.details().last_included_writes = api::render_stamps(stamps);
+        }
         if lists_ids {
             facts.details().list_ids(reply.rows().map(|row| (row.namespace(), &row.document.id)));
         }

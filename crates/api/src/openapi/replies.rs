@@ -71,7 +71,7 @@ fn found() -> Value {
         ("billable_logical_bytes_queried", unsigned(), "The size of the namespace."),
         ("billable_logical_bytes_returned", unsigned(), "The size of the rows."),
     ]);
-    let performance = record([
+    let measures = [
         ("approx_namespace_size", unsigned(), "Documents in the namespace."),
         ("exhaustive_search_count", unsigned(), "Documents not yet indexed."),
         ("query_execution_ms", unsigned(), "Time in the search, rounded up."),
@@ -84,8 +84,13 @@ fn found() -> Value {
         ("restarts", unsigned(), "How often it was begun again."),
         ("cache_hit_ratio", number(), "The share of reads that did not go to the bucket."),
         ("cache_temperature", one_of(&["hot", "warm", "cold"]), "The ratio, in a word."),
-        ("last_included_write_at", with(string(), "format", "date-time"), "The last write that it saw."),
-    ]);
+    ];
+    let time = || with(string(), "format", "date-time");
+    let stamps = [
+        ("last_included_write_at", time(), "The last write that it saw, unless that is in doubt."),
+        ("last_included_writes", map(time()), "In its place, for each of several namespaces."),
+    ];
+    let performance = object(&measures.each_ref().map(|it| it.0), measures.into_iter().chain(stamps));
     let rest = [
         ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),
         ("billing", billing, "Sizes."),

@@ -69,7 +69,7 @@ impl Namespace {
             answers,
             size,
             cache_hit_ratio: 1.0,
-            updated_at: 1500,
+            stamps: freshet_model::Stamps::One(1500),
         }
     }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use freshet_host::{Instant, Lane};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, QueryOutcome, Row};
+use freshet_model::{Answer, Error, QueryOutcome, Row, Stamps};
 use freshet_search::{Doubt, Widened};
 use freshet_storage::errors::unavailable;
 
@@ -78,7 +78,7 @@ pub(super) async fn answer(
             .await?;
     }
     metrics::counter!("freshet_follower_doubts_total", "verdict" => "harmless").increment(1);
-    Ok(outcome)
+    Ok(QueryOutcome { stamps: Stamps::InDoubt, ..outcome })
 }
 
 /// `confirmed`, and the state after each entry. They serve all of a probe's queries, since each of

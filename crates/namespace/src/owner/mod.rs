@@ -305,6 +305,9 @@ impl Owner {
 
     /// Records a copy, and describes a snapshot for it.
     pub async fn describe(&self, asker: Asker, deadline: Instant) -> Result<Source, Failure> {
+        if let Some(stamp) = asker.as_of {
+            self.writer.close_stamp(stamp, deadline).await?;
+        }
         self.outgoing_copies.describe(asker, deadline).await
     }
 

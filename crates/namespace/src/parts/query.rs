@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Query, QueryOutcome, Row, Schema};
+use freshet_model::{Answer, Error, Query, QueryOutcome, Row, Schema, Stamps};
 use freshet_search::{Hit, Merged, Partial, Seat, Snapshot, check_text_is_indexed};
 
 use super::divided::{Divided, sized, unusable};
@@ -55,7 +55,7 @@ async fn answer_divided(
     }
     let (schema, size) = (snapshot.schema().clone(), snapshot.size());
     let cache_hit_ratio = if was_cold { 0.0 } else { ratio };
-    Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, updated_at })
+    Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps: Stamps::One(updated_at) })
 }
 
 /// Counts the keywords if there are any, searches, and reads the winners.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_governor::{Stage, UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Account, Instant, Lane};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
+use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, Stamps};
 use freshet_search::{Search, Snapshot, check_text_is_indexed};
 
 use super::Replica;
@@ -90,7 +90,7 @@ impl Replica {
             answers,
             size: snapshot.size(),
             cache_hit_ratio,
-            updated_at,
+            stamps: Stamps::One(updated_at),
         })
     }
 

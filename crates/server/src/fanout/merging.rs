@@ -10,7 +10,7 @@ use freshet_governor::Reservation;
 use freshet_model::request::{AggregateRequest, JointSchema, OutputRequest, QueryRequest};
 use freshet_model::{
     Aggregated, Answer, Computed, Error, Id, NAMESPACE, Name, Query, QueryOutcome, Row, ScalarType,
-    Schema, Size,
+    Schema, Size, Stamps,
 };
 use freshet_namespace::{Found, Task};
 use freshet_search::{Hit, Merged, Partial, Statistics};
@@ -225,8 +225,10 @@ impl Merging {
         };
         let hits: f64 = parts.clone().map(|part| part.cache_hit_ratio).sum();
         let cache_hit_ratio = hits / parts.len() as f64;
-        let updated_at = parts.map(|part| part.updated_at).max().unwrap_or(0);
-        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, updated_at })
+        let stamps =
+            self.parts.iter().map(|(number, it)| (self.names[*number].clone(), it.updated_at));
+        let stamps = Stamps::Each(stamps.collect());
+        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps })
     }
 }
 
@@ -253,7 +255,7 @@ pub(super) fn outcome_of_nothing(request: &QueryRequest) -> QueryOutcome {
         answers: answers.collect(),
         size: Size::default(),
         cache_hit_ratio: 1.0,
-        updated_at: 0,
+        stamps: Stamps::Each(Vec::new()),
     }
 }
 

@@ -96,8 +96,10 @@ impl Serialize for SearchFields {
         map.serialize_entry("rows_returned", rows)?;
         map.serialize_entry("billable_logical_bytes_queried", queried_bytes)?;
         map.serialize_entry("billable_logical_bytes_returned", returned_bytes)?;
-        let stamp = format_datetime(*stamp);
-        map.serialize_entry("last_included_write_at", &format_args!("{stamp}"))?;
+        if *stamp != 0 {
+            let stamp = format_datetime(*stamp);
+            map.serialize_entry("last_included_write_at", &format_args!("{stamp}"))?;
+        }
         map.end()
     }
 }

@@ -148,6 +148,9 @@ pub struct Head {
     /// For the list call.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size: Option<SizeHint>,
+    /// A copy has been made as of this time, so no further change may get so early a commit stamp.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed_stamp: Option<i64>,
     /// The generation that the latest copy into it began.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_copy: Option<Generation>,
@@ -303,6 +306,7 @@ impl Head {
             deleted_at: None,
             erasure: None,
             size: None,
+            closed_stamp: None,
             last_copy: None,
             filled_by: None,
             restored_from: None,

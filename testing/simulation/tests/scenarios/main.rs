@@ -49,6 +49,7 @@ mod resends;
 mod roll_calls;
 mod same_bytes;
 mod spreading;
+mod stamps;
 mod standby_copies;
 mod thorough_purging;
 mod throttled_keys;

@@ -111,7 +111,7 @@ impl OutgoingCopies {
         let state = tenure.look(deadline, State::clone).await?;
         let choice = Choice::make(tenure, &saved.head, &state, asker)?;
         if let Some(copy) = &asker.copy {
-            self.record(&mut saved, copy, choice.point()).await?;
+            self.record(&mut saved, copy, choice.point(), asker.as_of).await?;
             self.renew(copy);
         }
         let Choice::Past(mut past, point) = choice else {
@@ -176,8 +176,11 @@ impl OutgoingCopies {
         saved: &mut SavedHead,
         copy: &CopyId,
         point: Option<u64>,
+        as_of: Option<i64>,
     ) -> Result<(), Error> {
         let (mut head, now) = (self.tenure.revise(saved), self.tenure.age());
+        // A successor's clock may be behind ours.
+        head.closed_stamp = head.closed_stamp.max(as_of.filter(|it| *it > head.stamp()));
         if !head.copies.is_running(copy) {
             if head.copies.is_full() {
                 return Err(unavailable("the source has too many unfinished copies"));
@@ -200,7 +203,7 @@ impl OutgoingCopies {
     async fn save(self: &Arc<Self>, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
         if head.restore_points != saved.head.restore_points {
             self.collector.ensure_marker().await?;
-        } else if head.copies == saved.head.copies {
+        } else if head.copies == saved.head.copies && head.closed_stamp == saved.head.closed_stamp {
             return Ok(());
         }
         // Once the tenure has ended, the head may be a successor's.

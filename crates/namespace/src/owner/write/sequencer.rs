@@ -43,6 +43,8 @@ pub(super) struct Sequencer {
     pub encrypts_answers: bool,
     /// The commit stamp of the last change of the rows or the schema, be that a deletion.
     pub updated_at: i64,
+    /// No further change may get this commit stamp, or an earlier one.
+    pub closed_stamp: i64,
 }
 
 /// The batches that will make up the next entry. A batch is never split between entries.
@@ -91,6 +93,7 @@ impl Sequencer {
             receipts,
             encrypts_answers: false,
             updated_at: 0,
+            closed_stamp: 0,
         };
         sequencer.restart(&state.documents);
         sequencer
@@ -254,7 +257,7 @@ impl Sequencer {
 
     /// Gives the next change its commit stamp: the time of day, but later than every earlier stamp.
     pub fn stamp(&mut self, wall_time: i64) -> i64 {
-        self.updated_at = wall_time.max(self.updated_at.saturating_add(1));
+        self.updated_at = wall_time.max(self.updated_at.max(self.closed_stamp).saturating_add(1));
         self.updated_at
     }
 

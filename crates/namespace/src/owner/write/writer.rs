@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use freshet_governor::Pool;
 use freshet_host::{Elapsed, Instant, Share};
-use freshet_model::request::WriteRequest;
-use freshet_model::{Batch, Error, WriteOutcome};
+use freshet_model::request::{WriteRequest, format_datetime};
+use freshet_model::{Batch, Error, WriteOutcome, refuse};
 use freshet_search::Snapshot;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
@@ -51,6 +51,9 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(100);
 /// A receipt leaves the bucket within this time, even if its namespace must wait for sweeps.
 const RECEIPTS_GO_WITHIN: Duration = Duration::from_secs(3600);
 
+/// A client's clock may be this far ahead of the owner's. Commit stamps then run ahead by as much.
+const MAX_CLOCK_LEAD_MS: i64 = 5_000;
+
 /// The only way to add to a namespace's log.
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
@@ -70,6 +73,7 @@ impl Writer {
         let receipts = ReceiptTable::new(tenure.context.settings.idempotency_window);
         let mut sequencer = Sequencer::new(state, receipts);
         sequencer.updated_at = sequencer.updated_at.max(head.stamp());
+        sequencer.closed_stamp = head.closed_stamp.unwrap_or(0);
         sequencer.encrypts_answers = tenure.context.settings.purge_within < RECEIPTS_GO_WITHIN;
         let group_commit = GroupCommit::new(tenure.clone(), collector.clone(), sequencer);
         let group_commit = Arc::new(AsyncMutex::new(group_commit));
@@ -346,6 +350,24 @@ impl Writer {
                 retry_after: Duration::from_secs(1),
             },
         })
+    }
+
+    /// Waits until every change whose commit stamp is no later than `stamp` is applied, and allows no more of them.
+    pub async fn close_stamp(&self, stamp: i64, deadline: Instant) -> Result<(), Error> {
+        let documents = self.tenure.replica.documents()?;
+        if documents.existing().is_ok_and(|live| live.is_some_and(|it| stamp <= it.updated_at)) {
+            return Ok(());
+        }
+        let sequencer = &mut self.pause(deadline).await?.group_commit.sequencer;
+        let now = self.tenure.context.host.wall_time();
+        if stamp > sequencer.updated_at.max(sequencer.closed_stamp).max(now + MAX_CLOCK_LEAD_MS) {
+            let now = format_datetime(now);
+            refuse!(
+                "`as_of` is in the future, since it is now {now}: leave it out to copy the present"
+            );
+        }
+        sequencer.closed_stamp = sequencer.closed_stamp.max(stamp);
+        Ok(())
     }
 
     /// Holds back new writes, and waits until those in flight are applied.
