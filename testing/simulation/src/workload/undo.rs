@@ -42,11 +42,9 @@ struct Sight {
 }
 
 impl Past {
-    /// A follower that `may_have_doubted` some entries answers from before them, if they change none of the rows.
-    fn add(&mut self, new: Sight, may_have_doubted: bool) {
+    fn add(&mut self, new: Sight) {
         for old in &self.sights {
-            let is_excused = may_have_doubted && old.rows == new.rows;
-            let is_in_order = old.ended > new.began || old.stamp <= new.stamp || is_excused;
+            let is_in_order = old.ended > new.began || old.stamp <= new.stamp;
             assert!(is_in_order, "a commit stamp went back: {old:?}, and then {new:?}");
             let is_one_state = old.stamp != new.stamp || old.rows == new.rows;
             assert!(is_one_state, "two states have one commit stamp: {old:?} and {new:?}");
@@ -70,13 +68,15 @@ impl Workload {
         let Attempt::Answered((200, reply)) = reply else { return };
         let rows = wire::answer(namespace, &READ, 200, &reply).expect("the reply has rows");
         let stamp = reply["performance"]["last_included_write_at"].as_str();
-        let stamp = stamp.and_then(parse_datetime).expect("the reply has a stamp");
         client.record(namespace, READ, began, Some(rows.clone()));
-        self.with_past(namespace, |it| {
-            it.add(
-                Sight { began, ended: client.moment(), stamp, rows },
+        let Some(stamp) = stamp.and_then(parse_datetime) else {
+            return assert!(
                 harmless_doubts() > doubts_before,
-            )
+                "only a reply in doubt may lack a stamp"
+            );
+        };
+        self.with_past(namespace, |it| {
+            it.add(Sight { began, ended: client.moment(), stamp, rows })
         });
     }
 
