@@ -74,4 +74,4 @@ What to store for each namespace is a `Past`, and segments have ids that outlast
 ## Stamps in replies are not always in order
 Two of 12,000 fresh seeds failed because a later reply had an earlier stamp, with the same rows. A follower had answered beside entries in doubt that changed nothing, and truthfully named the state that it had searched.
 It cannot name the doubtful entry instead, since the owner may not have applied that yet. It could refuse, but to answer through a takeover is a promise, and the order of *replies'* stamps never was.
-So the check was wrong. It now excuses such a reply only if the rows are equal and some follower did answer in doubt meanwhile.
+The check was loosened at first, which was a mistake: such a reply now [gives no stamp](bugs/stamp_goes_back.md).

@@ -46,6 +46,8 @@ pub struct CopyRequest {
     pub as_of: Option<i64>,
     /// Takes the place of the source's `read_only`.
     pub read_only: Option<bool>,
+    /// Whether the destination may lose the attributes that the source lacks.
+    pub may_drop: bool,
 }
 
 /// The calls that fill a namespace.
@@ -64,7 +66,15 @@ pub enum CopyKind {
 impl CopyRequest {
     /// Asks for `source` as it is, or as it last was.
     pub fn new(source: Name, kind: CopyKind) -> Self {
-        Self { source, kind, shards: None, encryption: None, as_of: None, read_only: None }
+        Self {
+            source,
+            kind,
+            shards: None,
+            encryption: None,
+            as_of: None,
+            read_only: None,
+            may_drop: true,
+        }
     }
 }
 

@@ -285,3 +285,22 @@ async fn one_tenants_uploads_cannot_use_up_the_file_descriptors() {
         crate::fixture::pause(100).await;
     }
 }
+
+#[tokio::test]
+async fn a_key_that_may_not_delete_drops_no_attribute_by_a_copy() {
+    const COPY: &str = r#"{"copy_from_namespace":"a-source"}"#;
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("loader --access write --prefix a- --no-delete").await;
+    for (name, body, status) in [
+        ("a-copy", r#"{"schema":{"filed":"datetime"}}"#, 200),
+        ("a-source", r#"{"upsert_rows":[{"id":1}]}"#, 200),
+        ("a-copy", COPY, 403),
+        ("a-new", COPY, 200),
+        ("a-source", r#"{"schema":{"filed":"datetime"}}"#, 200),
+        ("a-copy", r#"{"branch_from_namespace":"a-source"}"#, 200),
+    ] {
+        let reply =
+            send(&tenants.client(0, &key), "POST", &format!("/v2/namespaces/{name}"), body).await;
+        assert_eq!(reply.status, status, "{name} {body}");
+    }
+}

@@ -1,9 +1,12 @@
 //! One attempt at a copy: choosing its snapshot, staging that, and swapping it in.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_model::{Affected, CopyKind, CopyRequest, Error, LifeId, Properties, WriteOutcome};
+use freshet_model::{
+    Affected, CopyKind, CopyRequest, Error, LifeId, Properties, Schema, WriteOutcome,
+};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
     Asker, Call, Failure, Freshness, Identity, MAX_RESEND_WAIT, Source, check_undo_is_on,
@@ -245,9 +248,19 @@ impl<'a> Attempt<'a> {
         let allowed = |state: &State| self.check_destination(&state.documents, &state.properties);
         self.take_loan(&mut turn).await?;
         let (owner, call) = (&self.owned.owner, self.renewed_call());
+        let schema = turn.staged.schema();
+        let allowed = |state: &State| {
+            allowed(state).and_then(|()| self.check_drops(&state.documents, schema.as_deref()))
+        };
         let result = owner.finish_copy(&call, self.identity, allowed, &mut turn.staged).await;
         // After a final answer the key may come again for a new request, which needs a new snapshot.
-        if matches!(result, Ok(_) | Err(Failure::Error(Error::Invalid(_) | Error::NameInUse(_)))) {
+        if matches!(
+            result,
+            Ok(_)
+                | Err(Failure::Error(
+                    Error::Invalid(_) | Error::NameInUse(_) | Error::Forbidden(_)
+                ))
+        ) {
             *turn = Progress::default();
         }
         result
@@ -284,6 +297,21 @@ impl<'a> Attempt<'a> {
             return Err(Error::Invalid(format!("the destination '{name}' already has documents")));
         }
         Ok(())
+    }
+
+    /// Refuses to lose attributes of the empty `destination` to the `new` schema, unless the request may drop them.
+    fn check_drops(&self, destination: &Documents, new: Option<&Schema>) -> Result<(), Error> {
+        let Some((old, new)) = destination.existing()?.zip(new).filter(|_| !self.request.may_drop)
+        else {
+            return Ok(());
+        };
+        let kept = BTreeSet::from_iter(new.names_in_use());
+        match old.snapshot.schema().names_in_use().find(|name| !kept.contains(name)) {
+            Some(name) => Err(Error::Forbidden(format!(
+                "this API key may not drop the destination's attribute `{name}`, which the source lacks"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// The call, with time for one more step. A large copy outlasts an ordinary write's deadline.

@@ -283,13 +283,16 @@ impl Owner {
     }
 
     async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
-        let (write, parsed) = match work.request.operation {
+        let (mut write, parsed) = match work.request.operation {
             Operation::Write => self.parse(work.request, api::parse_write).await?,
             _ => self.parse_other_copy(work).boxed().await?,
         };
         match &write {
             api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
             api::Write::Copy(copy) => facts.details().note_copy(copy),
+        }
+        if let api::Write::Copy(copy) = &mut write {
+            copy.may_drop = work.request.may_delete();
         }
         let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
         // For a copy in the background that is an ending, which must be recorded.

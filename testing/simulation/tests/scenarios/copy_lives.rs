@@ -1,8 +1,8 @@
 //! Which life of its source a copy without a key gets, and as of which instant.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::copies::{KEY, Stalled, adjust, choose_destination, copy};
+use super::copies::{KEY, Stalled, adjust, choose_destination, copy, with_mark};
 use super::*;
 
 const DONE: Attempt<Answer> = Attempt::Answered(Answer::Yes);
@@ -124,4 +124,23 @@ fn a_source_keeps_its_copy_whatever_else_becomes_of_the_empty_destination() {
             assert_eq!(stalled.read().await, stalled.rows);
         });
     }
+}
+
+#[test]
+fn the_destination_of_an_abandoned_copy_is_listed_as_deleted_and_can_be_purged() {
+    tell(
+        |_| {},
+        async |client| {
+            let (Stalled { name, .. }, stall) = Stalled::begin(client, None).await;
+            drop(stall);
+            sleep(ms(2_000)).await;
+            let stored = || with_mark(client, &format!("namespaces/{name}/"), b"");
+            assert!(!stored().is_empty());
+            let list = "/v1/namespaces?prefix=copy-&include=deleted".into();
+            assert_eq!(client.manage("GET", list, Value::Null).await["namespaces"][0]["id"], name);
+            client.manage("POST", format!("/v1/namespaces/{name}/purge"), json!({})).await;
+            assert!(super::erasure::await_purge(client, &name).await["purged_at"].is_string());
+            assert_eq!(stored(), [""; 0]);
+        },
+    );
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_model::{
-    Affected, CopyKind, CopyRequest, Encryption, Error, Name, Size, WriteOutcome, refuse,
+    Affected, CopyKind, CopyRequest, Encryption, Error, Name, Schema, Size, WriteOutcome, refuse,
 };
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
@@ -31,6 +31,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::rewind::Source;
 use crate::owner::collect::{Collector, Output};
 use crate::owner::description::Description;
+use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::{RunOn, run_job};
 use crate::owner::tenure::Tenure;
 use crate::owner::write::Replacement;
@@ -59,6 +60,11 @@ impl StagedCopy {
     /// Whether it holds a whole snapshot.
     pub fn is_complete(&self) -> bool {
         self.rest.is_some()
+    }
+
+    /// That of its snapshot, once it is complete.
+    pub fn schema(&self) -> Option<Arc<Schema>> {
+        Some(self.rest.as_ref()?.documents.snapshot()?.schema().clone())
     }
 
     /// The segments that its source must lend before it can be swapped in.
@@ -98,6 +104,7 @@ impl StagedCopy {
         let Description { mut schema, properties, segments, hidden, purge_times, folds, .. } =
             description;
         let encryption = choose_encryption(tenure, request, &schema.encryption).await?;
+        Box::pin(note_staging(tenure, collector)).await?;
         let keeps_key = encryption == schema.encryption;
         if !keeps_key {
             Arc::make_mut(&mut schema).encryption.clone_from(&encryption);
@@ -198,6 +205,18 @@ impl StagedCopy {
         replacement.outputs.extend(segments.into_values());
         replacement
     }
+}
+
+/// Lets whoever erases a prefix find the name, in case the copy is abandoned.
+async fn note_staging(tenure: &Tenure, collector: &Collector) -> Result<(), Error> {
+    let mut saved = tenure.head.lock().await;
+    // Once the tenure has ended, the head may be a successor's.
+    tenure.replica.read(|_| ())?;
+    let mut head = tenure.revise(&saved);
+    if !head.note_staging() {
+        return Ok(());
+    }
+    change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await
 }
 
 /// What the request asks for. Failing that, the key of the empty namespace that it fills, or else the source's.
