@@ -304,10 +304,8 @@ pub struct Schema {
 impl Schema {
     /// The names of its attributes and vectors that are not dropped.
     pub fn names_in_use(&self) -> impl Iterator<Item = &str> {
-        let attributes =
-            self.attributes.iter().filter(|it| !it.dropped && !it.name.starts_with('$'));
-        let vectors = self.vectors.iter().filter(|it| !it.dropped);
-        attributes.map(|it| it.name.as_str()).chain(vectors.map(|it| it.name.as_str()))
+        let attributes = self.live_attributes().map(|(_, it)| it.name.as_str());
+        attributes.chain(self.live_vectors().map(|(_, it)| it.name.as_str()))
     }
 
     /// A schema that no newer version has added to.
