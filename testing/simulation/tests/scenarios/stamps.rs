@@ -40,7 +40,10 @@ fn no_later_write_falls_before_a_time_that_has_been_copied() {
             let as_of = time_of_day(client) + 4_500;
             let first = rewind(client, as_of).await;
             if is_moved {
-                client.fleet.stop(client.fleet.holders(NAME)[0]).await;
+                let (fleet, owner) = (&client.fleet, client.fleet.holders(NAME)[0]);
+                let others = (0..3).filter(|node| *node != owner);
+                others.for_each(|node| fleet.computer(node).unwrap().set_wall_error(-60_000));
+                fleet.stop(owner).await;
             }
             client.perform(NAME, remove(3)).await;
             assert!(time_of_day(client) < as_of, "the write came too late to show anything");
