@@ -302,6 +302,12 @@ pub struct Schema {
 }
 
 impl Schema {
+    /// The names of its attributes and vectors that are not dropped.
+    pub fn names_in_use(&self) -> impl Iterator<Item = &str> {
+        let attributes = self.live_attributes().map(|(_, it)| it.name.as_str());
+        attributes.chain(self.live_vectors().map(|(_, it)| it.name.as_str()))
+    }
+
     /// A schema that no newer version has added to.
     pub fn new(id: ScalarType, vectors: Vec<VectorAttribute>, attributes: Vec<Attribute>) -> Self {
         Self {
