@@ -15,4 +15,8 @@ The patch took rows that the delete had left for the next round, and they then n
 
 ## Fix
 
-A write with any patch gets a 400 if its delete is left partial. One whose delete fits is as before.
+A write that is left partial gets a 400 if it has both filters, or `patch_rows`. One that fits is as before.
+
+## What failed
+
+The first fix refused only when the delete was partial. An independent tester of the fixes found the mirror, `partial_patch_feeds_its_delete`: the repeat deleted 50,000 rows that the patch had just marked. Another had reported the first case again, as `partial_delete_loses_rows_to_its_patch`. That script expects a 200, and so stops at the 400.

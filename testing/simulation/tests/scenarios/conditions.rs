@@ -82,6 +82,12 @@ fn no_patch_keeps_a_row_from_a_delete_that_takes_several_writes() {
             })
         };
         assert_eq!(write(&client, NAME, hand_over(1)).await, Err(400));
+        let empty_and_refill_the_bin = json!({
+            "delete_by_filter": ["reader", "Eq", "nobody"],
+            "patch_by_filter": {"filters": ["reader", "Eq", "bo"], "patch": {"reader": "nobody"}},
+            "patch_by_filter_allow_partial": true,
+        });
+        assert_eq!(write(&client, NAME, empty_and_refill_the_bin).await, Err(400));
         assert_eq!(write(&client, NAME, hand_over(19_990)).await, Ok(11));
     });
     told.unwrap();

@@ -281,15 +281,16 @@ impl Resolver<'_> {
                 self.write(Kind::Delete, id, None)?;
             }
         }
-        let has_patches = self.batch.patch_by_filter.is_some() || !self.batch.patches.is_empty();
-        if self.outcome.rows_remaining && has_patches {
-            let problem = "`delete_by_filter` needs several writes, and a patch meanwhile could \
-                           keep a row from it: finish the delete first, in writes of its own";
-            return Err(Unresolved::Refused(Error::Invalid(problem.into())));
-        }
         if let Some((selection, patch)) = &self.batch.patch_by_filter {
             self.check_is_decidable(selection, &tested.for_undecidable_patch)?;
             self.patch_by_filter(selection, patch, tested)?;
+        }
+        let Batch { delete_by_filter, patch_by_filter, patches, .. } = self.batch;
+        let has_both = delete_by_filter.is_some() && patch_by_filter.is_some();
+        if self.outcome.rows_remaining && (has_both || !patches.is_empty()) {
+            let problem = "this write would have to be repeated, and its patches could change what \
+                           its filters match meanwhile: send each of its operations by itself";
+            return Err(Unresolved::Refused(Error::Invalid(problem.into())));
         }
         Ok(())
     }
