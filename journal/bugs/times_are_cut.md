@@ -28,3 +28,5 @@ And it made `delete_by_filter` with `Lt` of a row's own time remove that row, as
 ## Cost
 
 A write by filter with a finer time searches once more. A conditional write that is replayed with its own finer version gets a 400, where it was skipped.
+
+A time of whole milliseconds is also refused on a tie if another time in its list or its column is finer. An independent tester of the fixes reported that as `whole_time_is_refused_beside_fine_one`. It was left so.
