@@ -23,9 +23,6 @@ use crate::{Listed, Object, Precondition, Store, StoreError, Tag};
 
 const PARTIAL_SUFFIX: &str = ".partial";
 
-/// Only small objects are swapped, so a larger one is not hashed, and has an empty tag.
-const MAX_TAGGED_BYTES: usize = 1 << 20;
-
 /// Each may cost a sync, and they share one time limit.
 const KEYS_PER_DELETION: usize = 64;
 
@@ -77,7 +74,7 @@ impl FolderStore {
 }
 
 fn tag_of(body: &[u8]) -> Tag {
-    Tag(if body.len() <= MAX_TAGGED_BYTES { hex::encode(Md5::digest(body)) } else { String::new() })
+    Tag(hex::encode(Md5::digest(body)))
 }
 
 fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -286,6 +283,17 @@ mod tests {
             let failed = files.run::<()>(move |_| Err(kind.into())).await;
             assert!(matches!(failed, Err(StoreError::Unacceptable(_))), "{failed:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_swap_of_a_large_file_that_has_changed_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = FolderStore::new(folder.path()).unwrap();
+        let put = |byte, when| files.put("a", vec![byte; 2 << 20].into(), when);
+        put(1, Precondition::Absent).await.unwrap();
+        let old = Precondition::Matches(files.get("a", None).await.unwrap().unwrap().tag);
+        put(2, old.clone()).await.unwrap();
+        assert!(matches!(put(3, old).await, Err(StoreError::Refused)));
     }
 
     #[tokio::test]
