@@ -47,6 +47,13 @@ pub struct Line {
     pub(crate) head: Option<HeadMark>,
 }
 
+impl Line {
+    /// That of the head which the image was taken from, if it is known.
+    pub(crate) fn origin(&self) -> Option<u64> {
+        self.head?.origin
+    }
+}
+
 /// What tells a head's successors from the heads of other clusters.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct HeadMark {

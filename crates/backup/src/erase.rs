@@ -14,8 +14,8 @@ use crate::inventory::{self, Folder};
 use crate::layout;
 use crate::lock::{Lock, is_archive, locked};
 use crate::pacing::Pacer;
-use crate::prune::{Pruned, prune};
-use crate::removal::{self, Inherited};
+use crate::prune::{Pruned, prune, take_over};
+use crate::removal;
 
 /// What an erasure did.
 #[derive(Debug, Default)]
@@ -41,8 +41,7 @@ pub async fn erase(
         refuse!("there is no backup at {}", archive.bucket.location());
     }
     let work = |lock: Arc<Lock>| async move {
-        let inherited = Inherited::take_over(&lock).await?;
-        let mut history = History::read(archive, &inherited.doomed).await?;
+        let (inherited, mut history) = take_over(&lock).await?;
         history.check_is_sound()?;
         let known = &history.namespaces;
         let mut inventory =

@@ -17,6 +17,8 @@ use freshet_storage::retention::purging::{AT_ONCE, Purging};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::layout::{Pieces, keys_of};
+
 /// All that is needed to rebuild a namespace. It says nothing of owners, so it changes only when the namespace does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Image {
@@ -151,28 +153,33 @@ impl Image {
     }
 }
 
-/// Checks that `body`, which was read from `key`, is the whole of this segment.
-pub(crate) fn check_segment(key: &str, info: &SegmentInfo, body: &[u8]) -> Result<(), Error> {
+/// Checks that `body`, which was read from the `pieces`, is the whole of this segment.
+pub(crate) fn check_segment(pieces: &Pieces, info: &SegmentInfo, body: &[u8]) -> Result<(), Error> {
     if body.len() as u64 != info.bytes {
-        return Err(damaged(key, "it is cut short"));
+        return Err(damaged(&keys_of(pieces, 0..u64::MAX), "it is cut short"));
     }
     let (mut block, mut rest) = (BlockKey { object: info.contents, offset: 0 }, body);
     while !rest.is_empty() {
+        let keys =
+            move |bytes: &[u8]| keys_of(pieces, block.offset..block.offset + bytes.len() as u64);
         let split = Block::stored_bytes(rest).and_then(|bytes| rest.split_at_checked(bytes));
         let stored;
-        (stored, rest) = split.ok_or_else(|| damaged(key, Damaged::new("truncated block")))?;
-        Block::verify(block, stored).map_err(|error| damaged(key, error))?;
+        // A block begins with its size.
+        (stored, rest) =
+            split.ok_or_else(|| damaged(&keys(&rest[..1]), Damaged::new("truncated block")))?;
+        Block::verify(block, stored).map_err(|error| damaged(&keys(stored), error))?;
         block.offset += stored.len() as u64;
     }
     Ok(())
 }
 
-/// The entry in `body`, which was read from `key`, if it was written for this slot of this namespace.
+/// The entry in `body`, which was read from the `pieces`, if it was written for this slot of this namespace.
 pub(crate) fn decode_entry(
-    key: &str,
+    pieces: &Pieces,
     (name, position): (&Name, Position),
     body: &[u8],
 ) -> Result<Entry, Error> {
+    let key = &keys_of(pieces, 0..u64::MAX);
     match Record::decode_stored(body, name, position).map_err(|error| unreadable(key, error))? {
         Record::Entry(entry) => {
             let old_checksum = envelope::checksum(body).filter(|_| entry.namespace.is_none());

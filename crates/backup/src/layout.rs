@@ -5,6 +5,8 @@
 //! A deletion may land at any later time, so no key is used twice. Each upload of a file makes a *copy* of it, with a
 //! random id in its keys. A large copy is stored in *pieces*, so that each is one conditional PUT.
 
+use std::ops::Range;
+
 use freshet_model::Name;
 
 use crate::image::File;
@@ -103,6 +105,16 @@ pub(crate) fn pieces(name: &Name, file: File, copy: CopyId, bytes: u64) -> Piece
     let last = if is_whole { 0 } else { (bytes / PIECE_BYTES).saturating_sub(1) };
     let size = |piece| if piece == last { bytes - last * PIECE_BYTES } else { PIECE_BYTES };
     (0..=last).map(|piece| (key(name, file, copy, piece), size(piece))).collect()
+}
+
+/// Names the pieces that hold these `bytes` of their file. One checksum may cover several.
+pub(crate) fn keys_of(pieces: &Pieces, bytes: Range<u64>) -> String {
+    let (mut keys, mut start) = (Vec::new(), 0);
+    for (key, size) in pieces {
+        keys.extend((start < bytes.end && bytes.start < start + size).then_some(key.as_str()));
+        start += size;
+    }
+    keys.join(" or ")
 }
 
 pub(crate) fn catalog_key(time: i64) -> String {

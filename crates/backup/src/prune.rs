@@ -15,11 +15,12 @@ use futures::{StreamExt, stream};
 use crate::archive::Archive;
 use crate::history::History;
 use crate::image::File;
-use crate::inventory::{Folder, Inventory, is_unfinished};
+use crate::inventory::{self, Folder, Inventory, is_unfinished};
 use crate::layout::{CATALOGS, catalog_key, parse_catalog_key};
 use crate::lock::Lock;
+use crate::placeholder;
 use crate::readers::{self, InUse};
-use crate::{placeholder, removal};
+use crate::removal::{self, Inherited};
 
 const CONCURRENT_FOLDERS: usize = 64;
 const CONCURRENT_IMAGES: usize = 8;
@@ -31,6 +32,20 @@ pub struct Pruned {
     pub backups: usize,
     /// The size of the objects that no backup needed any more.
     pub bytes: u64,
+}
+
+/// What a new holder of the lock finds. It may count on every file that is there afterwards, and is not doomed.
+pub(crate) async fn take_over(lock: &Lock) -> Result<(Inherited, History), Error> {
+    let inherited = Inherited::take_over(lock).await?;
+    let history = History::read(&lock.archive, &inherited.doomed).await?;
+    if inherited.is_incomplete {
+        // A file is doomed only once no catalog needs it, so this covers whatever the damaged removal named.
+        let names = history.namespaces.keys();
+        let inventory = inventory::list(&lock.archive.bucket, names, &inherited.doomed).await?;
+        let all = inventory.keys().cloned().collect();
+        prune(lock, &history, inventory, i64::MIN, &all).await?;
+    }
+    Ok((inherited, history))
 }
 
 /// Removes the backups from before `oldest`, and all of the `inventory` that no other needs. What a restore is reading

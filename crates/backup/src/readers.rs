@@ -69,13 +69,15 @@ pub(crate) async fn in_use(archive: &Archive) -> Result<InUse, Error> {
     let is_note = |it: &Listed| u64::from_str_radix(&it.key[READERS.len()..], 16).is_ok();
     for Listed { key, .. } in list_all(&archive.bucket, READERS).await?.into_iter().filter(is_note)
     {
-        match archive.read::<Note>(&key).await? {
-            Some((note, _)) if note.until > archive.host.wall_time() => {
+        match archive.read::<Note>(&key).await {
+            Ok(Some((note, _))) if note.until > archive.host.wall_time() => {
                 in_use.backups.insert(note.backup);
                 in_use.images.extend(note.images);
             }
-            Some(_) => in_use.expired.push(key),
-            None => {}
+            // A damaged one would never expire. A restore that is still running stores its own again.
+            Ok(Some(_)) | Err(Error::Damaged(_)) => in_use.expired.push(key),
+            Ok(None) => {}
+            Err(error) => return Err(error),
         }
     }
     Ok(in_use)

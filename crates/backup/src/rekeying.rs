@@ -2,7 +2,7 @@
 //!
 //! That is its own, unless the operator says otherwise. A key serves only one region of one provider, and no folder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use freshet_bucket::Bucket;
@@ -39,6 +39,27 @@ pub(crate) fn rekey(rules: &[Rekey], encryption: &Encryption) -> Encryption {
         return encryption.clone();
     };
     Some(CustomerKey { name: rule.new.as_ref()?.name.clone(), context: key.context.clone() }.into())
+}
+
+/// The keys that rules name, and that no namespace has been seen to have. Such a name is probably mistyped.
+pub(crate) struct UnmatchedKeys(BTreeSet<String>);
+
+impl UnmatchedKeys {
+    pub fn of(rules: &[Rekey]) -> Self {
+        Self(rules.iter().map(|rule| rule.old.clone()).filter(|old| old != EVERY_KEY).collect())
+    }
+
+    pub fn note(&mut self, encryption: &Encryption) {
+        if let Some(key) = encryption {
+            self.0.remove(&*key.name);
+        }
+    }
+
+    /// Fails if any is left.
+    pub fn check(&self) -> Result<(), Error> {
+        let Some(key) = self.0.first() else { return Ok(()) };
+        refuse!("--rekey names the key '{key}', which none of the namespaces has")
+    }
 }
 
 type Trial = Shared<BoxFuture<'static, Result<(), Error>>>;

@@ -45,6 +45,8 @@ pub(crate) struct Inherited {
     pub doomed: BTreeSet<String>,
     /// The namespaces that were being erased.
     pub names: BTreeSet<Name>,
+    /// Whether a removal is damaged, so that anything which no catalog needs may be doomed too.
+    pub is_incomplete: bool,
     records: Vec<String>,
 }
 
@@ -60,7 +62,10 @@ impl Inherited {
         let mut inherited = Self::default();
         for Listed { key, .. } in removals {
             let is_ours = u64::from_str_radix(&key[REMOVALS.len()..], 16).is_ok();
-            if is_ours && let Some((removal, _)) = lock.archive.read::<Removal>(&key).await? {
+            let found = if is_ours { lock.archive.read::<Removal>(&key).await } else { Ok(None) };
+            if let Err(Error::Damaged(_)) = found {
+                inherited.is_incomplete = true;
+            } else if let Some((removal, _)) = found? {
                 removal.edit_catalogs(lock).await?;
                 inherited.doomed.extend(removal.keys);
                 inherited.names.extend(removal.names);

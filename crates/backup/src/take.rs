@@ -26,15 +26,13 @@ use parking_lot::Mutex;
 use crate::archive::Archive;
 use crate::capture::{Captured, capture};
 use crate::catalog::{Catalog, HeadMark, Line, Selection};
-use crate::history::History;
 use crate::image::{File, Image, check_segment, decode_entry};
 use crate::inventory::{self, Inventory, list_in_ranges};
 use crate::layout::{self, CATALOGS, Pieces, catalog_key, parse_catalog_key};
 use crate::lock::{Lock, locked};
 use crate::passes::{self, CONCURRENT_OBJECTS};
-use crate::prune::{Pruned, prune};
-use crate::rekeying::{Rekey, TriedKeys, rekey};
-use crate::removal::Inherited;
+use crate::prune::{Pruned, prune, take_over};
+use crate::rekeying::{Rekey, TriedKeys, UnmatchedKeys, rekey};
 use crate::transfer::{Original, Transfers};
 use crate::{placeholder, succession};
 
@@ -54,6 +52,8 @@ pub struct Taken {
     pub pruned: Result<Pruned, Error>,
     /// Whether the cluster has a note of the archive, so that an erasure can name it.
     pub is_noted: bool,
+    /// An error if one of the [`Options::rekeys`] matched nothing.
+    pub rekeyed: Result<(), Error>,
 }
 
 /// What the operator chose.
@@ -83,15 +83,16 @@ pub async fn take(
     }
     let work = |lock: Arc<Lock>| async move {
         let is_noted = note_location(source, &archive.bucket.location()).await.is_ok();
-        let inherited = Inherited::take_over(&lock).await?;
-        let mut history = History::read(archive, &inherited.doomed).await?;
+        let (inherited, mut history) = take_over(&lock).await?;
         let previous = &history.latest;
         let (names, inventory) = futures::try_join!(
             list_names(source, selection, previous),
             inventory::list(&archive.bucket, previous.namespaces.keys(), &inherited.doomed)
         )?;
         let (inventory, keys) = (Mutex::new(inventory), TriedKeys::default());
-        let backup = Backup { source, lock: &lock, previous, transfers, rekeys, keys, inventory };
+        let unmatched = &Mutex::new(UnmatchedKeys::of(rekeys));
+        let backup =
+            Backup { source, lock: &lock, previous, transfers, rekeys, unmatched, keys, inventory };
         let results = passes::run(transfers, &names, |name| backup.back_up(name)).await;
         let inventory = backup.inventory.into_inner();
 
@@ -113,7 +114,8 @@ pub async fn take(
             inherited.finish(&lock).await?;
             prune(&lock, &history, inventory, oldest, &BTreeSet::new()).await
         };
-        Ok(Taken { catalog, changed, failures, pruned: pruned.await, is_noted })
+        let rekeyed = unmatched.lock().check();
+        Ok(Taken { catalog, changed, failures, pruned: pruned.await, is_noted, rekeyed })
     };
     locked(archive, transfers.uploads.clone(), work).await
 }
@@ -176,6 +178,7 @@ struct Backup<'a> {
     previous: &'a Catalog,
     transfers: &'a Transfers,
     rekeys: &'a [Rekey],
+    unmatched: &'a Mutex<UnmatchedKeys>,
     keys: TriedKeys,
     inventory: Mutex<Inventory>,
 }
@@ -186,12 +189,11 @@ impl Backup<'_> {
         let archive = &self.lock.archive;
         let Captured { head, image, is_unsettled } =
             capture(&archive.host, self.source, name).await?;
-        if let Some(line) = self.previous.namespaces.get(name) {
-            let folder = self.inventory.lock().get(name).cloned().unwrap_or_default();
-            succession::check(archive, (name, line, &folder), head.as_ref(), image.as_ref())
-                .await?;
-        }
+        let folder = self.inventory.lock().get(name).cloned().unwrap_or_default();
+        succession::check(archive, (name, self.previous, &folder), head.as_ref(), image.as_ref())
+            .await?;
         let Some((head, mut image)) = head.zip(image) else { return Ok(None) };
+        self.unmatched.lock().note(&image.stored_under);
         image.stored_under = rekey(self.rekeys, &image.stored_under);
         let (id, body) = image.encode();
         let (file, bytes) = (File::Image(id), body.len() as u64);
@@ -230,8 +232,8 @@ impl Backup<'_> {
         let mut copies = Vec::new();
         for entry in &image.log {
             let (owner, head, position) = (name.clone(), head.clone(), entry.position);
-            let check = move |key: &str, body: &[u8]| {
-                let entry = decode_entry(key, (&owner, position), body)?;
+            let check = move |pieces: &Pieces, body: &[u8]| {
+                let entry = decode_entry(pieces, (&owner, position), body)?;
                 entry.check_claim(&owner, &head.claims, &head.old_entries)
             };
             let (file, keys) = (image.entry_file(entry), Part::Log(position).keys(name));
@@ -239,7 +241,7 @@ impl Backup<'_> {
         }
         for info in head.segments().iter().rev() {
             let expected = info.clone();
-            let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
+            let check = move |pieces: &Pieces, body: &[u8]| check_segment(pieces, &expected, body);
             let (file, keys) = (image.segment_file(info), vec![paths::segment(name, info)]);
             copies.extend(self.copy((name, file, info.bytes), keys, check, to));
         }
@@ -255,7 +257,7 @@ impl Backup<'_> {
         &'a self,
         (name, file, bytes): (&'a Name, File, u64),
         keys: Vec<String>,
-        check: impl Fn(&str, &[u8]) -> Result<(), Error> + Send + Sync + 'static,
+        check: impl Fn(&Pieces, &[u8]) -> Result<(), Error> + Send + Sync + 'static,
         to: &'a Bucket,
     ) -> Option<BoxFuture<'a, Result<(), Error>>> {
         let copy = move |pieces| {

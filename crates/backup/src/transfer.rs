@@ -10,7 +10,7 @@ use freshet_bucket::{
 };
 use freshet_host::{Host, Lane};
 use freshet_model::Error;
-use freshet_storage::errors::{missing, unavailable, unreachable};
+use freshet_storage::errors::{damaged, missing, unavailable, unreachable};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -71,8 +71,13 @@ async fn download(pacer: &Pacer, bucket: &Bucket, pieces: &Pieces) -> Result<Byt
     let mut reads = Vec::new();
     for (key, bytes) in pieces {
         reads.extend((0..*bytes).step_by(PART_BYTES as usize).map(move |start| async move {
-            let part = pacer.get(bucket, key, start..(start + PART_BYTES).min(*bytes)).await;
-            part?.ok_or_else(|| missing(key))
+            let end = (start + PART_BYTES).min(*bytes);
+            let part = pacer.get(bucket, key, start..end).await?.ok_or_else(|| missing(key))?;
+            if part.len() as u64 == end - start {
+                Ok(part)
+            } else {
+                Err(damaged(key, "it is cut short"))
+            }
         }));
     }
     let mut parts = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
@@ -115,7 +120,7 @@ impl Transfers {
     /// Reads and checks `original`, and gives its bytes to `store`.
     pub(crate) async fn copy<Storing: Future<Output = Result<(), Error>> + Send>(
         &self,
-        original: Original<impl Fn(&str, &[u8]) -> Result<(), Error> + Send + Sync + 'static>,
+        original: Original<impl Fn(&Pieces, &[u8]) -> Result<(), Error> + Send + Sync + 'static>,
         store: impl FnOnce(Bytes) -> Storing + Send + 'static,
     ) -> Result<(), Error> {
         let room = (self.reserve(original.bytes).await, acquire(&self.objects, 1).await);
@@ -134,7 +139,7 @@ impl Transfers {
     /// The object, and what its check gave. The caller has [reserved](Self::reserve) room for it.
     pub(crate) async fn read<T: Send + 'static>(
         &self,
-        original: Original<impl Fn(&str, &[u8]) -> Result<T, Error> + Send + Sync + 'static>,
+        original: Original<impl Fn(&Pieces, &[u8]) -> Result<T, Error> + Send + Sync + 'static>,
     ) -> Result<(Bytes, T), Error> {
         let Original { bucket, copies, check, .. } = original;
         let (check, mut damage) = (Arc::new(check), None);
@@ -142,8 +147,8 @@ impl Transfers {
         for pieces in [copies.clone(), copies].concat() {
             let (body, check) = (download(&self.downloads, &bucket, &pieces).await, check.clone());
             let checked = move || {
-                let (body, (first_key, _)) = (body?, &pieces[0]);
-                check(first_key, &body).map(|found| (body, found))
+                let body = body?;
+                check(&pieces, &body).map(|found| (body, found))
             };
             match self.host.compute(Lane::Write, checked).await {
                 Err(error @ Error::Damaged(_)) => drop(damage.get_or_insert(error)),

@@ -64,10 +64,10 @@ pub(crate) fn stored_segment(
     folder: &Folder,
     image: &Image,
     info: &SegmentInfo,
-) -> Original<impl Fn(&str, &[u8]) -> Result<(), Error> + use<>> {
+) -> Original<impl Fn(&Pieces, &[u8]) -> Result<(), Error> + use<>> {
     let copies = copies(folder, &image.name, image.segment_file(info), info.bytes);
     let expected = info.clone();
-    let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
+    let check = move |pieces: &Pieces, body: &[u8]| check_segment(pieces, &expected, body);
     Original { bucket: archive.bucket.clone(), copies, bytes: info.bytes, check }
 }
 
@@ -78,11 +78,12 @@ pub(crate) fn stored_entry<T>(
     image: &Image,
     entry: LogEntry,
     keep: fn(freshet_storage::log::Entry) -> T,
-) -> Original<impl Fn(&str, &[u8]) -> Result<T, Error> + use<T>> {
+) -> Original<impl Fn(&Pieces, &[u8]) -> Result<T, Error> + use<T>> {
     let copies = copies(folder, &image.name, image.entry_file(&entry), entry.bytes);
     let name = image.name.clone();
-    let check =
-        move |key: &str, body: &[u8]| decode_entry(key, (&name, entry.position), body).map(keep);
+    let check = move |pieces: &Pieces, body: &[u8]| {
+        decode_entry(pieces, (&name, entry.position), body).map(keep)
+    };
     Original { bucket: archive.bucket.clone(), copies, bytes: entry.bytes, check }
 }
 

@@ -3,6 +3,8 @@
 //! A record in the cluster's bucket, under a hash of what was asked for, has the backup that the first run chose and
 //! a random id. Until the restore has ended, the same command goes on with that backup, though a newer one may exist.
 //! Each head that it fills remembers the id, so it fills none twice.
+//!
+//! The same command may also be meant for a later accident. Where it could be either, the operator must choose.
 
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use freshet_storage::errors::unavailable;
 use freshet_storage::paths::RESTORES;
 use serde::{Deserialize, Serialize};
 
+use super::intent::{Resumed, check_rekeys};
 use super::{Restored, Restorer};
 use crate::catalog::{Line, Selection};
 use crate::image::digest;
@@ -41,6 +44,9 @@ struct Record {
     at: Option<i64>,
     /// A run after this time of day is another restore. It is zero once this one has ended.
     until: i64,
+    /// Whether a run has ended with an error, after which its operator may have given it up.
+    #[serde(default)]
+    has_failed: bool,
 }
 
 impl Stored for Record {
@@ -88,11 +94,12 @@ impl Job {
         let key = format!("{RESTORES}{:032x}", digest(&asked).0);
 
         let ((found, tag), now) = (read(bucket, &key).await?, archive.host.wall_time());
-        let unfinished = found.filter(|it| it.at == at && now < it.until);
-        let (id, backup) = match &unfinished {
-            Some(record) => (record.id, record.backup),
-            None => (archive.host.random(), archive.time_at(at).await?),
-        };
+        let chosen = archive.time_at(at).await?;
+        let is_meant = |it: &Record| it.at == at || at.is_some() && it.backup == chosen;
+        let unfinished = found.filter(|it| now < it.until && is_meant(it));
+        let (id, backup) = unfinished
+            .as_ref()
+            .map_or_else(|| (archive.host.random(), chosen), |it| (it.id, it.backup));
         let select = async || {
             let lines = archive.catalog(backup).await.and_then(|it| it.select(&selection));
             lines.map_err(|error| match error {
@@ -105,8 +112,20 @@ impl Job {
             })
         };
         let (lines, is_resumed) = (select().await?, unfinished.is_some());
-        let record =
-            Record { id, backup, at, until: now.saturating_add(LIFETIME.as_millis() as i64) };
+        if let Some(Record { has_failed, .. }) = unfinished {
+            let resumed = Resumed {
+                backup,
+                lines: &lines,
+                selection: &selection,
+                new_name: new_name.as_ref(),
+                id,
+                has_failed,
+            };
+            resumed.check_is_not_outdated(restorer, chosen).await?;
+        }
+        check_rekeys(restorer, &lines).await?;
+        let until = now.saturating_add(LIFETIME.as_millis() as i64);
+        let record = Record { id, backup, at, until, has_failed: false };
         let mut job =
             Self { backup, lines, is_resumed, is_announced: false, new_name, key, record };
         job.is_announced = job.announce(restorer).await.is_ok();
@@ -127,8 +146,10 @@ impl Job {
             loop {
                 host.sleep(RENEWAL_INTERVAL).await;
                 let until = host.wall_time().saturating_add(LIFETIME.as_millis() as i64);
-                let _ =
-                    futures::join!(self.announce(restorer), self.set_end(restorer.bucket, until));
+                let _ = futures::join!(
+                    self.announce(restorer),
+                    self.edit(restorer.bucket, |it| it.until = until)
+                );
             }
         };
         let results = tokio::select! {
@@ -136,9 +157,12 @@ impl Job {
             results = restorer.restore(self.record.id, &self.lines, rename) => results?,
             never = keep_renewing => never,
         };
-        if !results.iter().any(|it| matches!(it, Err(Error::Unavailable(_) | Error::KeyRefused(_))))
+        if results.iter().any(|it| matches!(it, Err(Error::Unavailable(_) | Error::KeyRefused(_))))
         {
-            self.set_end(restorer.bucket, 0).await?;
+            // If the store refuses this too, the run passes for one that was killed.
+            let _ = self.edit(restorer.bucket, |it| it.has_failed = true).await;
+        } else {
+            self.edit(restorer.bucket, |it| it.until = 0).await?;
             if self.is_announced {
                 readers::withdraw(restorer.archive, self.record.id).await;
             }
@@ -153,10 +177,11 @@ impl Job {
     }
 
     /// The record is swapped and never deleted, so that no late PUT can bring an ended restore back.
-    async fn set_end(&self, bucket: &Bucket, until: i64) -> Result<(), Error> {
+    async fn edit(&self, bucket: &Bucket, change: impl FnOnce(&mut Record)) -> Result<(), Error> {
         match read(bucket, &self.key).await? {
-            (Some(found), tag) if found.id == self.record.id && found.until != 0 => {
-                save(bucket, &self.key, tag, &Record { until, ..found }).await
+            (Some(mut found), tag) if found.id == self.record.id && found.until != 0 => {
+                change(&mut found);
+                save(bucket, &self.key, tag, &found).await
             }
             _ => Ok(()),
         }

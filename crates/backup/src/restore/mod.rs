@@ -4,6 +4,7 @@
 //! it came from, so a restore that is run again passes over what it has finished.
 
 mod head;
+mod intent;
 pub(crate) mod job;
 mod upload;
 
@@ -12,12 +13,12 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped};
 use freshet_cluster::{Transport, read_roster};
-use freshet_format::ObjectId;
 use freshet_model::{Error, LifeId, Name, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::unavailable;
 use freshet_storage::features::{FORMAT_5, FORMAT_6, FORMAT_7};
+use freshet_storage::head::restores::Restore;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
@@ -84,7 +85,10 @@ impl Restorer<'_> {
     ) -> Result<Vec<Result<Restored, Error>>, Error> {
         self.check_features().await?;
         let keys = &TriedKeys::default();
-        let restore = |name, image| self.restore_one(id, keys, (name, image), rename(name));
+        let newest_backup = self.archive.time_at(None).await?;
+        let restore = |name, image| {
+            self.restore_one(Restore { id, image, newest_backup }, keys, name, rename(name))
+        };
         let results =
             passes::run(self.transfers, lines, |(name, it)| restore(name, it.image)).await;
         Ok(results.into_iter().map(|(_, result)| result).collect())
@@ -100,9 +104,9 @@ impl Restorer<'_> {
 
     async fn restore_one(
         &self,
-        restore: u64,
+        record @ Restore { id: restore, image: id, .. }: Restore,
         keys: &TriedKeys,
-        (from, id): (&Name, ObjectId),
+        from: &Name,
         name: Name,
     ) -> Result<Restored, Error> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
@@ -148,7 +152,7 @@ impl Restorer<'_> {
                     return Err(unavailable("its upload was purged, or took too long"));
                 }
                 head::fill(head, &restored, id, life, host.wall_time());
-                head.restores.add(restore, id);
+                head.restores.add(record);
                 Ok(())
             };
             (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);

@@ -34,7 +34,7 @@ pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()
     let options = Options { selection, keep, rekeys: moving.rekeys };
     let taking = freshet_backup::take(&source, &archive, &transfers, &options);
     let taken = showing("backing up", &transfers, taking).await;
-    let Taken { catalog, changed, failures, pruned, is_noted } =
+    let Taken { catalog, changed, failures, pruned, is_noted, rekeyed } =
         taken.with_context(|| format!("cannot back up {} to {to}", moving.bucket))?;
 
     for (name, error) in &failures {
@@ -68,5 +68,5 @@ pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()
     let failed = failures.len();
     ensure!(failed == 0, "{failed} namespaces failed, and are only as in the backup before");
     ensure!(unsettled.is_empty(), "back up again once the unsettled namespaces answer queries");
-    Ok(())
+    rekeyed.context("the backup is saved, but perhaps not under the keys that were meant")
 }

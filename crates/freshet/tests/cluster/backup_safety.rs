@@ -2,10 +2,11 @@
 
 use std::path::Path;
 
-use freshet_emulator::Faults;
+use freshet_emulator::{Faults, Profile};
 use serde_json::json;
 
 use crate::backups::{files, start, time_of};
+use crate::customer_keys;
 use crate::fixture::{Cluster, Folder, until_true};
 use crate::table::Table;
 use crate::tool::tool;
@@ -42,6 +43,79 @@ async fn the_schedule_of_a_lost_cluster_removes_nothing_until_the_new_one_is_res
         ran.stdout.contains("holds 1 namespaces") && ran.stdout.contains("Removed 3"),
         "{ran:?}"
     );
+}
+
+#[tokio::test]
+async fn a_restore_drill_gives_its_cluster_no_say_over_the_backups() {
+    let ((lost, standby), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let (client, archive) = (standby.client(0), folder.0.path().display());
+    lost.indexer(0).terminate().await;
+    let mut tables = create(&lost, ["deleted", "outdated", "rewritten"]).await;
+    let (scheduled, restore) =
+        (format!("backup --to {archive} --keep 0"), format!("restore --from {archive}"));
+    tool(&lost, &scheduled).await.ok();
+    tool(&standby, &restore).await.ok();
+    let [mut deleted, mut outdated, mut rewritten] = tables.clone();
+    deleted.delete_namespace(&client).await;
+    rewritten.delete_namespace(&client).await;
+    rewritten.upsert(&client, [1], 2).await;
+    tables[1].upsert(&lost.client(0), 50..60, 1).await;
+    tool(&lost, &scheduled).await.ok();
+
+    tool(&standby, &scheduled).await.failed("3 namespaces failed");
+    outdated.delete_namespace(&client).await;
+    rewritten.delete_namespace(&client).await;
+    tool(&standby, &restore).await.ok();
+    futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
+    tool(&standby, &scheduled).await.ok();
+}
+
+#[tokio::test]
+async fn a_new_cluster_may_go_on_from_an_older_backup() {
+    let ((lost, new), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let archive = folder.0.path().display();
+    let [mut table] = create(&lost, ["cases"]).await;
+    let first = tool(&lost, &format!("backup --to {archive}")).await.ok();
+    table.delete(&lost.client(0), 0..40).await;
+    tool(&lost, &format!("backup --to {archive}")).await.ok();
+    tool(&new, &format!("restore --from {archive} --at {}", time_of(&first))).await.ok();
+    tool(&new, &format!("backup --to {archive}")).await.ok();
+    tool(&lost, &format!("backup --to {archive}")).await.failed("cases: NOT BACKED UP");
+}
+
+#[tokio::test]
+async fn a_damaged_note_of_a_restore_or_a_removal_stops_no_backup() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    create(&cluster, ["cases"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&cluster, &scheduled).await.ok();
+    for notes in ["readers", "removals"].map(|it| folder.0.path().join(it)) {
+        std::fs::create_dir_all(&notes).unwrap();
+        std::fs::write(notes.join("00000000000000ab"), "damaged").unwrap();
+        assert!(tool(&cluster, &scheduled).await.ok().stdout.contains("Removed 1"));
+        assert!(files(&notes).is_empty());
+        tool(&cluster, &format!("verify --backup {archive}")).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn verify_names_the_damaged_piece_of_a_large_file() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let mut table = Table::new("cases", 1024);
+    table.upsert(&client, 0..3000, 1).await;
+    table.until_indexed(&client).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let mut pieces = files(folder.0.path());
+    pieces.retain(|path, _| path.to_str().unwrap().contains("/segment-"));
+    let (last, mut bytes) = pieces.pop_last().unwrap();
+    assert!(!pieces.is_empty());
+    bytes[3 << 20] ^= 1;
+    std::fs::write(&last, bytes).unwrap();
+    let named = format!("{}:", last.file_name().unwrap().display());
+    let ran = tool(&cluster, &format!("verify --backup {archive}")).await.failed(&named);
+    assert_eq!(ran.stdout.matches("/segment-").count(), 1, "{ran:?}");
 }
 
 #[tokio::test]
@@ -101,6 +175,70 @@ async fn a_killed_restore_is_finished_from_its_own_backup_though_the_schedule_ha
     futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
     let ran = tool(&cluster, &format!("backup --to {archive} --keep 0")).await.ok();
     assert!(ran.stdout.contains("Removed 2"), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_restore_that_failed_does_not_choose_the_backup_for_a_later_accident() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let (scheduled, restore) =
+        ("backup --to s3://freshet/kept", "restore --from s3://freshet/kept");
+    let mut table = customer_keys::create(&client, "cases", "key-1").await;
+    table.until_indexed(&client).await;
+    tool(&cluster, scheduled).await.ok();
+    table.delete_namespace(&client).await;
+    customer_keys::revoke(&cluster, &["key-2"]).await;
+    for chosen in ["cases", "cases --as other"] {
+        let line = format!("{restore} {chosen} --rekey key-1=key-2");
+        tool(&cluster, &line).await.failed("NOT RESTORED");
+    }
+
+    table.upsert(&client, 0..50, 2).await;
+    let later = tool(&cluster, scheduled).await.ok();
+    table.clone().delete_namespace(&client).await;
+    for chosen in ["cases", "cases --as other", "cases"] {
+        tool(&cluster, &format!("{restore} {chosen}")).await.failed("Choose one with --at");
+        tool(&cluster, scheduled).await.ok();
+    }
+    tool(&cluster, &format!("{restore} cases --at {}", time_of(&later))).await.ok();
+    table.check(&client).await;
+}
+
+#[tokio::test]
+async fn a_rekey_that_matches_nothing_is_an_error() {
+    let cluster = start(1).await;
+    customer_keys::create(&cluster.client(0), "cases", "key-1").await;
+    tool(&cluster, "backup --to s3://freshet/kept --rekey kye-1=key-2").await.failed("kye-1");
+    let restore = "restore --from s3://freshet/kept cases --as back";
+    tool(&cluster, &format!("{restore} --rekey kye-1=key-2")).await.failed("kye-1");
+    let ran = tool(&cluster, &format!("{restore} --rekey key-1=key-2 --rekey *=default")).await;
+    assert!(ran.ok().stdout.contains("Restored 1 "));
+}
+
+#[tokio::test]
+async fn a_backup_of_a_write_that_stays_half_stored_is_saved_and_fails() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let [mut table] = create(&cluster, ["cases"]).await;
+    table.until_indexed(&client).await;
+    let log = async || cluster.objects("namespaces/cases/log/").await.unwrap();
+    let (before, key_contains) = (log().await, "/log/mirror/".into());
+    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..tool_unharmed() }).await.unwrap();
+    let back_up = async {
+        let is_stored = async || log().await.keys().any(|key| !before.contains_key(key));
+        until_true("one key is stored", is_stored).await;
+        tool(&cluster, &format!("backup --to {archive}")).await
+    };
+    let ran = tokio::select! {
+        _ = table.upsert(&client, [1], 2) => panic!("it was acknowledged"),
+        ran = back_up => ran,
+    };
+    assert!(ran.failed("cases: UNSETTLED").stdout.contains("holds 1 namespaces"));
+}
+
+fn tool_unharmed() -> Faults {
+    Faults { clients: [("tool".into(), Profile::default())].into(), ..Faults::default() }
 }
 
 #[tokio::test]

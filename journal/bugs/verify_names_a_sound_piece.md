@@ -1,0 +1,18 @@
+# `verify --backup` named a sound object in place of the damaged one
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Found by:** an independent tester of backups
+- **Test:** `verify_names_the_damaged_piece_of_a_large_file` in `crates/freshet/tests/cluster/backup_safety.rs`
+
+## How it showed
+
+Four bytes were changed in the last piece of a segment. `verify` named the first, and the manual says to delete what it names.
+
+## Cause
+
+The joined pieces were checked under the first one's key.
+
+## Fix
+
+A check names the pieces that hold the bad block, and a piece that is cut short is named as it is read. A block that spans two pieces names both, and a log entry all of its own.
