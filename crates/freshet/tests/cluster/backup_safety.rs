@@ -37,10 +37,11 @@ async fn the_schedule_of_a_lost_cluster_removes_nothing_until_the_new_one_is_res
 
     tool(&new, &format!("restore --from {archive}")).await.ok();
     futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
+    tool(&new, &format!("backup --to {archive}")).await.ok();
     tables[0].delete_namespace(&client).await;
     let ran = tool(&new, &scheduled).await.ok();
     assert!(
-        ran.stdout.contains("holds 1 namespaces") && ran.stdout.contains("Removed 3"),
+        ran.stdout.contains("holds 1 namespaces") && ran.stdout.contains("Removed 4"),
         "{ran:?}"
     );
 }
