@@ -15,6 +15,7 @@ pub(crate) mod head_change;
 pub(crate) mod index;
 pub(crate) mod leaving;
 mod live_keys;
+mod overdue;
 pub(crate) mod part;
 pub(crate) mod purge;
 mod query;
@@ -293,6 +294,11 @@ impl Owner {
         self.writer.answer_unchanged(call, identity, Err(refusal)).await
     }
 
+    /// Saves the receipt of a request that starts a copy in the background, unless the receipts refuse it.
+    pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        self.writer.note_start(call, identity).await
+    }
+
     /// Deletes the namespace.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         self.writer.delete(call, identity).await
@@ -348,15 +354,16 @@ impl Owner {
 
     /// Identifies a copy into this namespace. `None` if that has documents or is read-only, so that it
     /// will be refused.
-    pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
-        let key = identity.stored_key();
+    pub async fn copy_id(&self, identity: Identity) -> Option<CopyId> {
+        let Tenure { context, name, head, .. } = &*self.tenure;
+        let generation = renewals::copy_generation(context, &head.lock().await.head);
         let if_empty = |state: &State| {
             state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;
-            live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(state.generation)
+            live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(())
         };
-        let generation = self.replica().read(if_empty).ok()??;
-        Some(CopyId { destination: self.tenure.name.clone(), generation, key })
+        self.replica().read(if_empty).ok()??;
+        Some(CopyId { destination: name.clone(), generation, key: identity.stored_key() })
     }
 
     /// Makes `staged` hold the described snapshot of the source. Its tail is folded by an indexer, or by

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
+mod background_copies;
 mod backup_races;
 mod backup_stores;
 mod backups;
@@ -13,6 +14,7 @@ mod commits;
 mod conditions;
 mod containment;
 mod copies;
+mod copy_lives;
 mod copy_sources;
 mod crowding;
 mod cut_links;
