@@ -17,7 +17,7 @@ use freshet_storage::retention::purging::{AT_ONCE, Purging};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::layout::{Pieces, keys_of};
+use crate::pieces::{Pieces, keys_of};
 
 /// All that is needed to rebuild a namespace. It says nothing of owners, so it changes only when the namespace does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

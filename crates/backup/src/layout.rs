@@ -5,11 +5,10 @@
 //! A deletion may land at any later time, so no key is used twice. Each upload of a file makes a *copy* of it, with a
 //! random id in its keys. A large copy is stored in *pieces*, so that each is one conditional PUT.
 
-use std::ops::Range;
-
 use freshet_model::Name;
 
 use crate::image::File;
+use crate::pieces::Pieces;
 
 pub(crate) const CATALOGS: &str = "catalogs/";
 pub(crate) const DATA: &str = "data/";
@@ -28,9 +27,6 @@ const MAX_FILE_NAME_BYTES: usize = 255;
 
 /// Tells one upload of a file from another. Earlier builds stored a file whole, and with none.
 pub(crate) type CopyId = Option<u64>;
-
-/// The key and the size of each piece of an object, in order.
-pub(crate) type Pieces = Vec<(String, u64)>;
 
 /// A namespace's folder as earlier builds spelled it. That is [`folder`] for all but a few names.
 pub(crate) fn plain_folder(name: &Name) -> String {
@@ -105,16 +101,6 @@ pub(crate) fn pieces(name: &Name, file: File, copy: CopyId, bytes: u64) -> Piece
     let last = if is_whole { 0 } else { (bytes / PIECE_BYTES).saturating_sub(1) };
     let size = |piece| if piece == last { bytes - last * PIECE_BYTES } else { PIECE_BYTES };
     (0..=last).map(|piece| (key(name, file, copy, piece), size(piece))).collect()
-}
-
-/// Names the pieces that hold these `bytes` of their file. One checksum may cover several.
-pub(crate) fn keys_of(pieces: &Pieces, bytes: Range<u64>) -> String {
-    let (mut keys, mut start) = (Vec::new(), 0);
-    for (key, size) in pieces {
-        keys.extend((start < bytes.end && bytes.start < start + size).then_some(key.as_str()));
-        start += size;
-    }
-    keys.join(" or ")
 }
 
 pub(crate) fn catalog_key(time: i64) -> String {

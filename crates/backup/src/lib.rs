@@ -19,6 +19,7 @@ mod layout;
 mod lock;
 mod pacing;
 mod passes;
+mod pieces;
 mod placeholder;
 mod prune;
 mod readers;

@@ -12,6 +12,7 @@ use freshet_host::Host;
 use freshet_model::{CustomerKey, Name};
 
 use crate::image::File;
+use crate::pieces::Pieces;
 use crate::rekeying::TriedKeys;
 use crate::transfer::Original;
 use crate::{Archive, Transfers, layout, lock, take};
@@ -76,7 +77,7 @@ async fn a_large_file_is_written_to_a_slow_disk_once_and_read_back_whole() {
     lock::locked(&archive, transfers.uploads.clone(), store).await.unwrap();
     assert!(disk.puts.lock().await.iter().sum::<usize>() < body.len() + 10_000);
 
-    let check = |_: &layout::Pieces, _: &[u8]| Ok(());
+    let check = |_: &Pieces, _: &[u8]| Ok(());
     let original = Original { bucket: archive.bucket, copies: vec![pieces], bytes, check };
     assert!(transfers.read(original).await.unwrap().0 == body);
 }

@@ -14,8 +14,8 @@ use freshet_storage::errors::{damaged, missing, unavailable, unreachable};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::layout::Pieces;
 use crate::pacing::Pacer;
+use crate::pieces::Pieces;
 
 /// Memory is shared out in units of this, and every object takes at least one.
 const UNIT_BYTES: u64 = 1 << 20;
@@ -57,7 +57,7 @@ pub(crate) struct Original<Check> {
     /// Any of these may hold it. The first that is sound is used.
     pub copies: Vec<Pieces>,
     pub bytes: u64,
-    /// Given a key and its body.
+    /// Given a copy and its body.
     pub check: Check,
 }
 

@@ -10,8 +10,9 @@ use crate::archive::Archive;
 use crate::catalog::Line;
 use crate::image::{File, Image, LogEntry, check_segment, decode_entry};
 use crate::inventory::Folder;
-use crate::layout::{self, Pieces};
+use crate::layout;
 use crate::passes::{self, CONCURRENT_OBJECTS};
+use crate::pieces::Pieces;
 use crate::transfer::{Original, Transfers};
 
 /// For each of a catalog's `lines`, its objects that are missing or corrupt, with the reasons. An error means that
