@@ -1,9 +1,10 @@
 # `verify --backup` named a sound object in place of the damaged one
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of backups
 - **Test:** `verify_names_the_damaged_piece_of_a_large_file` in `crates/freshet/tests/cluster/backup_safety.rs`
+- **Left:** Pieces have no checksums of their own. If the bad block spans two, both are named, joined by "or". The tester's script damages such a block, and still exits with 1.
 
 ## How it showed
 
