@@ -65,6 +65,13 @@ pub enum Error {
          `X-Stainless-Retry-Count: 0`"
     )]
     Ambiguous,
+    /// The request has neither a key nor a retry count, and repeats one that was answered a moment ago.
+    #[error(
+        "this attempt changed nothing: the same request was answered recently, and a late duplicate of it \
+         would undo what has happened since. To make the change again, send it with a new \
+         `Idempotency-Key` header"
+    )]
+    Repeated,
     /// A write may or may not have been applied.
     #[error("{0}")]
     Unsettled(String),

@@ -21,7 +21,6 @@ use crate::put_budget::PutBudget;
 use crate::recall::Budget;
 use crate::receipts::inherited::InheritedReceipts;
 use crate::receipts::presence::ClockReading;
-use crate::receipts::recent_changes::RecentChanges;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 use crate::settings::audit_interval;
 use crate::spread::Spreads;
@@ -33,8 +32,6 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);
 
-/// The table of recent changes may take one part in this many of what a key may have for receipts.
-const RECENT_CHANGES_ONE_IN: u64 = 8;
 /// Folds are put off only while the backlogs have less than one part in this many of their memory.
 const LATE_TAILS_ONE_IN: u64 = 8;
 
@@ -72,7 +69,6 @@ pub struct Context {
     pub inline_writes: InlineBudget,
     pub(crate) put_budget: PutBudget,
     pub(crate) inherited_receipts: InheritedReceipts,
-    pub(crate) recent_changes: RecentChanges,
 }
 
 impl Context {
@@ -93,10 +89,6 @@ impl Context {
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),
-            recent_changes: RecentChanges::new(
-                settings.idempotency_window,
-                memory.largest_bytes(Pool::Receipts) / RECENT_CHANGES_ONE_IN,
-            ),
             started: host.now(),
             put_budget: PutBudget::new(settings.log_put_budget),
             // Each audit of the cache notes again what is still there.
@@ -135,11 +127,6 @@ impl Context {
     /// The time, for a router that is to probe a client's connection.
     pub fn read_clock(&self) -> ClockReading {
         ClockReading { process_id: self.process_id, elapsed: self.host.now() - Instant::default() }
-    }
-
-    /// Notes a change with neither a key nor a retry count, just before it gets a final answer.
-    pub fn note_answer(&self, fingerprint: u32) {
-        self.recent_changes.remember(fingerprint, self.host.now());
     }
 
     /// How much of one namespace this node can serve warm.

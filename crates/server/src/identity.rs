@@ -1,11 +1,9 @@
 //! The headers by which the attempts at one change are recognised, and the hashes made of them.
 
-use std::hash::BuildHasher;
-
-use foldhash::quality::FixedState;
 use freshet_host::{Host, Lane};
-use freshet_namespace::{Identity, KeyOrigin};
+use freshet_namespace::{Identity, KeyOrigin, Reach};
 use freshet_storage::receipts::RequestHash;
+use freshet_storage::receipts::encrypted_answers::alias;
 use http::{HeaderMap, HeaderName};
 use sha2::{Digest, Sha256};
 
@@ -25,8 +23,6 @@ const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
 /// These fetch an answer outside their loop of retries. The SDK for Go does so inside it, and after a
 /// failed fetch may send the change again.
 const FETCHING_SDKS: [&str; 2] = ["python", "js"];
-/// A byte's checksum takes about this many times less than parsing it.
-const CHECKSUMS_ARE_FASTER: usize = 32;
 
 /// The hash of the request's idempotency key, if it has one.
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
@@ -103,25 +99,18 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             retry_count,
             may_be_copied: request.may_be_copied,
         },
-        (None, None) => Identity::Anonymous,
+        (None, None) => {
+            Identity::Anonymous { request: alias(hash().await), reach: reach(request.operation) }
+        }
     }
 }
 
-/// A cheap hash of a change that has neither a key nor a retry count. A wrong match costs only a probe.
-pub(crate) async fn fingerprint(host: &Host, request: &Request) -> Option<u32> {
-    if request.idempotency_key.is_some() || request.retry_count.is_some() {
-        return None;
+fn reach(operation: Operation) -> Reach {
+    match operation {
+        Operation::UpdateMetadata | Operation::SetPurge => Reach::Settings,
+        Operation::PurgeNow => Reach::Everything,
+        _ => Reach::Contents,
     }
-    // A gzipped body begins with the time at which it was made, and ends with the checksum of its contents.
-    let checksum = match request.body.last_chunk::<8>().filter(|_| request.gzipped) {
-        Some(trailer) => u64::from_le_bytes(*trailer) as u32,
-        None => {
-            let (body, size) = (request.body.clone(), request.body.len() / CHECKSUMS_ARE_FASTER);
-            sized(host, Lane::Write, size, move || crc32fast::hash(&body)).await
-        }
-    };
-    let change = (request.name.as_str(), request.operation.label(), checksum);
-    Some(FixedState::default().hash_one(change) as u32)
 }
 
 /// A key that all the attempts at one call have in common, if its client sent one, and no other call.

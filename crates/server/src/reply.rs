@@ -144,7 +144,7 @@ impl From<Error> for Reply {
         Self {
             status: freshet_api::status(&error),
             retry_after: freshet_api::retry_after(&error),
-            is_final: matches!(error, Error::Ambiguous | Error::NameInUse(_)),
+            is_final: matches!(error, Error::Ambiguous | Error::Repeated | Error::NameInUse(_)),
             resend: match error {
                 Error::Overloaded { .. } | Error::Unavailable(_) => Resend::Safe,
                 Error::Overtaken => Resend::Overtaken,

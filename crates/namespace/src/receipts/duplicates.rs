@@ -12,6 +12,10 @@
 //! The same count is a new write, and is applied, unless the client's transport may have copied the
 //! attempt. Then it is ambiguous if that count was applied, and otherwise must be sent again.
 //!
+//! A request with neither a key nor a count may be a duplicate of any like it that was answered. If what it acts
+//! on has changed since, it is refused unless it changes nothing. An answer that rows remain asks for the same
+//! request again, and so does not count.
+//!
 //! While the receipts have a [gap](Receipt::gap), any resend may be that of a forgotten attempt, and so
 //! is ambiguous too. A first attempt is applied, since a deleted namespace must be loaded again.
 
@@ -21,8 +25,12 @@ use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
 use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash};
 
 use super::descriptions;
-use super::identity::{Identity, KeyOrigin};
+use super::identity::{Identity, KeyOrigin, Reach};
 use super::table::ReceiptTable;
+
+/// An anonymous request has no count, so its receipts have 0 in that place. They have this if it changed
+/// nothing, but a duplicate could already undo something.
+const OUTDATED: u8 = 1;
 
 /// What a client is finally told.
 pub(crate) type Answer = Result<WriteOutcome, Error>;
@@ -38,12 +46,14 @@ pub(crate) enum Verdict {
     /// It may be a late copy of an attempt that changed nothing, so it must change nothing either.
     /// If its client is still there, it can send the next count.
     MayBeLate,
+    /// It has neither a key nor a count, and may be a duplicate, so it must change nothing.
+    Repeated,
 }
 
 /// The table must hold every receipt that could concern the attempt.
 pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
     let verdict = match identity {
-        Identity::Anonymous => return Ok(Verdict::Apply),
+        Identity::Anonymous { request, reach } => judge_anonymous(table, request, reach, now),
         Identity::Keyed { key, request, origin, .. } => {
             match judge_key(table, key, request, now)? {
                 // It needs no room, and no gap can hide it.
@@ -64,12 +74,28 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             }
         }
         Identity::Numbered { request, retry_count, may_be_copied } => {
-            judge_count(table.numbered(request, now), retry_count, may_be_copied)?
+            match judge_count(table.numbered(request, now), retry_count, may_be_copied)? {
+                Verdict::Ambiguous(_) if table.last_changes.is_repeatable(request) => {
+                    Verdict::Apply
+                }
+                verdict => verdict,
+            }
         }
     };
     let is_unknown = verdict == Verdict::Apply && table.has_gap(now) && identity.may_fall_in_gap();
     let verdict = if is_unknown { Verdict::Ambiguous(Effect::UNKNOWN) } else { verdict };
     table.check_room(identity).map(|()| verdict)
+}
+
+fn judge_anonymous(table: &ReceiptTable, request: RequestHash, reach: Reach, now: Age) -> Verdict {
+    let answers = || table.dated(request, now);
+    let Some(latest) = answers().map(|(_, (issued, _))| issued).max() else {
+        return Verdict::Apply;
+    };
+    let may_undo = answers().any(|(fate, _)| fate == OUTDATED)
+        || table.last_changes.any_since(reach, latest)
+            && !table.last_changes.is_repeatable(request);
+    if may_undo { Verdict::Repeated } else { Verdict::Apply }
 }
 
 fn judge_key(
@@ -121,6 +147,16 @@ fn judge_count(
 }
 
 impl Verdict {
+    /// Refuses an attempt that would change something, unless it may.
+    pub fn check_may_change(&self) -> Result<(), Error> {
+        match self {
+            Self::Apply => Ok(()),
+            Self::Repeat(_) | Self::Ambiguous(_) => Err(ambiguous()),
+            Self::MayBeLate => Err(Error::Overtaken),
+            Self::Repeated => Err(Error::Repeated),
+        }
+    }
+
     /// What to tell an attempt that has changed nothing, and by itself would get `answer`.
     pub fn qualify(&self, answer: Answer) -> Answer {
         match (self, answer) {
@@ -136,7 +172,22 @@ impl Verdict {
     }
 }
 
-pub(crate) fn ambiguous() -> Error {
+/// What to file the receipt under, if an attempt that `arrived` then has changed nothing, and gets `answer`.
+pub(crate) fn filed_as(
+    table: &ReceiptTable,
+    (identity, arrived): (Identity, Age),
+    verdict: &Verdict,
+    answer: &Answer,
+) -> Identity {
+    let Identity::Anonymous { request, reach } = identity else { return identity };
+    // The answer may have been drawn from the state before a change that its receipt would follow.
+    let is_outdated = table.last_changes.any_since(reach, arrived)
+        || *verdict == Verdict::Repeated && answer.is_err();
+    let outdated = Identity::Numbered { request, retry_count: OUTDATED, may_be_copied: false };
+    if is_outdated { outdated } else { identity }
+}
+
+fn ambiguous() -> Error {
     metrics::counter!("freshet_ambiguous_resends_total").increment(1);
     Error::Ambiguous
 }
@@ -157,7 +208,12 @@ pub(crate) fn issue(
         Err(error) => Err(Refusal::of(error)?),
     };
     let kind = match identity {
-        Identity::Anonymous => return None,
+        Identity::Anonymous { .. } if answer.as_ref().is_ok_and(|it| it.rows_remaining) => {
+            return None;
+        }
+        Identity::Anonymous { request, .. } => {
+            Kind::Numbered { request, retry_count: 0, effect: None }
+        }
         Identity::Keyed { key, request, .. } => {
             // The description has a receipt of its own.
             let answer = answer.map(|it| WriteOutcome { description: None, ..it.clone() });

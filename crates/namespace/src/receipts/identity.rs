@@ -11,8 +11,13 @@ use freshet_storage::receipts::encrypted_answers::alias;
 /// What a request that changes state says of its other attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Identity {
-    /// Nothing, so every attempt may be applied.
-    Anonymous,
+    /// Nothing, so any repeat of it may be a duplicate.
+    Anonymous {
+        /// A hash of the whole request, which is not the one that it would have with a count.
+        request: RequestHash,
+        /// What a duplicate could undo.
+        reach: Reach,
+    },
     /// The first attempt with this key to be judged gives all of them their answer.
     Keyed {
         /// The hash of its idempotency key.
@@ -35,6 +40,17 @@ pub enum Identity {
         /// Whether its client's transport may send it twice, with the same count.
         may_be_copied: bool,
     },
+}
+
+/// What a change acts on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// The rows and the schema.
+    Contents,
+    /// The hold, the pinning and the times of retention.
+    Settings,
+    /// Both of those, or the history of both.
+    Everything,
 }
 
 /// Who chose an idempotency key.
@@ -69,8 +85,7 @@ impl Identity {
     /// Whether an earlier attempt at it may be in the network. Its answer must then leave a receipt
     /// even if nothing changed, or that attempt could be applied once the namespace has moved on.
     pub fn may_be_resend(self) -> bool {
-        matches!(self, Self::Keyed { .. } | Self::Numbered { retry_count: 1.., .. })
-            || matches!(self, Self::Numbered { may_be_copied: true, .. })
+        !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, .. })
     }
 
     /// Whether it is taken for the resend of an attempt whose receipt is missing. Only a count of 0 says
@@ -78,7 +93,18 @@ impl Identity {
     pub fn may_fall_in_gap(self) -> bool {
         match self {
             Self::Keyed { retry_count, .. } => retry_count != Some(0),
-            Self::Numbered { .. } | Self::Anonymous => self.may_be_resend(),
+            Self::Numbered { .. } => self.may_be_resend(),
+            Self::Anonymous { .. } => false,
+        }
+    }
+
+    /// Its request, if that may be applied again while nothing else has changed. A change `is_idempotent` if its
+    /// client could not tell.
+    pub(crate) fn repeatable(self, is_idempotent: bool) -> Option<RequestHash> {
+        match self {
+            Self::Anonymous { request, .. } => Some(request),
+            Self::Numbered { request, .. } if is_idempotent => Some(request),
+            _ => None,
         }
     }
 }

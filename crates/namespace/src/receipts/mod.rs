@@ -1,14 +1,13 @@
 //! How an owner keeps one call from taking effect twice. Nothing here does I/O.
 //!
-//! What an attempt says of its call is its [`identity`]. If it has a key or a retry count, it leaves a
-//! [receipt](freshet_storage::receipts), which the owner keeps in a [`table`] and by which it recognises
-//! [`duplicates`]. Otherwise the node only notes it among its [`recent_changes`], and a repeat must show
-//! the [`presence`] of its client.
+//! What an attempt says of its call is its [`identity`]. It leaves a [receipt](freshet_storage::receipts),
+//! which the owner keeps in a [`table`] and by which it recognises [`duplicates`]. While receipts are
+//! missing, a first attempt must show the [`presence`] of its client.
 
 pub(crate) mod descriptions;
 pub(crate) mod duplicates;
 pub(crate) mod identity;
 pub(crate) mod inherited;
+pub(crate) mod last_changes;
 pub(crate) mod presence;
-pub(crate) mod recent_changes;
 pub(crate) mod table;

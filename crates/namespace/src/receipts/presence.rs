@@ -1,9 +1,9 @@
 //! Stops a late attempt that no receipt can recognise, by asking whether its client is still there.
 //!
 //! A client that times out closes its connection, sends its change again, and goes on to delete the same
-//! rows. The network may then deliver the first attempt, and hold back the hang-up behind it. If that
-//! attempt has neither a key nor a retry count, its bytes are those of a repeat on purpose. But only a
-//! repeat on purpose has an open connection.
+//! rows. The network may then deliver the first attempt, and hold back the hang-up behind it. If a
+//! deletion has lost the resend's receipt, that attempt looks like a new call. But only a new call has an
+//! open connection.
 //!
 //! So if another attempt at a change may have been answered, the owner sends the router a reading of its
 //! clock. The router probes the connection, and if that is open sends the change again with the reading.
@@ -15,8 +15,7 @@ use freshet_host::Instant;
 use freshet_model::Error;
 use serde::{Deserialize, Serialize};
 
-/// Many clients may be sending the same bytes at once, and then each probe is out of date when it ends.
-/// So a change whose client has passed this many goes through.
+/// A probe is out of date once its namespace has moved. A change whose client has passed this many goes through.
 pub const MAX_PROBES: u8 = 2;
 
 /// A time by one process's clock.
@@ -42,18 +41,16 @@ pub struct Probes {
 /// The same, by this node's clock.
 #[derive(Clone, Copy, Debug)]
 pub struct Presence {
-    /// A hash of the change, if it has neither a key nor a retry count.
-    pub fingerprint: Option<u32>,
     open_after: Option<Instant>,
     probes_passed: u8,
 }
 
 impl Presence {
     /// What `probes` show to the process that has this id.
-    pub fn new(probes: &Probes, process_id: u64, fingerprint: Option<u32>) -> Self {
+    pub fn new(probes: &Probes, process_id: u64) -> Self {
         let ours = probes.readings.iter().find(|reading| reading.process_id == process_id);
         let open_after = ours.map(|reading| Instant::after_boot(reading.elapsed));
-        Self { fingerprint, open_after, probes_passed: probes.passed }
+        Self { open_after, probes_passed: probes.passed }
     }
 
     /// Refuses the attempt unless its client was there after another may have been `answered`.

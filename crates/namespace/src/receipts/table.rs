@@ -12,6 +12,7 @@ use freshet_storage::age::Age;
 use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, RequestHash};
 
 use super::identity::Identity;
+use super::last_changes::LastChanges;
 
 /// The memory for keys, and as much again for retry counts, so that neither crowds the other out.
 /// With the default window, that is enough for 4,600 keys and 11,000 counts a second.
@@ -33,6 +34,7 @@ pub(crate) struct ReceiptTable {
     spans: BTreeMap<Age, Span>,
     /// When the last receipt was issued that is missing.
     end_of_gap: Option<Age>,
+    pub last_changes: LastChanges,
 }
 
 #[derive(Default)]
@@ -66,7 +68,12 @@ pub(crate) fn no_room_for(bytes: u64, limit_bytes: u64) -> Error {
 
 impl ReceiptTable {
     pub fn new(window: Duration) -> Self {
-        Self { window, spans: BTreeMap::new(), end_of_gap: None }
+        Self {
+            window,
+            spans: BTreeMap::new(),
+            end_of_gap: None,
+            last_changes: LastChanges::default(),
+        }
     }
 
     /// What became of the latest request under this key.
@@ -91,18 +98,24 @@ impl ReceiptTable {
         request: RequestHash,
         now: Age,
     ) -> impl Iterator<Item = (u8, Option<Effect>)> {
+        self.dated(request, now).map(|(retry_count, (_, effect))| (retry_count, effect))
+    }
+
+    /// The same, with when each was issued.
+    pub fn dated(&self, request: RequestHash, now: Age) -> impl Iterator<Item = (u8, Count)> {
         let counts = move || count_key(request, 0)..=count_key(request, u8::MAX);
         let all = self.spans.values().flat_map(move |span| span.counts.range(counts()));
         all.filter(move |(_, (issued, _))| !self.is_expired(*issued, now))
-            .map(|(&(_, retry_count), &(_, effect))| (retry_count, effect))
+            .map(|(&(_, retry_count), &count)| (retry_count, count))
     }
 
     /// Forgetting early would break the promise, so a full table refuses instead.
     pub fn check_room(&self, identity: Identity) -> Result<(), Error> {
         let bytes = |span: &Span| match identity {
-            Identity::Anonymous => 0,
             Identity::Keyed { .. } => span.key_bytes,
-            Identity::Numbered { .. } => span.counts.len() * COUNT_BYTES,
+            Identity::Numbered { .. } | Identity::Anonymous { .. } => {
+                span.counts.len() * COUNT_BYTES
+            }
         };
         if self.spans.values().map(bytes).sum::<usize>() < MAX_BYTES { Ok(()) } else { Err(full()) }
     }

@@ -69,11 +69,7 @@ impl Intent {
     /// For a change that is attempted as `identity`.
     pub fn to_change(may_claim: bool, creation: Creation, identity: Identity) -> Self {
         let creation = creation.or_for_receipt(identity);
-        Self {
-            creation,
-            needs_receipts: identity != Identity::Anonymous,
-            ..Self::existing(may_claim)
-        }
+        Self { creation, needs_receipts: true, ..Self::existing(may_claim) }
     }
 
     pub async fn may_create(&self) -> bool {

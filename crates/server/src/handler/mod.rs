@@ -256,8 +256,7 @@ impl Owner {
     /// Makes a change, unless its router must first show the [`Presence`] of its client.
     async fn change(&self, work: &mut Work<'_>) -> Result<Reply, Failure> {
         let (context, request) = (self.namespaces.context(), work.request);
-        let fingerprint = identity::fingerprint(&self.host, request).await;
-        let presence = |probes| Presence::new(probes, context.process_id, fingerprint);
+        let presence = |probes| Presence::new(probes, context.process_id);
         work.call.presence = request.probes.as_ref().map(presence);
         let mut facts = Facts::default();
         let reply = match request.operation {
@@ -272,9 +271,6 @@ impl Owner {
             Err(Failure::Error(error)) => Refusal::of(error).is_some(),
             reply => reply.is_ok(),
         };
-        if let Some(fingerprint) = fingerprint.filter(|_| is_final) {
-            context.note_answer(fingerprint);
-        }
         match reply {
             Ok(reply) => Ok(Reply { facts, ..reply }),
             Err(Failure::Error(refusal)) if is_final => Ok(Reply { facts, ..refusal.into() }),

@@ -41,6 +41,7 @@ mod put_budget;
 mod read_only;
 mod receipts;
 mod regressions;
+mod repeats;
 mod resends;
 mod roll_calls;
 mod same_bytes;

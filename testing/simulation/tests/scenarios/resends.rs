@@ -2,33 +2,37 @@
 
 use super::*;
 
-const REFUSED: Attempt<Answer> = Attempt::Refused(503);
+pub(super) const REFUSED: Attempt<Answer> = Attempt::Refused(503);
 
 /// These stories check their own answers, so they use a namespace whose history is not recorded.
-const OTHER: &str = "resent";
+pub(super) const OTHER: &str = "resent";
 
-async fn send(client: &Client, operation: &Operation, retry_count: u64) -> Attempt<Answer> {
+pub(super) async fn send(
+    client: &Client,
+    operation: &Operation,
+    retry_count: u64,
+) -> Attempt<Answer> {
     client.send_numbered(client.any_node(), OTHER, operation, retry_count, CALM_PATIENCE).await
 }
 
-async fn apply(client: &Client, operation: &Operation, retry_count: u64) -> Answer {
+pub(super) async fn apply(client: &Client, operation: &Operation, retry_count: u64) -> Answer {
     match send(client, operation, retry_count).await {
         Attempt::Answered(answer) => answer,
         other => panic!("attempt {retry_count} at {operation:?} came to {other:?}"),
     }
 }
 
-async fn send_keyed(client: &Client, key: u64, operation: &Operation) -> Answer {
+pub(super) async fn send_keyed(client: &Client, key: u64, operation: &Operation) -> Answer {
     client.insist(key, OTHER, operation).await.0
 }
 
-async fn ids(client: &Client) -> Option<Vec<u64>> {
+pub(super) async fn ids(client: &Client) -> Option<Vec<u64>> {
     let Answer::Rows(rows) = client.insist(0, OTHER, &READ).await.0 else { return None };
     Some(rows.into_iter().map(|(id, _)| id).collect())
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Meanwhile {
+pub(super) enum Meanwhile {
     Nothing,
     Takeover,
     Handover,
@@ -36,16 +40,17 @@ enum Meanwhile {
 }
 
 impl Meanwhile {
-    const ALL: [Self; 4] = [Self::Nothing, Self::Takeover, Self::Handover, Self::Release];
+    pub(super) const ALL: [Self; 4] =
+        [Self::Nothing, Self::Takeover, Self::Handover, Self::Release];
 
-    fn adjust(self, plan: &mut Plan) {
+    pub(super) fn adjust(self, plan: &mut Plan) {
         if matches!(self, Self::Release) {
             // Unlike idleness, a full node releases a namespace even if its log is not indexed.
             (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
         }
     }
 
-    async fn happen(self, client: &Client) {
+    pub(super) async fn happen(self, client: &Client) {
         let fleet = &client.fleet;
         match self {
             Self::Nothing => {}

@@ -11,9 +11,8 @@ use std::time::Duration;
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Share};
 use freshet_model::{Error, Schema, WriteOutcome};
-use freshet_storage::age::Age;
 use freshet_storage::errors::unavailable;
-use freshet_storage::position::{Epoch, Position};
+use freshet_storage::position::Position;
 use freshet_storage::receipts::{RequestHash, listed_id_bytes};
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
@@ -29,8 +28,8 @@ use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Answer, Verdict, ambiguous, judge};
-use crate::receipts::identity::Identity;
+use crate::receipts::duplicates::{Answer, Verdict, filed_as, judge};
+use crate::receipts::identity::{Identity, Reach};
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
 
@@ -217,8 +216,9 @@ impl GroupCommit {
         Salvage { lost, logged }: &Salvage,
         identity: Identity,
     ) -> Result<Verdict, Error> {
-        if identity != Identity::Anonymous && !self.has_inherited_receipts {
+        if !self.has_inherited_receipts {
             self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
+            self.sequencer.receipts.last_changes.note(Reach::Everything, None, self.tenure.age());
             self.has_inherited_receipts = lost.is_empty();
             self.receipt_memory.shrink(u64::MAX);
             self.receipt_memory.transfer(Share::current().tenant);
@@ -226,7 +226,7 @@ impl GroupCommit {
         }
         logged.iter().for_each(|receipt| self.sequencer.receipts.remember(receipt.clone()));
         let verdict = judge(&self.sequencer.receipts, identity, self.tenure.age())?;
-        if identity != Identity::Anonymous && !matches!(verdict, Verdict::Repeat(_)) {
+        if !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;
         }
         Ok(verdict)
@@ -234,16 +234,9 @@ impl GroupCommit {
 
     /// Refuses an attempt that may have been given up for another, which left no receipt that we have.
     pub fn check_presence(&self, presence: Option<Presence>) -> Result<(), Error> {
-        let Tenure { context, clock, epoch, .. } = &*self.tenure;
+        let Tenure { context, clock, .. } = &*self.tenure;
         let Some(presence) = presence else { return Ok(()) };
-        let answered = match presence.fingerprint {
-            Some(fingerprint) => {
-                // Earlier owners' notes are not handed on. The age's clock starts with our tenure.
-                let by_earlier_owner = (*epoch > Epoch(1)).then(|| clock.time_of(Age::default()));
-                context.recent_changes.last_answered(fingerprint).max(by_earlier_owner)
-            }
-            None => self.sequencer.receipts.end_of_gap().map(|it| clock.time_of(it)),
-        };
+        let answered = self.sequencer.receipts.end_of_gap().map(|it| clock.time_of(it));
         let is_recent =
             |it: &Instant| context.host.now() < *it + context.settings.idempotency_window;
         answered.filter(is_recent).map_or(Ok(()), |answered| presence.check_after(answered))
@@ -286,13 +279,15 @@ impl GroupCommit {
         };
         let (tenure, now) = (&self.tenure, self.tenure.context.host.now());
         let time = (now, tenure.clock.age_at(now));
+        let attempt = (submission.identity, tenure.clock.age_at(submission.arrived));
+        let identity = filed_as(&self.sequencer.receipts, attempt, &verdict, &answer);
         // A hold can be lifted and deleted while its customer's key is revoked, and so without its log.
         if matches!(submission.content, Content::Unchanged(_, Target::Head))
             && self.sequencer.schema().as_ref().is_some_and(|it| it.encryption.is_some())
         {
-            return Some(self.sequencer.record_outside_log(submission.identity, answer, time.1));
+            return Some(self.sequencer.record_outside_log(identity, answer, time.1));
         }
-        Some(self.sequencer.record(submission.identity, answer, &mut tenure.backlog.lock(), time))
+        Some(self.sequencer.record(identity, answer, &mut tenure.backlog.lock(), time))
     }
 
     /// Works out what a write would do if it came next.
@@ -314,9 +309,9 @@ impl GroupCommit {
             bound_again.as_ref().map(|bound| bound.batch.clone())
         };
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
-        let is_ambiguous = matches!(verdict, Verdict::Ambiguous(_));
-        if is_ambiguous && !sequencer.has_schema(Some(&batch.schema)) {
-            return Err(ambiguous());
+        let is_ambiguous = *verdict != Verdict::Apply;
+        if !sequencer.has_schema(Some(&batch.schema)) {
+            verdict.check_may_change()?;
         }
         let (committed, applied) =
             tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
@@ -332,11 +327,12 @@ impl GroupCommit {
         }
         match resolved {
             None => Ok(Prepared::Later),
-            Some(resolved) if !is_ambiguous => Ok(Prepared::Change(schema, resolved)),
-            Some(resolved) if resolved.writes.is_empty() => {
+            Some(resolved) if is_ambiguous && resolved.writes.is_empty() => {
                 Ok(Prepared::Unchanged(resolved.outcome))
             }
-            Some(_) => Err(ambiguous()),
+            Some(resolved) => {
+                verdict.check_may_change().map(|()| Prepared::Change(schema, resolved))
+            }
         }
     }
 

@@ -20,7 +20,7 @@ use super::resolve::{Resolved, Sequenced, Writes};
 use crate::owner::backlog::Backlog;
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, issue};
-use crate::receipts::identity::Identity;
+use crate::receipts::identity::{Identity, Reach};
 use crate::receipts::table::ReceiptTable;
 use crate::state::{Documents, State, backlog_bytes, schema_backlog_bytes};
 
@@ -140,6 +140,9 @@ impl Sequencer {
         self.group.schema_changed |= schema_changed;
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
+        if is_change {
+            self.receipts.last_changes.note(Reach::Contents, identity.repeatable(false), age);
+        }
         self.add_receipt(identity, issue(identity, Ok(&outcome), is_change, age));
         self.add_receipt(identity, description);
         Ok(outcome)
@@ -308,6 +311,9 @@ mod tests {
 
     const START: Position = Position { epoch: Epoch(1), slot: Slot(0) };
 
+    const FIRST_ATTEMPT: Identity =
+        Identity::Numbered { request: RequestHash(1), retry_count: 0, may_be_copied: false };
+
     /// A new namespace, whose backlog has room for three deletes.
     struct Fixture {
         sequencer: Sequencer,
@@ -354,7 +360,7 @@ mod tests {
         }
 
         fn delete(&mut self, ids: &[u64]) {
-            self.offer(ids, Identity::Anonymous, || Ok(())).unwrap();
+            self.offer(ids, FIRST_ATTEMPT, || Ok(())).unwrap();
         }
 
         fn close(&mut self) -> Option<Entry> {
@@ -466,7 +472,7 @@ mod tests {
     fn a_batch_that_does_not_fit_is_refused_before_it_is_confirmed() {
         let mut fixture = Fixture::new();
         fixture.delete(&[1, 2]);
-        let refused = fixture.offer(&[3, 4], Identity::Anonymous, || panic!("confirmed too early"));
+        let refused = fixture.offer(&[3, 4], FIRST_ATTEMPT, || panic!("confirmed too early"));
         assert!(matches!(refused, Err(Error::Overloaded { .. })));
         assert_eq!(fixture.close().unwrap().changes.deletes, [id(1), id(2)]);
     }

@@ -35,8 +35,8 @@ use crate::owner::saved_receipts::{
 };
 use crate::owner::tenure::Tenure;
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Verdict, ambiguous, issue};
-use crate::receipts::identity::Identity;
+use crate::receipts::duplicates::{Verdict, issue};
+use crate::receipts::identity::{Identity, Reach};
 use crate::replica::Update;
 use crate::state::{Documents, State};
 
@@ -160,11 +160,6 @@ impl Writer {
             }
             Ok(change != PurgeChange::Within(self.tenure.purge_within()))
         };
-        // A second purge undoes nothing, so a resend need not be told from a new request.
-        let identity = match (change, identity) {
-            (PurgeChange::Now, Identity::Numbered { .. }) => Identity::Anonymous,
-            _ => identity,
-        };
         let status = purge::foresee(&self.tenure, change, call.deadline);
         let describe = async { Ok(Some(descriptions::encode(&status.await?))) };
         self.change(call, identity, &Salvage::default(), allowed, describe, || {
@@ -195,8 +190,7 @@ impl Writer {
                     .await;
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
-            (Ok(Verdict::Ambiguous(_)), Ok(true)) => Err(ambiguous()),
-            (Ok(Verdict::MayBeLate), Ok(true)) => Err(Error::Overtaken),
+            (Ok(verdict), Ok(true)) => verdict.check_may_change().map(|()| WriteOutcome::default()),
             (Ok(_), Ok(_)) => {
                 Ok(WriteOutcome { description: describe.await?, ..WriteOutcome::default() })
             }
@@ -256,6 +250,7 @@ async fn swap(
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
     let is_deletion =
         matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
+    let repeatable = identity.repeatable(matches!(change, Change::Purging(PurgeChange::Now)));
     let mut saved = tenure.head.lock().await;
     let mut head = tenure.revise(&saved);
     if is_deletion {
@@ -333,6 +328,8 @@ async fn swap(
     if let Some(documents) = &replacement {
         sequencer.restart(documents);
     }
+    let reach = if replacement.is_some() { Reach::Everything } else { Reach::Settings };
+    sequencer.receipts.last_changes.note(reach, repeatable, tenure.age());
     for receipt in issued {
         sequencer.receipts.remember(receipt);
     }

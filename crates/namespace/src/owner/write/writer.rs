@@ -31,7 +31,7 @@ use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
 use crate::owner::fence::Saved;
 use crate::owner::tenure::Tenure;
-use crate::receipts::duplicates::{Answer, Verdict, ambiguous};
+use crate::receipts::duplicates::{Answer, Verdict};
 use crate::receipts::identity::Identity;
 use crate::receipts::table::ReceiptTable;
 use crate::state::{State, backlog_bytes};
@@ -357,9 +357,6 @@ impl Writer {
         call: &Call,
         identity: Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
-        if identity == Identity::Anonymous {
-            return Ok(None);
-        }
         let verdict = self.pause(call.deadline).await?.group_commit.judge(identity).await;
         // Writes go on during the proof. Without it, receipts that a successor has collected would
         // pass for damage.
@@ -373,9 +370,7 @@ impl Writer {
         }
         match verdict? {
             Verdict::Repeat(answer) => Ok(Some(answer?)),
-            Verdict::Apply => Ok(None),
-            Verdict::Ambiguous(_) => Err(ambiguous().into()),
-            Verdict::MayBeLate => Err(Error::Overtaken.into()),
+            verdict => Ok(verdict.check_may_change().map(|()| None)?),
         }
     }
 }

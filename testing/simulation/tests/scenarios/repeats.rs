@@ -1,0 +1,83 @@
+//! A request that may be a duplicate is refused if it would undo something, and only then.
+
+use super::resends::{Meanwhile, OTHER, REFUSED, apply, ids, send, send_keyed};
+use super::*;
+
+const REPEATED: Attempt<Answer> = Attempt::Refused(409);
+
+/// With neither a key nor a retry count, on a connection that stays open.
+async fn send_plain(client: &Client, change: &Operation) -> Attempt<Answer> {
+    client.attempt(client.any_node(), OTHER, change, None, CALM_PATIENCE).await
+}
+
+async fn apply_plain(client: &Client, change: &Operation) -> Answer {
+    let Attempt::Answered(answer) = send_plain(client, change).await else {
+        panic!("{change:?} failed")
+    };
+    answer
+}
+
+#[test]
+fn a_late_purge_does_not_end_the_history_that_came_after_its_resend() {
+    tell(
+        |_| {},
+        async |client| {
+            apply(client, &upsert(client, [1], 0), 0).await;
+            // A resend is answered as long as nothing else has changed.
+            for retry_count in [1, 2] {
+                apply(client, &Operation::Purge, retry_count).await;
+            }
+            apply_plain(client, &Operation::Purge).await;
+            apply(client, &Operation::Delete, 0).await;
+            assert_eq!(send(client, &Operation::Purge, 0).await, REFUSED);
+            assert_eq!(send(client, &Operation::Purge, 3).await, Attempt::Unknown);
+            assert_eq!(send_plain(client, &Operation::Purge).await, REPEATED);
+        },
+    );
+}
+
+#[test]
+fn a_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was() {
+    for meanwhile in Meanwhile::ALL {
+        tell(
+            |plan| meanwhile.adjust(plan),
+            async |client| {
+                let (write, lift) = (upsert(client, [1], 0), Operation::SetReadOnly(false));
+                for change in [&Operation::Delete, &remove(2), &write, &lift] {
+                    apply_plain(client, change).await;
+                }
+                send_keyed(client, 1_001, &upsert(client, [1, 2], 1)).await;
+                send_keyed(client, 1_002, &Operation::SetReadOnly(true)).await;
+                meanwhile.happen(client).await;
+                assert_eq!(send_plain(client, &lift).await, REPEATED, "{meanwhile:?}");
+                assert_eq!(apply_plain(client, &write).await, Answer::ReadOnly);
+                send_keyed(client, 1_003, &lift).await;
+                for change in [&Operation::Delete, &remove(2), &write] {
+                    assert_eq!(
+                        send_plain(client, change).await,
+                        REPEATED,
+                        "{meanwhile:?} {change:?}"
+                    );
+                }
+                assert_eq!(ids(client).await, Some(vec![1, 2]));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_plain_repeat_that_undoes_nothing_is_answered() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [1], 0);
+            let answer = apply_plain(client, &write).await;
+            apply_plain(client, &upsert(client, [2], 0)).await;
+            assert_eq!(apply_plain(client, &write).await, answer);
+            apply_plain(client, &Operation::SetReadOnly(true)).await;
+            assert_eq!(apply_plain(client, &Operation::Delete).await, Answer::ReadOnly);
+            apply_plain(client, &Operation::SetReadOnly(false)).await;
+            assert_eq!(apply_plain(client, &Operation::Delete).await, Answer::Yes);
+        },
+    );
+}
