@@ -77,6 +77,7 @@ pub(crate) async fn load_receipts(
         return Ok(table);
     }
     let fill = move || {
+        table.last_changes.unknown_until = lists.iter().flatten().map(|it| it.issued).max();
         lists.into_iter().flatten().for_each(|receipt| table.remember(receipt));
         table
     };

@@ -92,9 +92,10 @@ fn judge_anonymous(table: &ReceiptTable, request: RequestHash, reach: Reach, now
     let Some(latest) = answers().map(|(_, (issued, _))| issued).max() else {
         return Verdict::Apply;
     };
+    let changes = &table.last_changes;
+    let has_changed = changes.any_since(reach, latest) || changes.unknown_until >= Some(latest);
     let may_undo = answers().any(|(fate, _)| fate == OUTDATED)
-        || table.last_changes.any_since(reach, latest)
-            && !table.last_changes.is_repeatable(request);
+        || has_changed && !changes.is_repeatable(request);
     if may_undo { Verdict::Repeated } else { Verdict::Apply }
 }
 

@@ -88,6 +88,11 @@ impl Identity {
         !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, .. })
     }
 
+    /// Whether its key or its count says so.
+    pub fn shows_resend(self) -> bool {
+        self.may_be_resend() && !matches!(self, Self::Anonymous { .. })
+    }
+
     /// Whether it is taken for the resend of an attempt whose receipt is missing. Only a count of 0 says
     /// that a key is not.
     pub fn may_fall_in_gap(self) -> bool {

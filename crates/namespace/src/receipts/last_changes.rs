@@ -1,6 +1,6 @@
 //! When a namespace last changed, which shows whether the repeat of a request could undo anything.
 //!
-//! None of this is stored. A new owner takes everything to have changed just before it came.
+//! None of this is stored. A new owner takes everything to have changed since each receipt that it inherits.
 
 use freshet_storage::age::Age;
 use freshet_storage::receipts::RequestHash;
@@ -9,8 +9,10 @@ use super::identity::Reach;
 
 #[derive(Default)]
 pub(crate) struct LastChanges {
-    contents: Age,
-    settings: Age,
+    contents: Option<Age>,
+    settings: Option<Age>,
+    /// When the last receipt of an earlier owner was issued.
+    pub unknown_until: Option<Age>,
     /// The request that made the very last change, if it may be applied twice in a row.
     repeatable: Option<RequestHash>,
 }
@@ -18,10 +20,10 @@ pub(crate) struct LastChanges {
 impl LastChanges {
     pub fn note(&mut self, reach: Reach, repeatable: Option<RequestHash>, now: Age) {
         if reach != Reach::Settings {
-            self.contents = now;
+            self.contents = Some(now);
         }
         if reach != Reach::Contents {
-            self.settings = now;
+            self.settings = Some(now);
         }
         self.repeatable = repeatable;
     }
@@ -31,7 +33,7 @@ impl LastChanges {
     }
 
     pub fn any_since(&self, reach: Reach, since: Age) -> bool {
-        reach != Reach::Settings && self.contents >= since
-            || reach != Reach::Contents && self.settings >= since
+        reach != Reach::Settings && self.contents >= Some(since)
+            || reach != Reach::Contents && self.settings >= Some(since)
     }
 }

@@ -202,7 +202,7 @@ impl<'a> Attempt<'a> {
         let asker = Asker {
             copy: id.clone(),
             takes_fallback: !is_alike || failures >= FAILURES_BEFORE_NEW_SNAPSHOT,
-            may_be_resend: self.identity.may_be_resend(),
+            may_be_resend: self.identity.shows_resend(),
             as_of: self.request.as_of,
         };
         let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;

@@ -29,7 +29,7 @@ use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, Verdict, filed_as, judge};
-use crate::receipts::identity::{Identity, Reach};
+use crate::receipts::identity::Identity;
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
 
@@ -218,7 +218,6 @@ impl GroupCommit {
     ) -> Result<Verdict, Error> {
         if !self.has_inherited_receipts {
             self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
-            self.sequencer.receipts.last_changes.note(Reach::Everything, None, self.tenure.age());
             self.has_inherited_receipts = lost.is_empty();
             self.receipt_memory.shrink(u64::MAX);
             self.receipt_memory.transfer(Share::current().tenant);

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
-use freshet_storage::head::Deletion;
+use freshet_storage::head::{Deletion, ReceiptsInfo};
 use freshet_storage::receipts::{Gap, Receipt};
 use freshet_storage::retention::purging::PurgeRequest;
 use tokio::sync::oneshot;
@@ -52,9 +52,7 @@ impl Writer {
     /// A [gap](Receipt::gap) takes their place.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         Box::pin(deletion::prepare(&self.tenure, call.deadline)).await?;
-        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
-        let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
-        let (lost, mut unloaded_receipts) = self.await_receipts(call, found).await?;
+        let (lost, mut unloaded_receipts) = self.survey_receipts(call).await?;
         let salvage = Salvage::new(&lost, &unloaded_receipts);
         unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
         let allowed = |state: &State| match state.documents {
@@ -76,12 +74,14 @@ impl Writer {
         self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await.map(drop)
     }
 
-    /// A damaged namespace is soon released, and its receipts age only while it has an owner.
-    async fn await_receipts<T>(
+    /// The objects of receipts that are lost, and the receipts of a log that is not loaded.
+    async fn survey_receipts(
         &self,
         call: &Call,
-        found: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
+    ) -> Result<(Vec<ReceiptsInfo>, Vec<Receipt>), Error> {
+        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
+        let found = Box::pin(futures::future::try_join(find_lost_receipts(&self.tenure), unloaded));
+        // A damaged namespace is soon released, and its receipts age only while it has an owner.
         tokio::select! {
             biased;
             _ = self.tenure.ended() => Err(no_longer_owner()),
@@ -139,8 +139,8 @@ impl Writer {
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
         let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
-            let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
-            salvage = Salvage::new(&[], &self.await_receipts(call, unloaded).await?);
+            let (lost, unloaded) = self.survey_receipts(call).await?;
+            salvage = Salvage::new(if identity.may_fall_in_gap() { &[] } else { &lost }, &unloaded);
         }
         self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
     }
