@@ -125,7 +125,7 @@ impl Client {
     ) -> Attempt<(u16, Value)> {
         let (dice, request) = (&self.fleet.world.dice, sdk.request(call, retry_count));
         if dice.chance(if retry_count == 0 { 0.5 } else { 0.1 }) {
-            self.hold_back(request);
+            self.hold_back(request, Socket::Closed);
             return Attempt::Unknown;
         }
         let (node, patience) = (self.any_node(), dice.millis(200..=8_000));
@@ -138,12 +138,10 @@ impl Client {
     /// answered. Only the resend is recorded, so the first must have no effect.
     pub(crate) async fn perform_with_late_twin(&self, namespace: &str, operation: Operation) {
         let first = Call::of(namespace, &operation).into_request(None);
-        // Until a name has had an owner, nothing tells a node that another has answered for it.
-        let has_had_owner =
-            self.fleet.world.storage.objects.contents().contains_key(&format!("heads/{namespace}"));
         let resend = self.try_once(self.any_node(), namespace, operation, CALM_PATIENCE).await;
-        if has_had_owner && matches!(resend, Attempt::Answered(_)) {
-            self.hold_back(first);
+        if matches!(resend, Attempt::Answered(_)) {
+            // As behind a proxy.
+            self.hold_back(first, Socket::Open);
         }
     }
 
@@ -177,13 +175,13 @@ impl Client {
     }
 
     /// Delivers an attempt later, and without the hang-up that would withdraw it.
-    fn hold_back(&self, request: Request<Bytes>) {
+    fn hold_back(&self, request: Request<Bytes>, socket: Socket) {
         let (fleet, node) = (self.fleet.clone(), self.any_node());
         let delay = fleet.world.dice.span(LONGEST_HOLD);
         metrics::counter!("attempts held back").increment(1);
         tokio::spawn(async move {
             sleep(delay).await;
-            let reply = exchange(fleet, node, (request, Socket::Closed), CALM_PATIENCE).await;
+            let reply = exchange(fleet, node, (request, socket), CALM_PATIENCE).await;
             tracing::debug!(node, ?reply, "late attempt");
         });
     }

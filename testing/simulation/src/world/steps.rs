@@ -254,6 +254,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// The same, but not its receipts.
+    pub fn hold_segments(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::Upload], Some("/segments/".into()));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its log entries, but not its seals.
     pub fn hold_appends(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Append];

@@ -43,7 +43,7 @@ fn the_purge_of_a_lifted_hold_waits_for_the_segments_that_it_was_copying() {
             let fleet = &client.fleet;
             client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
             client.await_index(NAME).await;
-            let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_uploads(it)));
+            let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
             hold(client).await;
             let erase = [Operation::SetReadOnly(false), Operation::Delete, Operation::Purge];
             change(client, "held", &erase).await;
@@ -64,7 +64,7 @@ fn a_purge_waits_for_a_loan_that_is_made_after_it_began() {
             let fleet = &client.fleet;
             succeed(client, 0, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
             client.await_index(NAME).await;
-            let _copies = Vec::from_iter((0..INDEXER).map(|it| fleet.world.hold_uploads(it)));
+            let _copies = Vec::from_iter((0..INDEXER).map(|it| fleet.world.hold_segments(it)));
             let fold = fleet.world.hold_uploads(INDEXER);
             succeed(client, 0, upsert(client, [30], 0)).await;
             tokio::join!(hold(client), async {

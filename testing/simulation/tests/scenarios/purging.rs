@@ -356,7 +356,8 @@ fn a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep() {
     tell(adjust, async |client| {
         let world = &client.fleet.world;
         succeed(client, 0, upsert(client, 0..20, 0)).await;
-        sleep(ms(20_000)).await;
+        // Until its receipt has expired, the namespace keeps its marker.
+        sleep(client.fleet.plan.settings.idempotency_window + ms(20_000)).await;
         let marker = format!("chores/{NAME}/1-{:024x}", 1);
         world.storage.overwrite(&marker, Some(Default::default()));
         await_request(client, Verb::List, "namespaces/tenant/").await;

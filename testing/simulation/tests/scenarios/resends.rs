@@ -162,26 +162,6 @@ fn a_new_write_of_the_same_bytes_is_only_delayed_and_only_for_five_minutes() {
 }
 
 #[test]
-fn writes_with_neither_header_neither_read_nor_write_receipts() {
-    tell(
-        |_| {},
-        async |client| {
-            let storage = &client.fleet.world.storage;
-            client.insist(1_001, OTHER, &upsert(client, [1], 0)).await;
-            client.await_index(OTHER).await;
-            client.fleet.replace_all().await;
-            storage.take_requests();
-            let write = upsert(client, [2], 0);
-            let written =
-                client.attempt(client.any_node(), OTHER, &write, None, CALM_PATIENCE).await;
-            assert!(matches!(written, Attempt::Answered(_)));
-            client.await_index(OTHER).await;
-            assert!(storage.take_requests().iter().all(|it| !it.key.contains("/receipts/")));
-        },
-    );
-}
-
-#[test]
 fn a_resend_does_not_undo_what_followed_its_applied_attempt() {
     for (meanwhile, indexers) in Meanwhile::ALL.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         let adjust = |plan: &mut Plan| {
@@ -313,7 +293,7 @@ fn a_change_that_was_refused_stops_its_earlier_attempts() {
 }
 
 #[test]
-fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_on_purpose_is_applied() {
+fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_applied() {
     for meanwhile in Meanwhile::ALL {
         tell(
             |plan| meanwhile.adjust(plan),
@@ -328,8 +308,12 @@ fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_on_purpose_is_appl
                 send(&remove(1)).await;
                 meanwhile.happen(client).await;
                 let late = client.send_abandoned(client.any_node(), OTHER, &write, None).await;
-                assert_eq!((late, ids(client).await), (REFUSED, Some(vec![])), "{meanwhile:?}");
-                send(&write).await;
+                assert_eq!(
+                    (late, ids(client).await),
+                    (Attempt::Refused(409), Some(vec![])),
+                    "{meanwhile:?}"
+                );
+                send_keyed(client, 1_001, &write).await;
                 assert_eq!(ids(client).await, Some(vec![1]));
             },
         );
@@ -344,7 +328,10 @@ fn a_late_deletion_whose_resend_found_no_namespace_is_dropped() {
             let resend = client.attempt(0, OTHER, &Operation::Delete, None, CALM_PATIENCE).await;
             assert_eq!(resend, Attempt::Answered(Answer::Absent));
             send_keyed(client, 1, &upsert(client, [1], 0)).await;
-            assert_eq!(client.send_abandoned(1, OTHER, &Operation::Delete, None).await, REFUSED);
+            assert_eq!(
+                client.send_abandoned(1, OTHER, &Operation::Delete, None).await,
+                Attempt::Refused(409)
+            );
             assert_eq!(ids(client).await, Some(vec![1]));
         },
     );
@@ -368,10 +355,8 @@ fn many_clients_can_keep_sending_the_same_bytes_with_neither_header() {
     );
 }
 
-/// A proxy keeps this attempt's connection open. So the node is sent the very same as by a client that
-/// writes the row again on purpose, which must succeed.
+/// A proxy keeps this attempt's connection open.
 #[test]
-#[should_panic(expected = "known bug plain_resend")]
 fn a_late_attempt_with_neither_header_does_not_bring_a_row_back() {
     tell(
         |_| {},
@@ -384,7 +369,7 @@ fn a_late_attempt_with_neither_header_does_not_bring_a_row_back() {
             }
             client.attempt(0, OTHER, late_attempt, None, CALM_PATIENCE).await;
             let found = ids(client).await.unwrap();
-            assert!(found.is_empty(), "known bug plain_resend");
+            assert!(found.is_empty());
         },
     );
 }

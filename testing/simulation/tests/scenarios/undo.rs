@@ -255,7 +255,7 @@ fn a_legal_hold_waits_for_no_segment_and_outlives_its_source_and_every_process()
         client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
         client.await_index(NAME).await;
         let rows = client.perform(NAME, READ).await;
-        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_uploads(it)));
+        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
         for (name, source) in [("held", NAME), ("held-again", "held")] {
             let hold = json!({"branch_from_namespace": source, "read_only": true});
             client.manage("POST", format!("/v2/namespaces/{name}"), hold).await;
@@ -351,14 +351,13 @@ fn legal_holds_that_were_made_of_each_other_can_both_be_purged() {
             let body = json!({"branch_from_namespace": source, "read_only": true});
             client.manage("POST", format!("/v2/namespaces/{name}"), body)
         };
-        // These have no keys, since their receipts would be held back too.
         let remove = async |name| {
             for change in [Operation::SetReadOnly(false), Operation::Delete] {
-                let attempt = client.attempt(0, name, &change, None, CALM_PATIENCE).await;
+                let attempt = client.send_numbered(0, name, &change, 0, CALM_PATIENCE).await;
                 assert_eq!(attempt, Attempt::Answered(Answer::Yes));
             }
         };
-        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_uploads(it)));
+        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
         hold("first", NAME).await;
         hold("second", "first").await;
         remove("first").await;

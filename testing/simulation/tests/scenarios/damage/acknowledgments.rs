@@ -375,7 +375,7 @@ fn a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unrea
             let cuts =
                 client.fleet.addresses().map(|it| world.sever(Place::Process(it), Place::Bucket));
             let (cuts, began) = (Vec::from_iter(cuts), world.now());
-            let attempt = client.attempt(owner, NAME, &nothing, None, ms(30_000)).await;
+            let attempt = client.send_numbered(owner, NAME, &nothing, 0, ms(30_000)).await;
             assert!(!is_answered(&attempt) && world.now() - began < ms(6_000));
             drop(cuts);
             sleep(ms(10_000)).await;

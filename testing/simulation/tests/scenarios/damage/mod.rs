@@ -89,21 +89,27 @@ const IMPORT_KEY: &str = "load";
 
 impl Rig {
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
+    /// A repeat that is taken for a duplicate is sent again as an SDK would send it.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
         let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
         let (host, node) =
             (self.fleet.computer(door).unwrap().host(), self.fleet.node(door).unwrap());
+        let mut has_count = key == Some(IMPORT_KEY);
         for _ in 0..20 {
             let mut request = http::Request::builder().method(method).uri(path);
             if let Some(key) = key {
                 request = request.header("idempotency-key", key);
             }
-            if key == Some(IMPORT_KEY) {
+            if has_count {
                 request = request.header("x-stainless-retry-count", 0);
             }
             let body = if body.is_null() { Bytes::new() } else { body.to_string().into() };
             let (node, request) = (node.clone(), request.body(body).unwrap());
             let reply = host.spawn(async move { node.handle(request).await }).await;
+            if reply.status() == 409 && key.is_none() && !has_count {
+                has_count = true;
+                continue;
+            }
             if reply.status() != 503 {
                 return (reply.status().as_u16(), serde_json::from_slice(reply.body()).unwrap());
             }
