@@ -126,6 +126,7 @@ pub(crate) struct Obstruction {
     pub(crate) sender: usize,
     pub(crate) steps: Vec<Step>,
     /// If given, requests for other keys pass.
+    /// One that begins with a slash stands for every key that contains it.
     pub(crate) key: Option<String>,
     pub(crate) phase: Phase,
     /// Otherwise they are held until the obstruction ends.
@@ -378,7 +379,9 @@ impl World {
             it.sender == passage.sender
                 && it.phase == phase
                 && it.steps.iter().any(|step| passage.is(*step))
-                && it.key.as_ref().is_none_or(|key| *key == passage.key)
+                && it.key.as_ref().is_none_or(|key| {
+                    *key == passage.key || key.starts_with('/') && passage.key.contains(key)
+                })
         };
         loop {
             let cleared = self.hazards.cleared.notified();
