@@ -1,13 +1,14 @@
 # A write that was resent with no header landed again after a later delete
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_late_attempt_with_neither_header_is_dropped_and_a_repeat_on_purpose_is_applied` in `testing/simulation/tests/scenarios/resends.rs`; `a_repeat_with_no_header_is_applied_only_if_its_client_is_there` in `crates/freshet/tests/cluster/probes.rs`; `a_node_can_be_told_to_refuse_changes_without_an_idempotency_key` in `crates/freshet/tests/cluster/serving.rs`; `test_the_documented_key_makes_a_lost_reply_harmless` in `tests/clients/resends/test_late_attempts.py`
-- **Left:** A delayed attempt with neither a key nor a retry count can still undo a later write if its connection stays open, as a proxy's may, or if it was never resent with the same bytes. So can one whose resend found that the name had never existed, if another node then creates it. `--require-idempotency-key` closes all of these. `a_late_attempt_with_neither_header_does_not_bring_a_row_back` is expected to fail.
+- **Test:** `a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_applied`, `a_late_attempt_with_neither_header_does_not_bring_a_row_back` in `testing/simulation/tests/scenarios/resends.rs`; `a_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was`, `a_plain_repeat_that_undoes_nothing_is_answered` in `testing/simulation/tests/scenarios/repeats.rs`; `a_node_can_be_told_to_refuse_changes_without_an_idempotency_key` in `crates/freshet/tests/cluster/serving.rs`; `test_the_documented_key_makes_a_lost_reply_harmless` in `tests/clients/resends/test_late_attempts.py`
 
 ## How it showed
 
 A plain HTTP client timed out in a partition, resent its upsert, and later deleted the row. The first attempt then arrived, ahead of its hang-up, and the row came back.
+
+An independent tester of the clients found that the Python SDK 0.4.1 resends so too, after a lost reply (`old_sdk_resend_brings_row_back`).
 
 ## Cause
 
@@ -17,17 +18,17 @@ Nor does the age of a connection help, since a proxy or a delayed handshake open
 
 ## Fix
 
-The second client has closed its socket, and the first has not. So a node [probes the connection](../deferrals-and-probes.md) of a repeat before it applies that. On real TCP, with the hang-up dropped by a firewall, 0 of 10 deleted rows came back, where all had.
+Such a change now leaves a receipt like any other. A repeat within five minutes gets a 409, which names `Idempotency-Key`, if it would change something and what it acts on has changed since its last answer.
+A repeat that changes nothing is answered, and an answer that rows remain leaves no receipt. A new owner takes everything to have changed.
 
-The only complete fix is to refuse what cannot be judged. A node with `--require-idempotency-key` answers 400 to every change without a key, before it reads the body. docs/api/README.md shows how the Python and TypeScript SDKs send one, and a test runs those lines.
+An attempt that was never resent is a first write, whose client was told nothing. `--require-idempotency-key` refuses those too. What a deletion can lose is [a bug of its own](deletion_forgets_receipts.md).
 The parts of the window that are the server's own are closed separately: a [slow body](slow_upload_outlasts_key.md), an unseen hang-up and a frozen router.
 
 ## Cost
 
-A repeat takes up to 50 ms longer. The setting costs nothing unless it is turned on. Every client must then send a key. It is off by default because the official SDKs send none by themselves.
+A client with no headers needs a key to write a value back, delete a name again or purge again within five minutes. Its changes now cost what keyed ones do: a SHA-256 of the body, an object of receipts for each fold,
+a PUT even if nothing changes, and a head even for a name that does not exist.
 
-## Attempts to break it
+## What failed
 
-The setting's test fails when the check is taken out.
-
-An independent tester repeated a write on purpose by `curl` over HTTP/1.0, in chunks, with `Expect` and with `Connection: close`, and by Node's `fetch`. Each repeat was applied and answered.
+The first fix [probed the connection](../deferrals-and-probes.md) of a repeat. That passes for a proxy's connection, and for a live client's resend.

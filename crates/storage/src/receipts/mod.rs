@@ -1,4 +1,4 @@
-//! Receipts: what is remembered of a change that carried an idempotency key or a retry count.
+//! Receipts: what is remembered of an attempt at a change.
 //!
 //! A receipt is committed in its write's own log entry, and moves to an object named by the head
 //! when that entry is indexed, so every owner knows it. It is forgotten one window after it was
