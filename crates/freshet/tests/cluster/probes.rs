@@ -1,4 +1,4 @@
-//! A repeated change with no header is applied only if its client's socket acknowledges a byte.
+//! While receipts are missing, a first attempt is applied only if its client's socket acknowledges a byte.
 #![cfg(target_os = "linux")]
 
 use std::sync::Arc;
@@ -9,7 +9,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use crate::fixture::{Cluster, Folder, until_true};
+use crate::customer_keys::{create, revoke, start};
+use crate::fixture::{Folder, until_true};
 use crate::import_export::save;
 use crate::raw::head;
 
@@ -39,6 +40,7 @@ impl Port {
     }
 
     fn request(&self, action: &str, body: &str, headers: &str) -> String {
+        let headers = &format!("X-Stainless-Retry-Count: 0\r\n{headers}");
         head(&format!("POST /v2/namespaces/probed{action}"), &self.key, body.len(), headers) + body
     }
 
@@ -66,7 +68,14 @@ pub fn secure(folder: &Folder) -> ([String; 2], TlsConnector) {
 }
 
 async fn only_a_live_clients_repeat_is_applied(has_tls: bool) {
-    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let (cluster, folder) = (start(1).await, Folder::new());
+    // The deletion cannot read the receipts in a log whose key is revoked.
+    cluster.indexer(0).terminate().await;
+    let mut table = create(&cluster.client(0), "probed", "key").await;
+    cluster.node(0).kill().await;
+    revoke(&cluster, &["key"]).await;
+    cluster.start_all().await.unwrap();
+    table.delete_namespace(&cluster.client(0)).await;
     let (flags, tls) = has_tls.then(|| secure(&folder)).unzip();
     let node = cluster.define_node(&Vec::from_iter(flags.iter().flatten().map(String::as_str)));
     let node = node.unwrap();
@@ -97,11 +106,11 @@ async fn only_a_live_clients_repeat_is_applied(has_tls: bool) {
 }
 
 #[tokio::test]
-async fn a_repeat_with_no_header_is_applied_only_if_its_client_is_there() {
+async fn a_first_attempt_in_a_gap_is_applied_only_if_its_client_is_there() {
     only_a_live_clients_repeat_is_applied(false).await;
 }
 
 #[tokio::test]
-async fn under_tls_a_repeat_with_no_header_is_applied_only_if_its_client_is_there() {
+async fn under_tls_a_first_attempt_in_a_gap_is_applied_only_if_its_client_is_there() {
     only_a_live_clients_repeat_is_applied(true).await;
 }

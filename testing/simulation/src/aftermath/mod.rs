@@ -208,7 +208,6 @@ async fn check_purge_of_a_last_row(workload: &Workload, live: &Marks) {
     for namespace in &workload.namespaces {
         let Some(&(_, id)) = live[namespace].keys().next() else { continue };
         let delete = Operation::Write(Batch { deletes: vec![id], ..workload.empty_batch() });
-        // With no key, it leaves no receipt.
         client.try_once(client.any_node(), namespace, delete, CALM_PATIENCE).await;
     }
     check_unprompted_purge(workload).await;
