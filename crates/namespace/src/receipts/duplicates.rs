@@ -149,7 +149,7 @@ fn judge_count(
 
 impl Verdict {
     /// Refuses an attempt that would change something, unless it may.
-    pub fn check_may_change(&self) -> Result<(), Error> {
+    pub fn check_applies(&self) -> Result<(), Error> {
         match self {
             Self::Apply => Ok(()),
             Self::Repeat(_) | Self::Ambiguous(_) => Err(ambiguous()),

@@ -256,6 +256,13 @@ impl GroupCommit {
         };
         let unchanged = match &submission.content {
             Content::Unchanged(answer, _) => answer.clone(),
+            Content::Start => {
+                let started =
+                    verdict.check_applies().and_then(|()| self.check_presence(submission.presence));
+                return Some(started.map(|()| {
+                    self.sequencer.record_start(submission.identity, self.tenure.age())
+                }));
+            }
             Content::Write(write) => match self.prepare(write, &verdict, reply).await {
                 Ok(Prepared::Later) => return None,
                 Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
@@ -310,7 +317,7 @@ impl GroupCommit {
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
         let is_ambiguous = *verdict != Verdict::Apply;
         if !sequencer.has_schema(Some(&batch.schema)) {
-            verdict.check_may_change()?;
+            verdict.check_applies()?;
         }
         let (committed, applied) =
             tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
@@ -329,9 +336,7 @@ impl GroupCommit {
             Some(resolved) if is_ambiguous && resolved.writes.is_empty() => {
                 Ok(Prepared::Unchanged(resolved.outcome))
             }
-            Some(resolved) => {
-                verdict.check_may_change().map(|()| Prepared::Change(schema, resolved))
-            }
+            Some(resolved) => verdict.check_applies().map(|()| Prepared::Change(schema, resolved)),
         }
     }
 

@@ -29,6 +29,7 @@ use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::purge;
+use crate::owner::renewals::counts_copies;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
     Salvage, find_lost_receipts, find_unloaded_receipts, store_receipts,
@@ -190,7 +191,7 @@ impl Writer {
                     .await;
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
-            (Ok(verdict), Ok(true)) => verdict.check_may_change().map(|()| WriteOutcome::default()),
+            (Ok(verdict), Ok(true)) => verdict.check_applies().map(|()| WriteOutcome::default()),
             (Ok(_), Ok(_)) => {
                 Ok(WriteOutcome { description: describe.await?, ..WriteOutcome::default() })
             }
@@ -274,6 +275,9 @@ async fn swap(
             let now = tenure.context.host.wall_time();
             let stamp = sequencer.stamp(now);
             replacement.install(&mut head, stamp, now)?;
+            if !is_deletion && replacement.undoes.is_none() && counts_copies(&tenure.context) {
+                head.last_copy = Some(head.generation);
+            }
             head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
             (Update::Replace(replacement.documents), replacement.outputs)
         }

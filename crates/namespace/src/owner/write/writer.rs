@@ -253,6 +253,11 @@ impl Writer {
         Ok(answer?)
     }
 
+    /// See [`Owner::note_start`](crate::Owner::note_start).
+    pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        self.submit(call, identity, Content::Start).await?.map(drop).ok_or_else(no_longer_owner)
+    }
+
     /// `None` if the namespace does not exist.
     async fn committed_snapshot(&self, deadline: Instant) -> Result<Option<Snapshot>, Failure> {
         let mut documents = self.tenure.replica.documents()?;
@@ -370,7 +375,7 @@ impl Writer {
         }
         match verdict? {
             Verdict::Repeat(answer) => Ok(Some(answer?)),
-            verdict => Ok(verdict.check_may_change().map(|()| None)?),
+            verdict => Ok(verdict.check_applies().map(|()| None)?),
         }
     }
 }
