@@ -1,4 +1,4 @@
-//! A minimal JSON client for a node or for the emulator's controls. It never retries.
+//! A minimal JSON client for a node or for the emulator's controls. It never retries after a failure.
 
 #![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
 
@@ -34,6 +34,7 @@ pub struct Client {
     headers: Vec<(String, String)>,
     timeout: Duration,
     allows_long_downloads: bool,
+    confirms_repeats: bool,
 }
 
 /// A reply of any status.
@@ -101,6 +102,7 @@ impl Client {
             headers,
             timeout: DEFAULT_TIMEOUT,
             allows_long_downloads: false,
+            confirms_repeats: false,
         }
     }
 
@@ -120,8 +122,24 @@ impl Client {
         Self { allows_long_downloads: true, ..self }
     }
 
+    /// Answers the 409 for a change that could be a duplicate, by saying that it is a first attempt.
+    pub fn confirming_repeats(self) -> Self {
+        Self { confirms_repeats: true, ..self }
+    }
+
     /// An error means that no whole reply came, so a write may or may not have been applied.
     pub async fn send(&self, method: &str, path: &str, body: impl Into<Bytes>) -> Result<Reply> {
+        let body = body.into();
+        let reply = self.send_once(method, path, body.clone()).await?;
+        let is_repeat = || String::from_utf8_lossy(&reply.body).contains("a late duplicate");
+        if self.confirms_repeats && reply.status == 409 && is_repeat() {
+            let first = self.clone().with_header("x-stainless-retry-count", "0");
+            return first.send_once(method, path, body).await;
+        }
+        Ok(reply)
+    }
+
+    async fn send_once(&self, method: &str, path: &str, body: Bytes) -> Result<Reply> {
         let url = format!("{}{path}", self.url);
         let mut request = Request::builder().method(method).uri(&url);
         for (name, value) in &self.headers {
@@ -129,7 +147,7 @@ impl Client {
         }
         let exchange = async {
             let mut deadline = Instant::now() + self.timeout;
-            let response = self.pool.request(request.body(Full::new(body.into()))?);
+            let response = self.pool.request(request.body(Full::new(body))?);
             let response = timeout_at(deadline, response).await.context("timed out")?;
             let response = response.map_err(with_advice)?;
             let ((head, mut pieces), mut body) = (response.into_parts(), Vec::new());
