@@ -44,7 +44,7 @@ impl Changes<'_> {
         let can_defer = self.can_defer_refusal(authorized, head, body_bytes);
         match authorized.change() {
             // The fetch is counted instead.
-            Some(change) if can_defer && is_always_deferred(change) => Ok(()),
+            Some(change) if can_defer && is_always_deferred(change, &head.headers) => Ok(()),
             Some(_)
                 if !can_defer
                     && identity::is_first_without_key(&head.headers)
@@ -98,13 +98,16 @@ impl Changes<'_> {
             if let Err(refusal) = Box::pin(deferrals.take_up(&mut request, token)).await {
                 return refusal;
             }
-        } else if is_always_deferred(operation)
+        } else if is_always_deferred(operation, headers)
             && deferrals.is_allowed(headers)
-            && let Some(accepted) = deferrals.defer(&request, head, Resend::Safe)
+            && let Some(accepted) = self.defer(&request, head, Resend::Overtaken)
         {
             return accepted;
         }
         let reply = self.route(&mut request, arrival, sender).await;
+        if let Some(token) = token.filter(|_| matches!(reply.status, 429 | 500..)) {
+            deferrals.keep_body(request.tenant, token);
+        }
         if token.is_some() { finished(reply) } else { self.defer_refusal(&request, head, reply) }
     }
 
@@ -136,10 +139,14 @@ impl Changes<'_> {
         let resend = match reply.resend {
             Resend::Unstated => return reply,
             _ if reply.is_final || !self.deferrals.is_allowed(&head.headers) => return reply,
-            // A node that is about to stop must hold no body.
-            _ if self.router.is_stopping.load(Relaxed) => Resend::Safe,
             resend => resend,
         };
-        self.deferrals.defer(request, head, resend).unwrap_or(reply)
+        self.defer(request, head, resend).unwrap_or(reply)
+    }
+
+    fn defer(self, request: &Request, head: &Head, resend: Resend) -> Option<Reply> {
+        // A node that is about to stop must hold no body.
+        let resend = if self.router.is_stopping.load(Relaxed) { Resend::Safe } else { resend };
+        self.deferrals.defer(request, head, resend)
     }
 }

@@ -183,3 +183,25 @@ async fn a_deletion_is_logged_though_its_client_hangs_up() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_deferred_deletion_serves_only_its_own_key_and_is_logged_with_its_actor() {
+    let tenants = Tenants::start().await;
+    let own = tenants.mint("acme --access write --prefix a-").await;
+    let other = tenants.mint("acme --access write --prefix a-").await;
+    post(&tenants.client(0, &own), CASE, ROWS).await;
+    let headers = "Prefer: respond-async\r\nX-Stainless-Lang: python\r\nX-Stainless-Retry-Count: 0\r\n\
+                   X-Freshet-Actor: ann\r\nX-Request-Id: r-1\r\nConnection: close\r\n";
+    let mut stream =
+        std::net::TcpStream::connect(tenants.cluster.urls()[0].replace("http://", "")).unwrap();
+    stream
+        .write_all(crate::raw::head(&format!("DELETE {CASE}"), &own, 0, headers).as_bytes())
+        .unwrap();
+    let reply = std::io::read_to_string(stream).unwrap();
+    let path = reply.lines().find_map(|it| it.strip_prefix("location: ../..")).unwrap();
+    assert_eq!(send(&tenants.client(0, &other), "GET", path, "").await.status, 403);
+    assert_eq!(send(&tenants.client(0, &own), "GET", path, "").await.status, 200);
+    let record = json!({"operation": "delete", "status": 200});
+    let log = once_logged(tenants.cluster.node(0).log(), record).await;
+    assert_eq!(having(&log, json!({"status": 200, "actor": "ann", "request_id": "r-1"})).len(), 1);
+}

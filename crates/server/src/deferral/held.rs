@@ -66,6 +66,13 @@ impl HeldBodies {
         Some(id)
     }
 
+    /// Has it give way to no other until it is fetched again.
+    pub(super) fn keep(&self, tenant: Tenant, id: u64) {
+        if let Some(held) = self.bodies.lock().get_mut(&(tenant, id)) {
+            held.fetched = None;
+        }
+    }
+
     /// Empty if it is gone.
     pub(crate) fn get(&self, tenant: Tenant, id: u64) -> Bytes {
         let mut bodies = self.bodies.lock();

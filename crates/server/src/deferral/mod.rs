@@ -7,8 +7,9 @@
 //! Fetching the token applies the change under that key. An attempt that was abandoned, or that a
 //! transport has sent again, has nobody to fetch its token.
 //!
-//! That costs a round trip, so only three kinds of first attempt are deferred:
+//! That costs a round trip, so only four kinds of first attempt are deferred:
 //! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
+//! - any change from JavaScript, some of whose runtimes send every kind of request twice;
 //! - the start of a copy in the background, whose resend must get a token for the very same copy;
 //! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
 //!
@@ -31,9 +32,10 @@ pub(crate) use self::token::Token;
 use crate::endpoint::Operation;
 use crate::forward::{Message, Request};
 use crate::identity;
+use crate::records::recorded_headers;
 use crate::reply::{Reply, Resend};
 
-/// A token carries a body of up to this size. Its address then stays under 2 KB, which proxies allow.
+/// A token carries a body of up to this size. Its address then stays near 2 KB, which proxies allow.
 pub(crate) const MAX_CARRIED_BYTES: usize = 1024;
 
 /// One node's means to defer changes, and to take up those that any node has deferred.
@@ -60,7 +62,7 @@ impl Deferrals {
             && self.is_on()
     }
 
-    /// The 202 for a first attempt that was refused, or a deletion that was not even tried. `None` if
+    /// The 202 for a first attempt that was refused, or that was not even tried. `None` if
     /// the refusal must stand.
     pub(crate) fn defer(&self, request: &Request, head: &Head, resend: Resend) -> Option<Reply> {
         let is_start = request.operation == Operation::StartCopy;
@@ -70,15 +72,17 @@ impl Deferrals {
             Resend::Safe | Resend::Overtaken if request.body.len() <= MAX_CARRIED_BYTES => {
                 Body::Carried(request.body.clone())
             }
-            // A held body is lost with this node. Only a known repeat has more to gain than to lose.
+            // A held body is lost with this node. Only what may be a duplicate has more to gain than to lose.
             Resend::Overtaken => {
                 Body::Held { node: self.cluster.view().me?, id: self.held.hold(request)? }
             }
             _ => return None,
         };
-        let (_, token) = self.issue(request, body, is_start);
+        let (_, token) = self.issue(request, body, is_start, &recorded_headers(&head.headers));
         // A relative address also works behind a proxy that serves the API under a prefix.
-        let root = "../".repeat(head.uri.path().matches('/').count() - 1);
+        let depth = head.uri.path().matches('/').count() - 1;
+        let root =
+            "../".repeat(if identity::resolves_from_base(&head.headers) { 0 } else { depth });
         let location = format!("{root}v1/namespaces/{}/operations/{token}", request.name);
         metrics::counter!("freshet_deferred_changes_total").increment(1);
         let running = Reply::ok(&br#"{"status":"running"}"#[..]);
@@ -87,10 +91,16 @@ impl Deferrals {
 
     /// A token that carries the body of `request`, which must be small, and that token's text.
     pub(crate) fn issue_carrying(&self, request: &Request) -> (Token, String) {
-        self.issue(request, Body::Carried(request.body.clone()), false)
+        self.issue(request, Body::Carried(request.body.clone()), false, &HeaderMap::new())
     }
 
-    fn issue(&self, request: &Request, body: Body, is_start: bool) -> (Token, String) {
+    fn issue(
+        &self,
+        request: &Request,
+        body: Body,
+        is_start: bool,
+        headers: &HeaderMap,
+    ) -> (Token, String) {
         let random =
             || RequestHash(u128::from(self.host.random()) << 64 | u128::from(self.host.random()));
         let token = Token {
@@ -100,6 +110,11 @@ impl Deferrals {
             issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
             is_start,
             gzipped: request.gzipped,
+            api_key: request.grant.as_ref().and_then(|grant| Some(grant.id?.to_string())),
+            headers: headers
+                .iter()
+                .map(|(name, it)| (name.to_string(), it.as_bytes().to_vec().into()))
+                .collect(),
             body,
         };
         let secret = &self.cluster.view().roster.secret;
@@ -111,6 +126,13 @@ impl Deferrals {
     pub(crate) fn open(&self, token: &str, name: &Name, tenant: Tenant) -> Result<Token, Reply> {
         let token = Token::open(token, &self.cluster.view().roster.secret, (name, tenant));
         token.ok_or_else(|| Error::Invalid("there is no such operation".into()).into())
+    }
+
+    /// Keeps the body of a change that is going to be fetched again, if this node holds it.
+    pub(crate) fn keep_body(&self, tenant: Tenant, token: &Token) {
+        if let Body::Held { id, .. } = token.body {
+            self.held.keep(tenant, id);
+        }
     }
 
     /// Makes `fetch` the change that its `token` stands for.
@@ -148,8 +170,9 @@ impl Deferrals {
 }
 
 /// Whether a change that may be deferred always is.
-pub(crate) fn is_always_deferred(operation: Operation) -> bool {
-    matches!(operation, Operation::Delete | Operation::StartCopy)
+pub(crate) fn is_always_deferred(operation: Operation, headers: &HeaderMap) -> bool {
+    identity::is_javascript(headers)
+        || matches!(operation, Operation::Delete | Operation::StartCopy)
 }
 
 /// What the fetch of a token says of the change's `reply`. A failure keeps its status, so that the SDK

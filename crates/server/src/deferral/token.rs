@@ -16,10 +16,13 @@ use freshet_governor::Tenant;
 use freshet_host::Host;
 use freshet_model::Name;
 use freshet_storage::receipts::RequestHash;
+use http::request::Parts as Head;
+use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::endpoint::Operation;
+use crate::keys::Grant;
 
 /// A token is old from a minute before the receipt of its key can end. It then gets the answer that it
 /// had, if that is remembered, but applies nothing. So no late fetch repeats the change.
@@ -39,6 +42,12 @@ pub(crate) struct Token {
     /// Whether it stands for the deferred start of a copy in the background, and not for that copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_start: bool,
+    /// The id of the API key that sent the change, which alone may fetch it.
+    #[serde(default)]
+    pub(super) api_key: Option<String>,
+    /// The change's headers for the audit log, which an SDK does not repeat in its fetch.
+    #[serde(default)]
+    pub(super) headers: Vec<(String, Bytes)>,
     pub(super) gzipped: bool,
     pub(super) body: Body,
 }
@@ -57,6 +66,23 @@ pub(super) enum Body {
 type Audience<'a> = (&'a Name, Tenant);
 
 impl Token {
+    /// Whether a key of its tenant may fetch it. A copy in the background may outlast the rotation of a key.
+    pub(crate) fn serves(&self, grant: &Grant) -> bool {
+        self.is_polled()
+            || self.api_key.is_none()
+            || self.api_key == grant.id.map(|id| id.to_string())
+    }
+
+    /// The `head` of a fetch, with the headers that its change had. `None` if there were none.
+    pub(crate) fn complete(&self, head: &Head) -> Option<Box<Head>> {
+        let mut head = Box::new((!self.headers.is_empty()).then(|| head.clone())?);
+        for (name, value) in &self.headers {
+            head.headers
+                .insert(name.parse::<HeaderName>().ok()?, HeaderValue::from_bytes(value).ok()?);
+        }
+        Some(head)
+    }
+
     /// Whether fetching it polls a copy in the background.
     pub(crate) fn is_polled(&self) -> bool {
         self.operation == Operation::StartCopy && !self.is_start

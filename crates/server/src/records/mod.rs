@@ -20,8 +20,8 @@ use freshet_host::{Host, Instant, vital};
 use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority};
-use self::record::{Occasion, Record, UNANSWERED, recorded_headers};
-pub(crate) use self::record::{REQUEST_ID, given_request_id};
+use self::record::{Occasion, Record, UNANSWERED};
+pub(crate) use self::record::{REQUEST_ID, given_request_id, recorded_headers};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
 use self::sink::Sink;
 use self::usage::{SAVE_INTERVAL, UsageTables};

@@ -196,8 +196,11 @@ impl Record<'_> {
 }
 
 /// Those of the `headers` that a record shows.
-pub(super) fn recorded_headers(headers: &HeaderMap) -> HeaderMap {
-    let with_value = |name| headers.get(&name).map(|value| (name, value.clone()));
+pub(crate) fn recorded_headers(headers: &HeaderMap) -> HeaderMap {
+    let with_value = |name| {
+        let value = headers.get(&name)?.as_bytes();
+        Some((name, HeaderValue::from_bytes(&value[..value.len().min(MAX_HEADER_BYTES)]).ok()?))
+    };
     [REQUEST_ID, ACTOR, FORWARDED_FOR].into_iter().filter_map(with_value).collect()
 }
 
