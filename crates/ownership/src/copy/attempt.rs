@@ -200,7 +200,7 @@ impl<'a> Attempt<'a> {
             return Ok(Some(HeldSnapshot { source, failures: 0, _renewals: None }));
         }
         let may_finish = is_alike && !self.begins_call();
-        let is_anonymous = !self.identity.may_be_resend();
+        let is_anonymous = !self.identity.shows_resend();
         // Until then the source knows of the copy, and would have given its last state if it still had that.
         let now = self.registry.context.host.now();
         let is_prompt =
@@ -229,7 +229,7 @@ impl<'a> Attempt<'a> {
         let asker = Asker {
             copy: id.clone(),
             takes_fallback: !self.begins_call(),
-            may_be_resend: self.identity.may_be_resend(),
+            may_be_resend: self.identity.shows_resend(),
             as_of: self.request.as_of,
             life,
         };

@@ -172,6 +172,7 @@ impl Sequencer {
 
     /// Adds the receipt of a request that starts a copy in the background.
     pub fn record_start(&mut self, identity: Identity, age: Age) -> WriteOutcome {
+        self.receipts.last_changes.note(Reach::Contents, None, age);
         let outcome = WriteOutcome::default();
         self.add_receipt(identity, issue(identity, Ok(&outcome), true, age));
         outcome
