@@ -9,7 +9,7 @@ use std::path::Path;
 use freshet_local::Client;
 use serde_json::{Value, json};
 
-use crate::fixture::{BINARY, Cluster, settled, until_true};
+use crate::fixture::{BINARY, Cluster, Folder, settled, until_true};
 use crate::older_bucket::files;
 use crate::table::{Table, versions};
 use crate::tool::tool;
@@ -54,6 +54,24 @@ async fn store_wide(client: &Client) {
     wide.until_indexed(client).await;
 }
 
+/// A branch that was made as a hold, and a restored namespace, which has a life of its own.
+async fn store_lives(cluster: &Cluster, source: &str) {
+    let hold = json!({"branch_from_namespace": source, "read_only": true});
+    Table::new("kept-hold", 24).write(&cluster.client(0), &hold).await;
+    let folder = Folder::new();
+    let folder = folder.0.path().display();
+    tool(cluster, &format!("backup --to {folder} {source}")).await.ok();
+    tool(cluster, &format!("restore --from {folder} {source} --as kept-restored")).await.ok();
+}
+
+async fn check_lives(client: &Client) {
+    for name in ["kept-hold", "kept-restored"] {
+        let mut table = Table::new(name, 24);
+        table.expect(0..30, 1);
+        check_table(client, &table).await;
+    }
+}
+
 /// Segments, an unindexed tail that hides some of their rows, a read-only branch and a deleted name.
 async fn store_with(binary: &str) -> Objects {
     let cluster = Cluster::start_build(binary, None, 1, &["--grace=200"]).await;
@@ -71,6 +89,7 @@ async fn store_with(binary: &str) -> Objects {
     let send_hold =
         async || client.send("PATCH", "/v1/namespaces/held/metadata", hold.clone()).await;
     settled(send_hold).await.ok().unwrap();
+    store_lives(&cluster, "deleted").await;
     source.delete_namespace(&client).await;
 
     cluster.indexer(0).kill().await;
@@ -139,7 +158,8 @@ async fn check(client: &Client, has_wide: bool) {
 
 /// As it is, and then with every feature on and the tail indexed.
 async fn serve_whole(objects: Objects) {
-    // The earlier buckets were recorded without it.
+    // The earlier buckets were recorded without these.
+    let has_lives = objects.contains_key("heads/kept-hold");
     let has_wide = objects.contains_key("heads/wide");
     let cluster = Cluster::start(1, &[]).await;
     cluster.node(0).kill().await;
@@ -162,6 +182,9 @@ async fn serve_whole(objects: Objects) {
     check(&client, has_wide).await;
     cluster.restart_nodes(|node| node.wipe().unwrap()).await;
     check(&client, has_wide).await;
+    if has_lives {
+        check_lives(&client).await;
+    }
     tool(&cluster, "verify").await.ok();
 }
 
