@@ -51,6 +51,7 @@ impl Authorized {
             name: name.clone(),
             operation,
             tenant: self.tenant(),
+            api_key: self.grant.id,
             grant: (operation.is_write()
                 || matches!(operation, Operation::UpdateSchema | Operation::UpdateMetadata))
             .then(|| self.grant.clone()),

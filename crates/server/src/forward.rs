@@ -22,6 +22,9 @@ pub(crate) struct Request {
     pub(crate) name: Name,
     pub(crate) operation: Operation,
     pub(crate) tenant: Tenant,
+    /// Known only to the node that received it.
+    #[serde(skip)]
+    pub(crate) api_key: Option<KeyId>,
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
     pub(crate) grant: Option<Arc<Grant>>,
     pub(crate) idempotency_key: Option<RequestHash>,
@@ -64,6 +67,7 @@ impl Request {
             name: call.name.clone(),
             operation: Operation::Query,
             tenant: call.tenant,
+            api_key: None,
             grant: None,
             idempotency_key: None,
             is_key_random: false,

@@ -110,7 +110,7 @@ impl Deferrals {
             issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
             is_start,
             gzipped: request.gzipped,
-            api_key: request.grant.as_ref().and_then(|grant| Some(grant.id?.to_string())),
+            api_key: request.api_key.map(|id| id.to_string()),
             headers: headers
                 .iter()
                 .map(|(name, it)| (name.to_string(), it.as_bytes().to_vec().into()))
