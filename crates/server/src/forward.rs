@@ -11,7 +11,7 @@ use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::Operation;
-use crate::keys::{Access, Grant, Tenant};
+use crate::keys::{Access, Grant, KeyId, Tenant};
 use crate::reply::Reply;
 use crate::step::Step;
 
