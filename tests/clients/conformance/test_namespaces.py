@@ -128,7 +128,7 @@ def test_a_copy_needs_a_source_and_an_empty_destination(namespace):
     namespace.try_write(copy_from_namespace=source.name).refused(400)
     assert namespace.ids() == [1]
     namespace.write(deletes=[1])
-    namespace.write(copy_from_namespace=source.name)
+    send("POST", namespace.v2, {"copy_from_namespace": source.name}, {"Idempotency-Key": "again"}).ok()
     assert namespace.ids() == ["a"]
     source.write(deletes=["a"])
     empty = Namespace()

@@ -65,7 +65,7 @@ impl<'a> Stalled<'a> {
         client.perform(NAME, upsert(client, 15..25, 1)).await;
         let rows = client.perform(NAME, READ).await;
         let (name, node) = choose_destination(client);
-        let stall = client.fleet.world.hold_uploads(node);
+        let stall = client.fleet.world.hold_segments(node);
         let stalled = Self { client, name, node, rows };
         assert_eq!(stalled.attempt(key, ms(3_000)).await, Attempt::Unknown);
         (stalled, stall)

@@ -314,7 +314,7 @@ fn a_background_copy_ends_with_nobody_polling_and_no_late_poll_makes_it_again() 
         create(client).await;
         client.await_index(NAME).await;
         let (rows, (name, node)) = (client.perform(NAME, READ).await, choose_destination(client));
-        let stall = client.fleet.world.hold_uploads(node);
+        let stall = client.fleet.world.hold_segments(node);
         let body = json!({"copy_from_namespace": NAME});
         let started = client.manage("POST", format!("/v2/namespaces/{name}/async"), body).await;
         let operation = path(&name, &format!("operations/{}", started["token"].as_str().unwrap()));
