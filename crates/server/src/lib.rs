@@ -16,6 +16,7 @@
 
 mod admission;
 mod arriving;
+mod audit_headers;
 mod authorized;
 mod background;
 mod changes;

@@ -29,10 +29,10 @@ use http::request::Parts as Head;
 use self::held::HeldBodies;
 use self::token::Body;
 pub(crate) use self::token::Token;
+use crate::audit_headers::recorded_headers;
 use crate::endpoint::Operation;
 use crate::forward::{Message, Request};
 use crate::identity;
-use crate::records::recorded_headers;
 use crate::reply::{Reply, Resend};
 
 /// A token carries a body of up to this size. Its address then stays near 2 KB, which proxies allow.

@@ -21,11 +21,12 @@ use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority};
 use self::record::{Occasion, Record, UNANSWERED};
-pub(crate) use self::record::{REQUEST_ID, given_request_id, recorded_headers};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
 use self::sink::Sink;
 use self::usage::{SAVE_INTERVAL, UsageTables};
 pub use self::usage::{UsageLine, UsageTotals};
+use crate::audit_headers::recorded_headers;
+pub(crate) use crate::audit_headers::{REQUEST_ID, given_request_id};
 use crate::authorized::Authorized;
 use crate::endpoint::{Endpoint, Operation};
 use crate::facts::Facts;

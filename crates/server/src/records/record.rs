@@ -8,22 +8,15 @@ use std::time::Duration;
 use freshet_api::Returned;
 use freshet_model::Name;
 use freshet_model::request::format_datetime;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::HeaderMap;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
 use super::settings::AuditLevel;
+use crate::audit_headers::{ACTOR, FORWARDED_FOR, MAX_HEADER_BYTES, given_request_id};
 use crate::endpoint::{Endpoint, Operation};
 use crate::facts::{Details, Facts, Search};
 use crate::keys::{Grant, KeyId};
-
-pub(crate) const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
-const MAX_REQUEST_ID_BYTES: usize = 128;
-/// The application's own name for the person on whose behalf it calls.
-const ACTOR: HeaderName = HeaderName::from_static("x-freshet-actor");
-const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
-/// A record keeps this much of each of those two.
-const MAX_HEADER_BYTES: usize = 256;
 
 /// The status of a request that ended before it had a reply, as web servers log it.
 pub(super) const UNANSWERED: u16 = 499;
@@ -193,23 +186,6 @@ impl Record<'_> {
         }
         line
     }
-}
-
-/// Those of the `headers` that a record shows.
-pub(crate) fn recorded_headers(headers: &HeaderMap) -> HeaderMap {
-    let with_value = |name| {
-        let value = headers.get(&name)?.as_bytes();
-        Some((name, HeaderValue::from_bytes(&value[..value.len().min(MAX_HEADER_BYTES)]).ok()?))
-    };
-    [REQUEST_ID, ACTOR, FORWARDED_FOR].into_iter().filter_map(with_value).collect()
-}
-
-/// A client's own id for its request, if that is fit to be echoed and logged.
-pub(crate) fn given_request_id(headers: &HeaderMap) -> Option<&HeaderValue> {
-    headers.get(REQUEST_ID).filter(|id| {
-        (1..=MAX_REQUEST_ID_BYTES).contains(&id.len())
-            && id.as_bytes().iter().all(u8::is_ascii_graphic)
-    })
 }
 
 /// `fields` as one line of JSON, with its line feed.
