@@ -32,7 +32,7 @@ pub(super) fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Bu
 }
 
 async fn post(client: &Client, body: &Value, retry_count: u16) -> Response<Bytes> {
-    send(client, 0, from_sdk(Request::post(PATH), "js", retry_count), body).await
+    send(client, 0, from_sdk(Request::post(PATH), "python", retry_count), body).await
 }
 
 async fn delete(client: &Client, language: &str, retry_count: u16) -> Response<Bytes> {
@@ -230,7 +230,7 @@ fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace(
 fn a_copy_that_was_deferred_while_it_ran_is_finished_though_its_source_was_deleted() {
     tell(adjust, async |client| {
         let (copy, stall) = Stalled::begin(client, None).await;
-        let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
+        let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "python", 0);
         let body = json!({"copy_from_namespace": NAME});
         let deletion = async {
             sleep(ms(3_000)).await;
@@ -254,6 +254,45 @@ fn a_repeat_is_applied_though_its_first_attempt_never_arrived() {
             assert_eq!(post(client, &write, 0).await.status(), 200);
             change(client, remove(1)).await;
             assert!(post(client, &write, 1).await.status() == 200, "known bug repeat_told_unknown");
+        },
+    );
+}
+
+#[test]
+fn a_write_that_a_javascript_runtime_sends_twice_takes_effect_once_and_can_be_made_again() {
+    for text_bytes in [1, 4_000] {
+        tell(
+            |_| {},
+            async |client| {
+                let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(text_bytes)}]});
+                let post = || send(client, 0, from_sdk(Request::post(PATH), "js", 0), &write);
+                for _ in 0..2 {
+                    post().await;
+                    assert_eq!(ids(client).await.unwrap_or_default(), [0; 0]);
+                    assert_eq!(fetch(client, 1, &location(post().await)).await, 200);
+                    assert_eq!(ids(client).await, Some(vec![1]));
+                    change(client, remove(1)).await;
+                }
+                // A resend cannot be deferred, so its copy is refused.
+                let resend = || send(client, 0, from_sdk(Request::post(PATH), "js", 1), &write);
+                assert_eq!(resend().await.status(), 200);
+                change(client, remove(1)).await;
+                assert_eq!(resend().await.status(), 503);
+                assert_eq!(ids(client).await, Some(vec![]));
+            },
+        );
+    }
+}
+
+#[test]
+fn an_sdk_that_resolves_addresses_from_its_base_url_gets_one_that_stays_under_it() {
+    tell(
+        |_| {},
+        async |client| {
+            let request = from_sdk(Request::delete(PATH), "python", 0)
+                .header("x-stainless-package-version", "2.2.0");
+            let reply = send(client, 0, request, &Value::Null).await;
+            assert!(reply.headers()["location"].as_bytes().starts_with(b"v1/namespaces/"));
         },
     );
 }

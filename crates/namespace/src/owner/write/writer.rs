@@ -387,9 +387,6 @@ impl Writer {
         call: &Call,
         identity: Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
-        if identity == Identity::Anonymous {
-            return Ok(None);
-        }
         let verdict = self.pause(call.deadline).await?.group_commit.judge(identity).await;
         // Writes go on during the proof. Without it, receipts that a successor has collected would
         // pass for damage.
