@@ -1,22 +1,21 @@
-# A deletion that was slow to be saved shortened the retention
+# A slow PUT shortened the time to undelete
 
 - **Status:** fixed
-- **Harm:** lost service
-- **Test:** `a_deleted_state_is_kept_for_its_whole_retention_after_the_deletion_was_saved` in `testing/simulation/tests/scenarios/undo.rs`
+- **Harm:** lost data
+- **Test:** `a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment` in `testing/simulation/tests/scenarios/undeletion.rs`
 
 ## How it showed
 
-A seed with a retention of 5 s held a deletion's swap for 1.3 s, and a query rightly saw the old state meanwhile. A branch as of that query's stamp was refused 3.9 s later.
+An independent tester of the known issues delayed a deletion's PUT by 12 s, under a retention of 20 s. `undelete` got a
+404, 12 s after the acknowledgment.
 
 ## Cause
 
-A restore point's time is in the very swap that deletes, so it counts from when that was sent.
+The point is dated before the swap that saves it, and had a sixteenth of its retention as slack. Without a retention it
+had none.
 
 ## Fix
 
-A deletion's point gets a sixteenth of the retention more. The deadline for purging already allows that much, for points that grow. From a retention of 32 minutes on, it covers the two minutes for which an owner tries to settle a swap.
-A delay beyond the sixteenth is a [known limit](../../docs/known-issues.md#undo-backups-and-upgrades).
-
-## Cost
-
-A deleted namespace that had a retention stays that much longer.
+Every deletion has some slack. One that uses it up, and takes over a second, dates its point anew before it is
+acknowledged, and adds its delay to the period. That costs a slow deletion one or two more swaps. Adding two minutes to
+every period would have broken the deadline for purging.

@@ -217,6 +217,12 @@ impl Bucket {
         self.store.location()
     }
 
+    /// This machine's time of day, corrected as far as [the store's](Store::time_of_day) shows it to be wrong.
+    pub fn time_of_day(&self) -> i64 {
+        let own = self.host.wall_time();
+        self.store.time_of_day().map_or(own, |it| own.clamp(*it.start(), *it.end()))
+    }
+
     /// See [`Store::keeps_versions`].
     pub async fn keeps_versions(&self) -> Result<bool, Unreachable> {
         self.once(self.store.keeps_versions()).await

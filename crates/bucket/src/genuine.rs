@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 
 use crate::digest::{Expected, Signer};
 use crate::encryption::{self, KeyRefusal, Rejection};
+use crate::store_clock::StoreClock;
 use crate::{foreign_keys, uncommitted};
 
 /// How much of a foreign reply is quoted in the error.
@@ -152,7 +153,11 @@ impl HttpService for CheckedClient {
             self.signer.sign_again(&mut request).await.map_err(failure)?;
         }
         let may_be_typed = has_extension(request.uri().path());
+        let reading = request.extensions().get().map(StoreClock::begin_reading);
         let mut response = self.client.execute(request).await?;
+        if let Some(finish) = reading.filter(|_| response.status().is_success()) {
+            finish(response.headers());
+        }
         if matches!(response.status().as_u16(), 400 | 403 | 409) {
             response = Box::pin(unless_key_is_refused(response)).await?;
         }

@@ -26,6 +26,7 @@ mod rewrites;
 mod settle;
 mod sparing;
 mod store;
+mod store_clock;
 mod transfers;
 mod trial;
 mod uncommitted;

@@ -1,6 +1,6 @@
 //! The narrow interface to object storage: one call is one request, with no retry.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -145,6 +145,10 @@ pub trait Store: Send + Sync + 'static {
     }
     /// Stores an object atomically. It succeeds only on evidence that the store has these very bytes.
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError>;
+    /// What the store's own clock may show now, in milliseconds since 1970, if its replies have told.
+    fn time_of_day(&self) -> Option<RangeInclusive<i64>> {
+        None
+    }
     /// Whether the PUTs so far show that the store keeps what is replaced or deleted.
     async fn keeps_versions(&self) -> Result<bool, StoreError> {
         Ok(false)

@@ -1,4 +1,5 @@
-//! What a deletion does first, so that it leaves a [restore point](super::retention) from which it can be undone.
+//! What a deletion does before and after its swap, so that it leaves
+//! a [restore point](super::retention) from which it can be undone.
 
 use std::time::Duration;
 
@@ -6,15 +7,18 @@ use freshet_cluster::{FORMAT_6, read_roster};
 use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::Head;
+use freshet_storage::head::restore_points::Retained;
+use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::newer_objects::has_foreign_entry;
 use freshet_storage::log::{Replay, Room};
 use freshet_storage::position::Position;
 
 use crate::context::Context;
 use crate::failure::no_longer_owner;
+use crate::owner::collect::Collector;
+use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::overdue;
-use crate::owner::retention::period;
+use crate::owner::retention::{period, slack};
 use crate::owner::tenure::Tenure;
 
 /// How long a deletion waits for this node to learn of a feature that is on.
@@ -22,6 +26,12 @@ const FEATURE_LIMIT: Duration = Duration::from_secs(10);
 
 /// How long it waits to see whether its log is still its own.
 const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
+
+/// No deletion that takes less is dated anew.
+pub(crate) const SLOW_DELETION: Duration = Duration::from_secs(1);
+
+/// An owner gives a swap up after this long.
+const MAX_SWAP_TIME: Duration = Duration::from_secs(120);
 
 /// Writes go on meanwhile.
 pub(crate) async fn prepare(tenure: &Tenure, deadline: Instant) -> Result<(), Error> {
@@ -86,4 +96,34 @@ pub(crate) async fn is_log_foreign(tenure: &Tenure, log: &[Position]) -> bool {
     let (host, room) = (&context.host, Room::new(&context.host, &context.memory));
     let found = has_foreign_entry(host, &context.bucket, name, (log, claims), &room);
     matches!(host.timeout(LOG_CHECK_LIMIT, found).await, Ok(Ok(true)))
+}
+
+/// Dates the point of a deletion anew, if saving that has used up its slack. The caller holds the head's lock.
+pub(crate) async fn renew_point(
+    tenure: &Tenure,
+    collector: &Collector,
+    saved: &mut SavedHead,
+) -> Result<(), Error> {
+    let now = tenure.context.bucket.time_of_day();
+    // It may have expired meanwhile.
+    let Some((id, kept)) =
+        saved.head.undeletable(i64::MIN).and_then(|it| Some((it.id, it.retained?)))
+    else {
+        return Ok(());
+    };
+    let used = Duration::from_millis(now.saturating_sub(kept.grown_at).max(0) as u64);
+    if used <= slack(kept.period.saturating_sub(used), kept.is_by_default).max(SLOW_DELETION) {
+        return Ok(());
+    }
+    // Once the tenure has ended, the head may be a successor's.
+    tenure.replica.read(|_| ())?;
+    // This swap may be as slow.
+    let renewed = Retained { grown_at: now, period: kept.period + used.min(MAX_SWAP_TIME), ..kept };
+    let mut head = tenure.revise(saved);
+    head.restore_points.edit(|point| {
+        if point.id == id {
+            point.retained = Some(renewed);
+        }
+    });
+    change_head(tenure, collector, saved, HeadChange::bare(head)).await
 }

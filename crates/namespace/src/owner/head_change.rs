@@ -49,7 +49,7 @@ pub(crate) async fn expire_points(tenure: &Tenure, collector: &Collector) -> Res
     // Once the tenure has ended, the head may be a successor's.
     tenure.replica.read(|_| ())?;
     let mut head = tenure.revise(&saved);
-    head.restore_points.expire(tenure.context.host.wall_time());
+    head.restore_points.expire(tenure.context.bucket.time_of_day());
     change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await
 }
 

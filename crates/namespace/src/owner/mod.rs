@@ -307,7 +307,7 @@ impl Owner {
     /// The namespace as it was when it was deleted, if that is kept and its name is free.
     pub async fn describe_deleted(&self, deadline: Instant) -> Result<Source, Error> {
         let Tenure { context, name, claims, .. } = &*self.tenure;
-        let describe = |head: &Head| match head.undeletable(context.host.wall_time()) {
+        let describe = |head: &Head| match head.undeletable(context.bucket.time_of_day()) {
             Some(point) => {
                 let (past, claims) = (point.past.clone(), claims.clone());
                 Ok(Source::Past(Rewind { past, as_of: head.stamp(), claims }))

@@ -3,6 +3,8 @@
 //!
 //! A purge that is asked for ends every retention, and until it is done only a deletion is retained. A deletion
 //! always is, for its whole time, unless the retention is 0. It [prepares](super::deletion) for that.
+//!
+//! Points are dated and expired by the store's time of day, so that no node's clock can shorten a retention.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,6 +25,9 @@ use crate::state::State;
 /// Reading an entry takes about as long as indexing this much, however small it is.
 const MIN_ENTRY_BYTES: u64 = 64 << 10;
 
+/// Without a retention, the slack must come out of the minute that every deadline has to spare.
+const MAX_DEFAULT_SLACK: Duration = Duration::from_secs(5);
+
 /// Refuses a request that needs `what`, while a member may come that would collect what it relies on.
 pub fn check_undo_is_on(context: &Context, what: &str) -> Result<(), Error> {
     context.check_format_6_is_on(what)
@@ -42,6 +47,13 @@ pub(crate) fn period(context: &Context, head: &Head, is_deletion: bool) -> Optio
     (is_on && !is_purging && !period.is_zero()).then_some(period)
 }
 
+/// What is added to a deletion's `period`, since it is dated before it is saved and acknowledged. Its point never
+/// grows, so the time that the deadline allows for growing serves for that.
+pub(crate) fn slack(period: Duration, is_by_default: bool) -> Duration {
+    let slack = period / SPANS_PER_RETENTION;
+    if is_by_default { slack.min(MAX_DEFAULT_SLACK) } else { slack }
+}
+
 /// Refuses to delete or replace the namespace while its `head` has no room for the past that this would leave.
 pub(crate) fn check_room(tenure: &Tenure, head: &Head) -> Result<(), Error> {
     let Some(full_until) = head.restore_points.full_until() else { return Ok(()) };
@@ -51,7 +63,7 @@ pub(crate) fn check_room(tenure: &Tenure, head: &Head) -> Result<(), Error> {
     }
     let reason = "this name has been deleted too often within its retention: wait for its oldest \
                   past to end, purge it, or set its `retention_seconds` to 0";
-    let wait_ms = full_until.saturating_sub(tenure.context.host.wall_time()).max(1_000);
+    let wait_ms = full_until.saturating_sub(tenure.context.bucket.time_of_day()).max(1_000);
     Err(Error::Overloaded {
         reason: reason.into(),
         retry_after: Duration::from_millis(wait_ms as u64),
@@ -131,12 +143,9 @@ pub(crate) fn keep_what_is_wanted(
     }
     let indexed = state.tail.iter().take_while(|entry| entry.position < new.position);
     let log_bytes = indexed.map(|entry| entry.backlog_bytes.max(MIN_ENTRY_BYTES)).sum();
-    let (until_stamp, now) = (new.stamp(), context.host.wall_time());
+    let (until_stamp, now) = (new.stamp(), context.bucket.time_of_day());
     let is_by_default = chosen_period(context, &old.properties).is_none();
-    // A follower may show the old state until this swap lands, which can be long after `now`. A deletion's point
-    // never grows, so the time that the deadline allows for growing serves as slack.
-    let has_slack = is_deletion && !is_by_default;
-    let period = period.map(|it| if has_slack { it + it / SPANS_PER_RETENTION } else { it });
+    let period = period.map(|it| if is_deletion { it + slack(it, is_by_default) } else { it });
     let retain = |period| Retained {
         until_stamp,
         taken_at: now,

@@ -29,7 +29,7 @@ use freshet_storage::head::past::Positions;
 use freshet_storage::head::{Aspect, Head, SavedHead, Unloaded};
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
-use freshet_storage::retention::purging::wait_ms;
+use freshet_storage::retention::purging::{AT_ONCE, wait_ms};
 use parking_lot::Mutex;
 use tokio::sync::Mutex as AsyncMutex;
 
@@ -396,7 +396,11 @@ impl Tenure {
     pub(crate) fn next_expiry(&self, head: &Head) -> Option<i64> {
         let now = self.context.host.wall_time();
         let latest = now.saturating_add(wait_ms(self.context.settings.purge_within).max(1_000));
-        head.restore_points.next_expiry(now).map(|expiry| expiry.min(latest))
+        let by_store = self.context.bucket.time_of_day();
+        let by_own_clock = |expiry: i64| {
+            if expiry <= by_store { AT_ONCE } else { now.saturating_add(expiry - by_store) }
+        };
+        head.restore_points.next_expiry(by_store).map(|expiry| by_own_clock(expiry).min(latest))
     }
 
     /// When a purge or the end of a retention is next due, as a time of day. The caller holds the head's lock.

@@ -422,6 +422,11 @@ fn failed(reason: &str) -> StoreError {
 
 #[async_trait]
 impl Store for Connection {
+    fn time_of_day(&self) -> Option<RangeInclusive<i64>> {
+        let time = super::machine::WALL_TIME_AT_START_MS + self.world.now().as_millis() as i64;
+        Some(time - 1_000..=time + 1_000)
+    }
+
     fn rewrite_interval(&self) -> Duration {
         let throttle = self.world.storage.throttle.lock();
         if throttle.prefix.is_empty() { throttle.interval } else { Duration::ZERO }

@@ -164,3 +164,53 @@ fn a_write_straight_after_an_undeletion_does_not_keep_a_deleted_row_for_a_second
         },
     );
 }
+
+#[test]
+fn no_wrong_clock_ends_the_time_to_undelete() {
+    for (at_deletion, afterwards) in [(-885_000, 0), (0, 885_000), (0, -885_000)] {
+        tell(
+            |plan| plan.settings.purge_within = HOUR,
+            async |client| {
+                let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+                let rows = client.perform(NAME, READ).await;
+                let set_clocks = |error| {
+                    fleet
+                        .addresses()
+                        .for_each(|it| fleet.computer(it).unwrap().set_wall_error(error))
+                };
+                fleet.computer(owner).unwrap().set_wall_error(at_deletion);
+                client.perform(NAME, Operation::Delete).await;
+                fleet.replace_all().await;
+                set_clocks(afterwards);
+                sleep(ms(25_000)).await;
+                purge_status(client, NAME).await;
+                sleep(ms(5_000)).await;
+                set_clocks(0);
+                sleep(13 * MINUTE).await;
+                assert_eq!(undelete(client).await, rows);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment() {
+    for key in ["heads/tenant", "floors/tenant"] {
+        tell(
+            |plan| plan.settings.retention = Some(ms(20_000)),
+            async |client| {
+                let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+                let rows = client.perform(NAME, READ).await;
+                client.await_index(NAME).await;
+                sleep(ms(5_000)).await;
+                let swap = world.hold_floor_swaps(owner, key);
+                tokio::join!(client.perform(NAME, Operation::Delete), async {
+                    sleep(ms(12_000)).await;
+                    drop(swap);
+                });
+                sleep(ms(18_000)).await;
+                assert_eq!(undelete(client).await, rows);
+            },
+        );
+    }
+}

@@ -60,7 +60,7 @@ impl Choice {
     fn as_of(tenure: &Tenure, head: &Head, state: &State, stamp: i64) -> Result<Self, Error> {
         let Tenure { context, name, .. } = tenure;
         // These come first, so that the past of a damaged namespace can still be had.
-        let next_kept = match head.restore_points.at(stamp, context.host.wall_time()) {
+        let next_kept = match head.restore_points.at(stamp, context.bucket.time_of_day()) {
             Moment::Kept(point) => return Ok(Self::of(point)),
             Moment::Forgotten { next_kept } => next_kept,
             Moment::Deleted if stamp < head.stamp() => return Err(not_found(name)),

@@ -73,7 +73,22 @@ impl Writer {
             is_polled: false,
         };
         let change = || Change::Replace(Box::new(nothing));
-        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await.map(drop)
+        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await?;
+        let host = &self.tenure.context.host;
+        if host.now() <= call.arrived + deletion::SLOW_DELETION {
+            return Ok(());
+        }
+        // The swap has seen to its own delay, but not to that of its confirmation.
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let (done, finished) = oneshot::channel();
+        host.detach(async move {
+            let mut saved = tenure.head.lock().await;
+            let _ = done.send(deletion::renew_point(&tenure, &collector, &mut saved).await);
+        });
+        match host.until(call.deadline, finished).await {
+            Ok(Ok(Ok(()))) => Ok(()),
+            _ => Err(unsettled().into()),
+        }
     }
 
     /// A damaged namespace is soon released, and its receipts age only while it has an owner.
@@ -257,6 +272,8 @@ async fn swap(
     let is_deletion =
         matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
     let mut saved = tenure.head.lock().await;
+    // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
+    let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
     let mut head = tenure.revise(&saved);
     if is_deletion {
         overdue::check_deletion(tenure, &head)?;
@@ -278,11 +295,9 @@ async fn swap(
             }
             head.position = paused.end;
             let now = tenure.context.host.wall_time();
-            // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
-            let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
             let stamp =
                 head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
-            replacement.install(&mut head, stamp, now)?;
+            replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
             head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
             (Update::Replace(replacement.documents), replacement.outputs)
         }
@@ -340,6 +355,12 @@ async fn swap(
     }
     for receipt in issued {
         sequencer.receipts.remember(receipt);
+    }
+    if is_deletion && !is_repeat {
+        // Under the same lock, or the point could be expired first.
+        Box::pin(deletion::renew_point(tenure, collector, &mut saved))
+            .await
+            .map_err(|_| unsettled())?;
     }
     Ok(())
 }

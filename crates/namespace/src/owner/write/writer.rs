@@ -55,6 +55,7 @@ const RECEIPTS_GO_WITHIN: Duration = Duration::from_secs(3600);
 /// The only way to add to a namespace's log.
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
+    pub(super) collector: Arc<Collector>,
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
@@ -77,6 +78,7 @@ impl Writer {
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);
         let writer = Self {
             tenure: tenure.clone(),
+            collector: collector.clone(),
             queue,
             lookups: Lookups::default(),
             group_commit: group_commit.clone(),
