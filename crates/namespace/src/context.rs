@@ -28,7 +28,7 @@ use crate::spread::Spreads;
 use crate::spread::layout::Capacity;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.
-const SETTLE_LIMIT: Duration = Duration::from_secs(120);
+pub(crate) const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);

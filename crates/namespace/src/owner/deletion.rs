@@ -13,7 +13,7 @@ use freshet_storage::lineage::newer_objects::has_foreign_entry;
 use freshet_storage::log::{Replay, Room};
 use freshet_storage::position::Position;
 
-use crate::context::Context;
+use crate::context::{Context, SETTLE_LIMIT};
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::head_change::{HeadChange, change_head};
@@ -29,9 +29,6 @@ const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
 
 /// No deletion that takes less is dated anew.
 pub(crate) const SLOW_DELETION: Duration = Duration::from_secs(1);
-
-/// An owner gives a swap up after this long.
-const MAX_SWAP_TIME: Duration = Duration::from_secs(120);
 
 /// Writes go on meanwhile.
 pub(crate) async fn prepare(tenure: &Tenure, deadline: Instant) -> Result<(), Error> {
@@ -118,7 +115,7 @@ pub(crate) async fn renew_point(
     // Once the tenure has ended, the head may be a successor's.
     tenure.replica.read(|_| ())?;
     // This swap may be as slow.
-    let renewed = Retained { grown_at: now, period: kept.period + used.min(MAX_SWAP_TIME), ..kept };
+    let renewed = Retained { grown_at: now, period: kept.period + used.min(SETTLE_LIMIT), ..kept };
     let mut head = tenure.revise(saved);
     head.restore_points.edit(|point| {
         if point.id == id {

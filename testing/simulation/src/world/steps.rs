@@ -236,6 +236,13 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
     }
 
+    /// Holds up its swaps, as an owner, of the head or the floor at `key`.
+    pub fn hold_swaps(self: &Arc<Self>, sender: usize, key: &str) -> impl Sized + use<> {
+        let (steps, key) =
+            (vec![Step::FloorWrite, Step::Deletion, Step::Publish], Some(key.into()));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Lets its reads and swaps of floors take effect, and loses their replies, likewise.
     pub fn lose_floor_replies(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Floor];

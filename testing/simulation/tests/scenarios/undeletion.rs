@@ -203,7 +203,7 @@ fn a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgmen
                 let rows = client.perform(NAME, READ).await;
                 client.await_index(NAME).await;
                 sleep(ms(5_000)).await;
-                let swap = world.hold_floor_swaps(owner, key);
+                let swap = world.hold_swaps(owner, key);
                 tokio::join!(client.perform(NAME, Operation::Delete), async {
                     sleep(ms(12_000)).await;
                     drop(swap);
