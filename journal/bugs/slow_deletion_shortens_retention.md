@@ -2,9 +2,12 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment` in `testing/simulation/tests/scenarios/undeletion.rs`
+- **Test:** `a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment` in `testing/simulation/tests/scenarios/undeletion.rs`, and `a_deleted_state_is_kept_for_its_whole_retention_after_the_deletion_was_saved` in `testing/simulation/tests/scenarios/undo.rs`
 
 ## How it showed
+
+A seed with a retention of 5 s held a deletion's swap for 1.3 s, and a query rightly saw the old state meanwhile. A
+branch as of that query's stamp was refused 3.9 s later. The first fix added a sixteenth to the retention.
 
 An independent tester of the known issues delayed a deletion's PUT by 12 s, under a retention of 20 s. `undelete` got a
 404, 12 s after the acknowledgment.

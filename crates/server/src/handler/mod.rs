@@ -16,22 +16,22 @@ use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
-use freshet_model::{CopyKind, CopyRequest, Error, Name, PurgeChange};
+use freshet_model::{CopyKind, CopyRequest, Error, Name, PurgeChange, WriteOutcome};
 use freshet_namespace::{Call, Failure, Identity, Presence};
-use freshet_ownership::{Namespaces, ReplicaSet};
+use freshet_ownership::{Background, Namespaces, ReplicaSet};
 use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
 use crate::admission::{Admission, too_many_queries};
 use crate::endpoint::Operation;
-use crate::facts::Facts;
+use crate::facts::{Facts, IdLabels};
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::running::Running;
 use crate::keys::quotas::exceeded;
 use crate::keys::{Access, Quotas};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
-use crate::reply::{News, Reply, Resend};
+use crate::reply::{News, Reply, Resend, forbidden};
 use crate::{gzip, identity, listing};
 
 /// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
@@ -128,7 +128,7 @@ impl Owner {
             operation if operation.changes_state() => {
                 share.scope(self.change(&mut work).boxed()).await
             }
-            _ => share.scope(self.manage(&work, &mut Facts::default()).boxed()).await,
+            _ => share.scope(self.inspect(&work).boxed()).await,
         };
         let mut outcome = match reply {
             Ok(reply) if request.accepts_gzip && reply.body.len() > gzip::MIN_BYTES => {
@@ -237,16 +237,17 @@ impl Owner {
         } else {
             self.namespaces.query(call, query).await?
         };
-        let (now, lists_ids) = (self.host.now(), work.request.lists_ids);
+        let (now, id_labels) =
+            (self.host.now(), work.request.lists_ids.then(|| IdLabels::of(query)));
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
-            let (body, facts) = Facts::render_query(&outcome, form, lists_ids);
+            let (body, facts) = Facts::render_query(&outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });
         }
         // The text is charged to the account as it is written.
-        let render = move || Facts::render_query(&outcome, form, lists_ids);
+        let render = move || Facts::render_query(&outcome, form, id_labels);
         let (body, facts) = Box::pin(self.host.compute(Lane::Query, render)).await;
         // The rows are gone by now, and only their text is left.
         account.memory.resize(body.len() as u64).map_err(Error::from)?;
@@ -291,11 +292,9 @@ impl Owner {
             api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
             api::Write::Copy(copy) => facts.details().note_copy(copy),
         }
-        if let api::Write::Copy(CopyRequest { source, read_only, .. }) = &write
-            && !work.request.grant.as_ref().is_some_and(|grant| {
-                grant.covers(source) && (*read_only != Some(false) || grant.access == Access::Admin)
-            })
-        {
+        let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
+        // For a copy in the background that is an ending, which must be recorded.
+        if is_forbidden && work.request.operation != Operation::StartCopy {
             return Ok(Reply::forbidden());
         }
         if !work.request.may_delete() && matches!(&write, api::Write::Batch(it) if it.removes()) {
@@ -303,21 +302,22 @@ impl Owner {
         }
         let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
-        let refusal = self.check_quotas(work, &write).await?;
+        let refusal =
+            if is_forbidden { Some(forbidden()) } else { self.check_quotas(work, &write).await? };
         self.check_writable(work)?;
         let kind = if let api::Write::Copy(request) = &write { Some(request.kind) } else { None };
         let mut finished_at = None;
         let outcome = match (refusal, write) {
-            // It may be an earlier attempt at this very write that reached the limit.
-            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
-            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
-            (None, api::Write::Copy(request)) if request.kind == CopyKind::Background => {
-                let may_begin = !work.request.is_token_old;
-                let copied = namespaces.copy_in_background(call, &request, identity, may_begin);
-                let (outcome, stamp) = copied.await?;
+            (refusal, api::Write::Copy(copy)) if copy.kind == CopyKind::Background => {
+                let copied =
+                    self.copy_in_background(work.request, (call, &copy), identity, refusal);
+                let (outcome, stamp) = copied.boxed().await?;
                 finished_at = Some(stamp);
                 outcome
             }
+            // It may be an earlier attempt at this very write that reached the limit.
+            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
+            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
             (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
         };
         facts.details().note_outcome(&outcome);
@@ -334,6 +334,22 @@ impl Owner {
             }
         };
         Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
+    }
+
+    /// Starts that copy, or attempts to finish it.
+    async fn copy_in_background(
+        &self,
+        request: &Request,
+        (call, copy): (&Call, &CopyRequest),
+        identity: Identity,
+        refusal: Option<Error>,
+    ) -> Result<(WriteOutcome, i64), Failure> {
+        let (identity, starter) = match request.starts.as_deref() {
+            Some(key) => (identity::of(&self.host, &request.of_copy(*key)).await, Some(identity)),
+            None => (identity, None),
+        };
+        let background = Background { starter, may_begin: !request.is_token_old, refusal };
+        self.namespaces.copy_in_background(call, copy, identity, background).await
     }
 
     /// Parses a call that is a copy, but has an address of its own.
@@ -379,6 +395,12 @@ impl Owner {
             }
             Err(failure) => Err(failure),
         }
+    }
+
+    async fn inspect(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let mut facts = Facts::default();
+        let reply = self.manage(work, &mut facts).await?;
+        Ok(Reply { facts, ..reply })
     }
 
     async fn manage(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
@@ -463,6 +485,7 @@ impl Owner {
                 let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), true);
                 let measure = async {
                     let recall = namespaces.recall(call, &request).await?;
+                    facts.note_recall(&recall, work.request.lists_ids);
                     let render = move || api::render_recall(&recall);
                     Ok::<_, Failure>(self.host.compute(Lane::Query, render).await)
                 };

@@ -12,14 +12,19 @@ use super::*;
 const OTHER: &str = "deferred";
 const PATH: &str = "/v2/namespaces/deferred";
 
-async fn send(client: &Client, node: usize, request: Builder, body: &Value) -> Response<Bytes> {
+pub(super) async fn send(
+    client: &Client,
+    node: usize,
+    request: Builder,
+    body: &Value,
+) -> Response<Bytes> {
     let (host, node) =
         (client.fleet.computer(node).unwrap().host(), client.fleet.node(node).unwrap());
     let request = request.body(Bytes::from(body.to_string())).unwrap();
     host.spawn(async move { node.handle(request).await }).await
 }
 
-fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Builder {
+pub(super) fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Builder {
     request
         .header("prefer", "respond-async")
         .header("x-stainless-lang", language)
@@ -34,7 +39,7 @@ async fn delete(client: &Client, language: &str, retry_count: u16) -> Response<B
     send(client, 0, from_sdk(Request::delete(PATH), language, retry_count), &Value::Null).await
 }
 
-fn location(response: Response<Bytes>) -> String {
+pub(super) fn location(response: Response<Bytes>) -> String {
     assert_eq!(response.status(), 202, "{response:?}");
     response.headers()["location"].to_str().unwrap().strip_prefix("../..").unwrap().into()
 }
@@ -225,10 +230,13 @@ fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace(
 fn a_copy_that_was_deferred_while_it_ran_is_finished_though_its_source_was_deleted() {
     tell(adjust, async |client| {
         let (copy, stall) = Stalled::begin(client, None).await;
-        client.perform(NAME, Operation::Delete).await;
         let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
         let body = json!({"copy_from_namespace": NAME});
-        let location = location(send(client, 0, request, &body).await);
+        let deletion = async {
+            sleep(ms(3_000)).await;
+            client.perform(NAME, Operation::Delete).await
+        };
+        let location = location(tokio::join!(send(client, 0, request, &body), deletion).0);
         drop(stall);
         assert_eq!(fetch(client, 1, &location).await, 200);
         assert_eq!(client.insist(0, &copy.name, &READ).await.0, copy.rows);

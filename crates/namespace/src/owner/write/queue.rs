@@ -40,7 +40,7 @@ impl Submission {
     pub fn held_bytes(&self) -> u64 {
         match &self.content {
             Content::Write(write) => write.held_bytes,
-            Content::Unchanged(..) => 0,
+            Content::Unchanged(..) | Content::Start => 0,
         }
     }
 }
@@ -81,14 +81,27 @@ impl Queue {
 
 pub(super) enum Content {
     Write(Write),
+    /// The attempt starts a copy in the background. It counts as a change, though only its receipt is saved.
+    Start,
     /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
     Unchanged(Answer, Target),
+}
+
+impl Content {
+    /// Whether its request asks for a customer's key.
+    pub fn names_a_key(&self) -> bool {
+        match self {
+            Self::Write(write) => write.request.names_a_key(),
+            Self::Unchanged(_, target) => *target == Target::Log { names_a_key: true },
+            Self::Start => false,
+        }
+    }
 }
 
 /// Where an attempt would have been saved, had it changed anything.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Target {
-    Log,
+    Log { names_a_key: bool },
     Head,
 }
 

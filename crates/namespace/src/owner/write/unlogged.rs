@@ -28,6 +28,7 @@ use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::renewals::counts_copies;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
     Salvage, find_lost_receipts, find_unloaded_receipts, store_receipts,
@@ -298,6 +299,9 @@ async fn swap(
             let stamp =
                 head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
             replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
+            if !is_deletion && replacement.undoes.is_none() && counts_copies(&tenure.context) {
+                head.last_copy = Some(head.generation);
+            }
             head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
             (Update::Replace(replacement.documents), replacement.outputs)
         }

@@ -32,7 +32,7 @@ use crate::owner::collect::Collector;
 use crate::owner::fence::Saved;
 use crate::owner::overdue;
 use crate::owner::tenure::Tenure;
-use crate::receipts::duplicates::{Answer, Verdict, ambiguous};
+use crate::receipts::duplicates::{Answer, Verdict};
 use crate::receipts::identity::Identity;
 use crate::receipts::table::ReceiptTable;
 use crate::state::{State, backlog_bytes};
@@ -137,7 +137,8 @@ impl Writer {
         };
         // This reply is drawn from the state, like a query's.
         may_reply?;
-        Box::pin(self.answer_unchanged(call, identity, answer)).await
+        let target = Target::Log { names_a_key: request.names_a_key() };
+        Box::pin(self.answer_unchanged_at(target, call, identity, answer)).await
     }
 
     /// After a 429, an SDK's resend of a write that repeats another byte for byte could not be told from a
@@ -228,7 +229,7 @@ impl Writer {
         identity: Identity,
         answer: Answer,
     ) -> Result<WriteOutcome, Failure> {
-        self.answer_unchanged_at(Target::Log, call, identity, answer).await
+        self.answer_unchanged_at(Target::Log { names_a_key: false }, call, identity, answer).await
     }
 
     /// See [`Self::answer_unchanged`].
@@ -255,6 +256,11 @@ impl Writer {
             self.tenure.before_reply(Aspect::Settings, call.deadline).await?;
         }
         Ok(answer?)
+    }
+
+    /// See [`Owner::note_start`](crate::Owner::note_start).
+    pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        self.submit(call, identity, Content::Start).await?.map(drop).ok_or_else(no_longer_owner)
     }
 
     /// `None` if the namespace does not exist.
@@ -377,9 +383,7 @@ impl Writer {
         }
         match verdict? {
             Verdict::Repeat(answer) => Ok(Some(answer?)),
-            Verdict::Apply => Ok(None),
-            Verdict::Ambiguous(_) => Err(ambiguous().into()),
-            Verdict::MayBeLate => Err(Error::Overtaken.into()),
+            verdict => Ok(verdict.check_applies().map(|()| None)?),
         }
     }
 }
