@@ -72,7 +72,22 @@ impl Writer {
             is_polled: false,
         };
         let change = || Change::Replace(Box::new(nothing));
-        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await.map(drop)
+        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await?;
+        let host = &self.tenure.context.host;
+        if host.now() <= call.arrived + deletion::SLOW_DELETION {
+            return Ok(());
+        }
+        // The swap has seen to its own delay, but not to that of its confirmation.
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let (done, finished) = oneshot::channel();
+        host.detach(async move {
+            let mut saved = tenure.head.lock().await;
+            let _ = done.send(deletion::renew_point(&tenure, &collector, &mut saved).await);
+        });
+        match host.until(call.deadline, finished).await {
+            Ok(Ok(Ok(()))) => Ok(()),
+            _ => Err(unsettled().into()),
+        }
     }
 
     /// The objects of receipts that are lost, and the receipts of a log that is not loaded.
@@ -253,6 +268,8 @@ async fn swap(
         matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
     let repeatable = identity.repeatable(matches!(change, Change::Purging(PurgeChange::Now)));
     let mut saved = tenure.head.lock().await;
+    // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
+    let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
     let mut head = tenure.revise(&saved);
     if is_deletion {
         overdue::check_deletion(tenure, &head)?;
@@ -274,11 +291,9 @@ async fn swap(
             }
             head.position = paused.end;
             let now = tenure.context.host.wall_time();
-            // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
-            let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
             let stamp =
                 head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
-            replacement.install(&mut head, stamp, now)?;
+            replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
             if !is_deletion && replacement.undoes.is_none() && counts_copies(&tenure.context) {
                 head.last_copy = Some(head.generation);
             }
@@ -341,6 +356,12 @@ async fn swap(
     sequencer.receipts.last_changes.note(reach, repeatable, tenure.age());
     for receipt in issued {
         sequencer.receipts.remember(receipt);
+    }
+    if is_deletion && !is_repeat {
+        // Under the same lock, or the point could be expired first.
+        Box::pin(deletion::renew_point(tenure, collector, &mut saved))
+            .await
+            .map_err(|_| unsettled())?;
     }
     Ok(())
 }
