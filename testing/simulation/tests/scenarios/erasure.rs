@@ -80,3 +80,28 @@ fn a_purge_waits_for_a_loan_that_is_made_after_it_began() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug purge_done_before_late_put")]
+fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            succeed(client, 0, upsert(client, 0..5, 0)).await;
+            storage.set_weather(Weather { late_landing: 0.5, ..Weather::fair(20..=40) });
+            for _ in 0..4 {
+                client.try_once(0, NAME, upsert(client, [7], 0), CALM_PATIENCE).await;
+            }
+            storage.set_weather(Weather::fair(20..=40));
+            succeed(client, 0, remove(7)).await;
+            succeed(client, 0, Operation::Purge).await;
+            await_purge(client, NAME).await;
+            for _ in 0..40 {
+                let holding = super::undo::holding_row_7(client);
+                assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
+                sleep(ms(500)).await;
+            }
+        },
+    );
+}
