@@ -3,6 +3,7 @@
 import base64
 
 import pytest
+from turbopuffer import BadRequestError
 import turbopuffer
 from wire import URLS
 
@@ -61,6 +62,9 @@ def test_computed_attributes_survive_fusion(cases):
         {"rank_by": ("id", "asc"), "top_k": 9, "compute_attributes": computed},
         {"rank_by": ("id", "asc"), "top_k": 9, "compute_attributes": {"far": ("id", "Eq", 1)}},
     ]
+    with pytest.raises(BadRequestError, match="two different values as `far`"):
+        cases.multi_query(queries=queries, rerank_by=("RRF",))
+    queries[1]["compute_attributes"] = {"far": computed["far"]}
     [fused] = cases.multi_query(queries=queries, rerank_by=("RRF",)).results
     found = [(row["score"], row["recent"], row["far"]) for row in fused.rows]
     assert found == [(scores.get(row["id"], 0), row["year"] > 2000, row["id"] ** 2) for row in ROWS]
