@@ -4,12 +4,13 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
+There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint came to lead to a copy of the bucket lost writes, and stayed stale |
 | [frozen_router](frozen_router.md) | partly fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
+| [kill_loses_record_of_deletion](kill_loses_record_of_deletion.md) | partly fixed | lost data | A kill lost the record of an acknowledged deletion |
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
@@ -17,7 +18,6 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | open | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
@@ -31,18 +31,24 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
+| [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | open | broken promise | Deleted rows still fill a quota, and are billed |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
+| [purge_done_before_late_put](purge_done_before_late_put.md) | open | broken promise | A PUT that timed out can land after a purge is done |
 | [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
 | [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
 | [small_owner_collects_nothing](small_owner_collects_nothing.md) | partly fixed | broken promise | Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
+| [verify_names_a_sound_piece](verify_names_a_sound_piece.md) | partly fixed | broken promise | `verify --backup` named a sound object in place of the damaged one |
+| [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
 | [backup_takes_damaged_log_for_whole](backup_takes_damaged_log_for_whole.md) | fixed | lost data | A backup took a damaged log for a whole one |
+| [busy_minute_loses_usage](busy_minute_loses_usage.md) | fixed | lost data | A busy minute lost usage |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
+| [clock_ends_undelete](clock_ends_undelete.md) | fixed | lost data | One node's wrong time of day ended the time to undelete |
 | [codes_in_a_list_become_floats](codes_in_a_list_become_floats.md) | fixed | lost data | Codes in PostgreSQL's array became floats |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
@@ -54,9 +60,11 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [deletion_ignores_parameters](deletion_ignores_parameters.md) | fixed | lost data | A DELETE that named one row in its query string deleted the whole namespace |
 | [deletion_with_a_body](deletion_with_a_body.md) | fixed | lost data | A DELETE that named some rows deleted the whole namespace |
 | [deletions_end_retention](deletions_end_retention.md) | fixed | lost data | Dozens of deletions of one name erased its oldest past early |
+| [drill_lets_keep_destroy_backup](drill_lets_keep_destroy_backup.md) | fixed | lost data | After a restore drill, the standby's first backup destroyed the only backup |
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
+| [failed_restore_pins_old_backup](failed_restore_pins_old_backup.md) | fixed | lost data | A restore that had failed made a later one bring back an old backup |
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
@@ -76,6 +84,8 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [import_takes_a_page_for_success](import_takes_a_page_for_success.md) | fixed | lost data | An import took a load balancer's own 200 for a saved batch |
 | [keep_destroys_another_clusters_backup](keep_destroys_another_clusters_backup.md) | fixed | lost data | `--keep` destroyed the only backup of a lost cluster |
 | [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
+| [late_purge_ends_undo](late_purge_ends_undo.md) | fixed | lost data | A late attempt at a purge purged again, and ended a week's history |
+| [late_start_undoes_deletion](late_start_undoes_deletion.md) | fixed | lost data | Each attempt to start a copy in the background was a new copy |
 | [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
 | [longer_retention_misses_past](longer_retention_misses_past.md) | fixed | lost data | Settings did not reach the past from before a copy refilled the namespace |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
@@ -89,25 +99,37 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [purge_ends_undelete](purge_ends_undelete.md) | fixed | lost data | A deletion during a purge could not be undone |
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
 | [removal_by_hand_destroys_hold](removal_by_hand_destroys_hold.md) | fixed | lost data | The manual's removal by hand destroyed a legal hold |
+| [replaced_node_drops_usage](replaced_node_drops_usage.md) | fixed | lost data | A replaced node dropped its usage |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
+| [resend_copies_the_successor](resend_copies_the_successor.md) | fixed | lost data | A long copy succeeded with the rows of the next namespace of its source's name |
 | [restored_cannot_be_undeleted](restored_cannot_be_undeleted.md) | fixed | lost data | The deletion of a restored namespace could not be undone |
 | [retention_without_a_unit_ends_undo](retention_without_a_unit_ends_undo.md) | fixed | lost data | `--retention 30` meant 30 milliseconds |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
 | [revoked_key_forgets_resends](revoked_key_forgets_resends.md) | fixed | lost data | A revoked key hid receipts, so duplicates destroyed a hold and brought rows back |
+| [rotation_splits_a_record](rotation_splits_a_record.md) | fixed | lost data | A full disk left an audit record in halves |
+| [runtime_copies_a_write](runtime_copies_a_write.md) | fixed | lost data | Some JavaScript runtimes sent an SDK's write twice, and both were applied |
 | [schema_first](schema_first.md) | fixed | lost data | A first write of only a schema was acknowledged and thrown away |
+| [second_delete_ends_undelete](second_delete_ends_undelete.md) | fixed | lost data | A second deletion of a deleted namespace ended its time to undelete |
 | [second_npy_overwrites_the_first](second_npy_overwrites_the_first.md) | fixed | lost data | A second `.npy` file replaced the rows of the first |
 | [second_undelete_finds_nothing](second_undelete_finds_nothing.md) | fixed | lost data | A namespace that had been undeleted could not be undeleted again |
 | [serves_on_unsafe_store](serves_on_unsafe_store.md) | fixed | lost data | A node served on a store that the doctor calls unsafe |
 | [set_aside_cannot_be_undeleted](set_aside_cannot_be_undeleted.md) | fixed | lost data | A namespace that its node could not load was deleted with no past |
 | [shorter_flag_cuts_earlier_past](shorter_flag_cuts_earlier_past.md) | fixed | lost data | A shorter `--retention` cut a past that was kept under the longer one |
+| [slow_deletion_shortens_retention](slow_deletion_shortens_retention.md) | fixed | lost data | A slow PUT shortened the time to undelete |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
+| [source_forgets_running_copy](source_forgets_running_copy.md) | fixed | lost data | A change of the destination's settings made the source forget a running copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
+| [started_copy_has_no_snapshot](started_copy_has_no_snapshot.md) | fixed | lost data | Deleting the source just after `start_copy_from` left neither namespace |
 | [stopped_export_passes_for_whole](stopped_export_passes_for_whole.md) | fixed | lost data | An export that was interrupted imported as if it were whole |
+| [successor_keeps_no_past](successor_keeps_no_past.md) | fixed | lost data | After a deletion during a purge, the next namespace of that name kept no past |
 | [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
+| [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | fixed | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
 | [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
+| [address_serves_another_key](address_serves_another_key.md) | fixed | wrong answer | A deferred change's address served another key, named no actor, and left a path prefix |
+| [as_of_misses_write_in_flight](as_of_misses_write_in_flight.md) | fixed | wrong answer | Two holds as of one time had different rows |
 | [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | fixed | wrong answer | A backup silently held an unacknowledged write that the cluster never showed |
 | [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
@@ -119,6 +141,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
 | [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
+| [deleted_at_survives_a_rollback](deleted_at_survives_a_rollback.md) | fixed | wrong answer | After a rollback, `deleted_at` was that of an earlier deletion |
 | [delta_folder_brings_back_deleted_rows](delta_folder_brings_back_deleted_rows.md) | fixed | wrong answer | A Delta table's deleted rows were imported |
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [export_spans_a_restore](export_spans_a_restore.md) | fixed | wrong answer | An export, or a resumed import, did not notice a restore |
@@ -134,6 +157,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [fusion_drops_computed_attribute](fusion_drops_computed_attribute.md) | fixed | wrong answer | A fusion dropped one of two computed attributes of one name |
 | [fusion_rounding](fusion_rounding.md) | fixed | wrong answer | A fusion's sums were rounded to 32 bits, so with a large constant its rows came in the order of their ids |
 | [fuzzy_final_sigma](fuzzy_final_sigma.md) | fixed | wrong answer | A `Fuzzy` that ignored case took a final sigma for an edit |
+| [fuzzy_highlight_ignores_clash](fuzzy_highlight_ignores_clash.md) | fixed | wrong answer | A clash of tokenizers got no 400 in a fuzzy highlight |
 | [groups_are_cut](groups_are_cut.md) | fixed | wrong answer | A reply left out groups with no sign |
 | [hang_up_unseen](hang_up_unseen.md) | fixed | wrong answer | A hang-up went unseen if any byte followed the write, and a deleted row came back |
 | [highlight_marks_too_much](highlight_marks_too_much.md) | fixed | wrong answer | A highlight marked words in places where its phrase did not match |
@@ -151,14 +175,17 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [legal_misses_listed_spellings](legal_misses_listed_spellings.md) | fixed | wrong answer | The `legal` tokenizer missed four kinds of spelling that it promises |
 | [listing_leaves_its_prefix](listing_leaves_its_prefix.md) | fixed | wrong answer | On SeaweedFS 4.18, a listing that started before its prefix gave keys without it |
 | [listing_stops_silently](listing_stops_silently.md) | fixed | wrong answer | A listing stopped at ten million keys as if it were whole |
+| [long_decomposed_word_is_lost](long_decomposed_word_is_lost.md) | fixed | wrong answer | A long word in NFD was never indexed |
 | [long_integers_tie](long_integers_tie.md) | fixed | wrong answer | A score could not tell apart integers above 2^53 that round to one float |
 | [long_number](long_number.md) | fixed | wrong answer | The number 1, spelled with 700,000 zeros and an exponent, was stored as 0 |
 | [long_scores_at_extremes](long_scores_at_extremes.md) | fixed | wrong answer | Long scores that overflowed or underflowed could put rows out of order, or out of an answer |
 | [long_token](long_token.md) | fixed | wrong answer | A filter ignored a word that was too long to index |
 | [lucky_estimates](lucky_estimates.md) | fixed | wrong answer | Estimates that were only lucky ruled out rows of the answer |
+| [mean_outside_its_values](mean_outside_its_values.md) | fixed | wrong answer | `Avg` could exceed `Max` |
 | [metadata_shows_half_an_update](metadata_shows_half_an_update.md) | fixed | wrong answer | The metadata showed half of an update |
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
 | [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
+| [new_copy_gets_abandoned_snapshot](new_copy_gets_abandoned_snapshot.md) | fixed | wrong answer | A new copy got the snapshot of an abandoned one |
 | [not_of_no_tokens](not_of_no_tokens.md) | fixed | wrong answer | `Not` of a text with no tokens left nothing out |
 | [old_sdk_is_told_not_found](old_sdk_is_told_not_found.md) | fixed | wrong answer | A 404 for a path made a live namespace seem absent |
 | [one_restore_undoes_a_deletion](one_restore_undoes_a_deletion.md) | fixed | wrong answer | One restore brought a namespace back again after its deletion |
@@ -171,6 +198,8 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [partly_composed_word_is_missed](partly_composed_word_is_missed.md) | fixed | wrong answer | A word was missed if only some of its accents were composed |
 | [percentile_takes_next_rank](percentile_takes_next_rank.md) | fixed | wrong answer | `ApproxPercentile` gave the next value for some shares |
 | [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
+| [plain_resend](plain_resend.md) | fixed | wrong answer | A write that was resent with no header landed again after a later delete |
+| [poll_restarts_failed_copy](poll_restarts_failed_copy.md) | fixed | wrong answer | Polls of one copy gave different endings |
 | [possessive_ends_no_sentence](possessive_ends_no_sentence.md) | fixed | wrong answer | Under the legal tokenizer, a sentence that ended in `'s.` or `n't.` ran into the next |
 | [possessive_joins_next_initials](possessive_joins_next_initials.md) | fixed | wrong answer | Under the legal tokenizer, the `s` of some possessives was joined to the next initials |
 | [possessive_of_initials](possessive_of_initials.md) | fixed | wrong answer | Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other |
@@ -192,6 +221,8 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [small_promises](small_promises.md) | fixed | wrong answer | A fusion ignored `top_k`, the legal tokenizer missed spellings of initials, and a schema at its limits was refused |
 | [stale_hint](stale_hint.md) | fixed | wrong answer | A low effort outlived the queries and the rows that it was learned from |
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
+| [stamp_across_namespaces_is_too_late](stamp_across_namespaces_is_too_late.md) | fixed | wrong answer | A branch as of a query across namespaces had rows that the query never saw |
+| [stamp_goes_back](stamp_goes_back.md) | fixed | wrong answer | A query gave a stamp from before acknowledged writes |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
 | [times_are_cut](times_are_cut.md) | fixed | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
@@ -209,21 +240,27 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [zero_query_ends_after_one_page](zero_query_ends_after_one_page.md) | fixed | wrong answer | A cursor ended after one page for a query of zeros |
 | [backup_gets_clusters_token](backup_gets_clusters_token.md) | fixed | security | The cluster's session token went to the backups' store |
 | [canary_has_another_key_version](canary_has_another_key_version.md) | fixed | security | A revocation was missed after a key's rotation |
+| [copy_drops_attributes_without_right](copy_drops_attributes_without_right.md) | fixed | security | A key that may not delete dropped attributes by a copy |
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
 | [erase_misses_folders](erase_misses_folders.md) | fixed | security | `backups erase` left rows on a store that lists folder by folder |
 | [failed_log_line_kills_its_task](failed_log_line_kills_its_task.md) | fixed | security | A log that failed ended vital loops, and one that stalled hung the node |
 | [first_write_drops_key](first_write_drops_key.md) | fixed | security | A first write with a customer's key and no rows threw the key away |
 | [gap_revives_revoked_key](gap_revives_revoked_key.md) | fixed | security | A gap in the key file gave a revoked key the next entry's rights |
+| [groups_return_rows_unaudited](groups_return_rows_unaudited.md) | fixed | security | Groups and the recall call returned rows that were not logged |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |
+| [narrowed_key_still_deletes](narrowed_key_still_deletes.md) | fixed | security | A DELETE with a late body escaped `no_delete` |
 | [nested_prefixes](nested_prefixes.md) | fixed | security | One tenant's prefix silently covered another's |
+| [prefix_opens_at_restart](prefix_opens_at_restart.md) | fixed | security | A restart let `acme-` read `acme-labs-` |
 | [prefix_search_reads_holds](prefix_search_reads_holds.md) | fixed | security | A search by prefix showed the rows of legal holds |
+| [refusal_is_stored_without_key](refusal_is_stored_without_key.md) | fixed | security | A refused first write's value was stored without the customer's key |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
 | [revocation_is_missed](revocation_is_missed.md) | fixed | security | A revocation in other words was taken for an outage |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
 | [revoked_key_leaves_prefix_open](revoked_key_leaves_prefix_open.md) | fixed | security | A revoked read key opened another tenant's prefix to its tenant's write key |
 | [revoked_prefix_is_given_away](revoked_prefix_is_given_away.md) | fixed | security | A new tenant silently got a revoked tenant's prefix and rows |
+| [store_echoes_token_into_log](store_echoes_token_into_log.md) | fixed | security | A session token that the store echoed reached the log |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
 | [tools_key_becomes_admin_key](tools_key_becomes_admin_key.md) | fixed | security | A client's key that was left in a shell became a node's admin key |
 | [unlisted_name_is_not_erased](unlisted_name_is_not_erased.md) | fixed | security | On SeaweedFS, a purge or an erasure of `docs.versions` left its rows |
@@ -288,6 +325,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
 | [cut_link_stops_copies](cut_link_stops_copies.md) | fixed | lost service | One cut link between two nodes stopped every copy and branch between their namespaces |
 | [cut_link_stops_indexing](cut_link_stops_indexing.md) | fixed | lost service | One cut link between a node and an indexer stopped that node's indexing, and then its writes |
+| [damaged_note_stops_backups](damaged_note_stops_backups.md) | fixed | lost service | One damaged note in an archive stopped every backup, or all pruning |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
@@ -311,6 +349,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [indexers_evict_all_nodes](indexers_evict_all_nodes.md) | fixed | lost service | Indexers that could not reach the nodes evicted them all, again and again |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |
 | [jitter_cuts_reads_off](jitter_cuts_reads_off.md) | fixed | lost service | A bucket whose delay varied was taken for a narrow link |
+| [key_takes_impossible_prefix](key_takes_impossible_prefix.md) | fixed | lost service | `freshet key` made a key that reached nothing |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [keywords_scored_every_row](keywords_scored_every_row.md) | fixed | lost service | A keyword query scored every row until it had found enough |
 | [kms_reads_back](kms_reads_back.md) | fixed | lost service | Under S3's encryption with KMS, a write took twice as long |
@@ -345,6 +384,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [probe_ignores_memory](probe_ignores_memory.md) | fixed | lost service | A follower's probe downloaded large entries without asking for memory |
 | [pulse_hides_failing_log](pulse_hides_failing_log.md) | fixed | lost service | A node whose small requests to the bucket succeeded never gave way, though its log could not be written |
 | [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |
+| [r2_purge_never_ends](r2_purge_never_ends.md) | fixed | lost service | On R2, every purge would end in a 400 |
 | [readings_uncharged](readings_uncharged.md) | fixed | lost service | The other readings of a legal query took memory that nothing counted |
 | [receipts_fill_memory](receipts_fill_memory.md) | fixed | lost service | One key's receipts filled a node's memory for five minutes |
 | [redirected_in_a_circle](redirected_in_a_circle.md) | fixed | lost service | Two nodes redirected a request to each other for up to 10 s after a handover |
@@ -355,6 +395,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [repeated_pauses_starve_queries](repeated_pauses_starve_queries.md) | fixed | lost service | A node that was paused again and again answered no query |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
+| [revoked_key_keeps_connections](revoked_key_keeps_connections.md) | fixed | lost service | A revoked key's clients kept its tenant's connections |
 | [roster_reads_keep_store_saturated](roster_reads_keep_store_saturated.md) | fixed | lost service | Reads of the roster kept a slow store saturated |
 | [seal_before_repair](seal_before_repair.md) | fixed | lost service | The loss of an unacknowledged entry's only key, amid a takeover, made its namespace answer 500 |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
@@ -364,7 +405,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [short_of_memory_sticks](short_of_memory_sticks.md) | fixed | lost service | A node stayed short of memory for minutes after the memory had been freed |
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
-| [slow_deletion_shortens_retention](slow_deletion_shortens_retention.md) | fixed | lost service | A deletion that was slow to be saved shortened the retention |
+| [slow_key_starves_its_tenant](slow_key_starves_its_tenant.md) | fixed | lost service | A key with a low rate stopped its tenant's other keys |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
@@ -378,6 +419,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
+| [uploads_void_every_key](uploads_void_every_key.md) | fixed | lost service | A node that was out of file descriptors refused every key |
 | [verify_excuses_old_head](verify_excuses_old_head.md) | fixed | lost service | `verify` found no damage in a head that had gone back |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
@@ -390,8 +432,10 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
+| [erase_misses_abandoned_copy](erase_misses_abandoned_copy.md) | fixed | broken promise | `freshet erase` missed the destination of an abandoned copy |
 | [erase_misses_deleted_branch](erase_misses_deleted_branch.md) | fixed | broken promise | `freshet erase` did not name a deleted branch that still had the rows |
 | [erase_misses_half_restore](erase_misses_half_restore.md) | fixed | broken promise | `freshet erase` missed what a killed restore had uploaded under a new name |
+| [erase_misses_unfinished_creation](erase_misses_unfinished_creation.md) | fixed | broken promise | `freshet erase` believed an earlier purge of a name that held rows again |
 | [expired_layout_on_follower](expired_layout_on_follower.md) | fixed | broken promise | A node that both held a segment and followed its namespace kept purged rows on its cache disk |
 | [export_beside_a_dropped_vector](export_beside_a_dropped_vector.md) | fixed | broken promise | An export succeeded across the drop of a vector, and could not be imported |
 | [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
@@ -405,6 +449,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [guide_loses_its_indexer](guide_loses_its_indexer.md) | fixed | broken promise | The operations guide's first commands could start a cluster with no indexer |
 | [import_keeps_dropped_column](import_keeps_dropped_column.md) | fixed | broken promise | A misspelt `--drop-column` failed an import of NDJSON only after the column was in |
 | [import_metric_drops_recall_target](import_metric_drops_recall_target.md) | fixed | broken promise | `--metric` made an import discard a recall target |
+| [large_catalog_is_not_fenced](large_catalog_is_not_fenced.md) | fixed | broken promise | In a folder, a command that had lost its lock still rewrote a large catalog |
 | [large_deletions_time_out](large_deletions_time_out.md) | fixed | broken promise | On Azure and Google, a deletion of many objects could time out every time |
 | [late_loan_outlives_purge](late_loan_outlives_purge.md) | fixed | broken promise | A purge was done while a new hold read the purged segment |
 | [late_purge_after_a_storm](late_purge_after_a_storm.md) | fixed | broken promise | On crowded nodes, a purge waited for visits to namespaces that had nothing to purge |
@@ -429,7 +474,10 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [purge_of_nothing_kept](purge_of_nothing_kept.md) | fixed | broken promise | A deleted namespace that kept no past seemed purged while its rows were in the bucket |
 | [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
+| [refusal_has_no_request_id](refusal_has_no_request_id.md) | fixed | broken promise | Early refusals had no request id |
 | [refused_copy_logged_as_done](refused_copy_logged_as_done.md) | fixed | broken promise | The audit log showed a refused copy in the background as done |
+| [rekey_matches_nothing](rekey_matches_nothing.md) | fixed | broken promise | A mistyped `--rekey` was ignored |
+| [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |
@@ -439,6 +487,7 @@ There are 438: 11 open, 21 partly fixed, 405 fixed, 1 refuted.
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
+| [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
 | [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |
 | [verify_passes_a_lost_past](verify_passes_a_lost_past.md) | fixed | broken promise | `verify` passed a namespace whose kept past was lost |
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |

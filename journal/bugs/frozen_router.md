@@ -2,6 +2,7 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
+- **Workaround:** Resend it under an `Idempotency-Key` until it is answered.
 - **Test:** `a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran`; `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it`, `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
 - **Left:** A router that is frozen with its clock, and wakes before it has been evicted, can still pass on a write that it held if, in the second before, it heard from no node whose clock ran on. If that write was resent, a receipt or a probe stops it. If it never was, or has no header and a proxy keeps its connection open, it takes effect late. `an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran` is expected to fail.
 

@@ -2,6 +2,7 @@
 
 - **Status:** open
 - **Harm:** broken promise
+- **Workaround:** Set a timeout in the client.
 - **Test:** `a_query_that_advances_is_held_no_longer_than_any_other_read` in `testing/simulation/tests/scenarios/long_queries.rs`
 - **Left:** A query that keeps reading is held for up to five minutes past its 12 s, and may still end in a 503. One whose owner or reads fall silent before the deadline gets its 503 on time. `a_query_that_advances_is_held_no_longer_than_any_other_read` is expected to fail.
 

@@ -2,6 +2,7 @@
 
 - **Status:** open
 - **Harm:** lost service
+- **Workaround:** Restart any one process.
 - **Test:** `a_cluster_whose_pulses_were_all_deleted_serves_again_by_itself` in `testing/simulation/tests/scenarios/other_stores.rs`
 - **Left:** If something deletes or damages the pulse of every running process, under `roster-pulses/`, the cluster answers 503 and raises an alert until any one process is restarted. Nothing is lost. `a_cluster_whose_pulses_were_all_deleted_serves_again_by_itself` is expected to fail.
 

@@ -2,6 +2,7 @@
 
 - **Status:** open
 - **Harm:** lost service
+- **Workaround:** Stop every process before such a switch.
 - **Test:** `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third` in `testing/simulation/tests/scenarios/absences.rs`
 - **Left:** If the endpoints of several nodes are switched to a copy of the bucket during an outage, they vouch for each other and go on there. A node that is alone on the original then stops until it is restarted, and its log says that it is the one on a copy. Stop every process before changing where an endpoint leads. `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third` is expected to fail.
 

@@ -2,6 +2,7 @@
 
 - **Status:** open
 - **Harm:** lost service
+- **Workaround:** Wait.
 - **Test:** `a_long_job_is_tried_within_a_minute_once_indexers_stop_dying_every_few_minutes` in `crates/namespace/src/owner/index/losses/tests.rs`
 - **Left:** If indexers keep dying of something else after living for 45 s or more, and none lives to finish some job, that job can stay paused for up to about twice the longest of those lives once the deaths have ended. Nothing is lost. `a_long_job_is_tried_within_a_minute_once_indexers_stop_dying_every_few_minutes` is expected to fail.
 

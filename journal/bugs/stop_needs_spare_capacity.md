@@ -2,6 +2,7 @@
 
 - **Status:** open
 - **Harm:** broken promise
+- **Workaround:** Keep one node's capacity spare.
 - **Test:** `an_orderly_stop_fails_no_write_though_the_other_node_is_full` in `testing/simulation/tests/scenarios/given_up.rs`
 - **Left:** When a node stops in good order and the others have no capacity to spare, requests that it would have served get a 429. Nothing is lost. `an_orderly_stop_fails_no_write_though_the_other_node_is_full` is expected to fail.
 

@@ -2,6 +2,7 @@
 
 - **Status:** partly fixed
 - **Harm:** lost service
+- **Workaround:** Wait.
 - **Test:** `the_loser_of_a_split_soon_serves_once_the_winner_has_died` and `a_node_does_not_follow_an_indexer_back_into_a_split` in `testing/simulation/tests/scenarios/pools.rs`
 - **Left:** If the side that won a partition dies, and no indexer from before the partition answers, the other side cannot tell that from the partition going on. It may wait up to 24 s before it serves. Nothing is lost. `the_loser_of_a_split_soon_serves_if_no_indexer_can_tell_it_of_the_winners_death` is expected to fail.
 
