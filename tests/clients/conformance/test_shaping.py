@@ -3,7 +3,6 @@
 import base64
 
 import pytest
-from turbopuffer import BadRequestError
 import turbopuffer
 from wire import URLS
 
@@ -62,7 +61,7 @@ def test_computed_attributes_survive_fusion(cases):
         {"rank_by": ("id", "asc"), "top_k": 9, "compute_attributes": computed},
         {"rank_by": ("id", "asc"), "top_k": 9, "compute_attributes": {"far": ("id", "Eq", 1)}},
     ]
-    with pytest.raises(BadRequestError, match="two different values as `far`"):
+    with pytest.raises(turbopuffer.BadRequestError, match="two different values as `far`"):
         cases.multi_query(queries=queries, rerank_by=("RRF",))
     queries[1]["compute_attributes"] = {"far": computed["far"]}
     [fused] = cases.multi_query(queries=queries, rerank_by=("RRF",)).results
