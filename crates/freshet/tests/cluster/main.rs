@@ -26,6 +26,7 @@ mod freshness;
 mod gateway;
 mod greedy;
 mod import_export;
+mod import_faithful;
 mod import_many;
 mod import_ordinary;
 mod import_refusals;

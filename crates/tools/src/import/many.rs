@@ -25,7 +25,7 @@ const PROGRESS_FILE: &str = "_import.jsonl";
 /// How far one namespace has come.
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    /// See [`life_of`]. It is null until the first write has been answered.
+    /// See [`life_of`].
     #[serde(alias = "created_at")]
     life: Value,
     /// So many of the file's first rows are in.
@@ -75,8 +75,40 @@ pub(super) async fn of_folder(
 }
 
 impl Folder {
-    async fn present_life(&self, name: &Name) -> Result<Value> {
-        Ok(life_of(&self.remote.metadata(name).await?.context("it was deleted meanwhile")?))
+    async fn present(&self, name: &Name) -> Result<Value> {
+        self.remote.metadata(name).await?.context("it was deleted meanwhile")
+    }
+
+    fn rows(&self, name: &Name) -> Result<Rows> {
+        Ok(Rows {
+            implied: Declarations::new(),
+            records: open_export(&file_of(&self.path, name))?,
+            ids: Ids::own(),
+            may_cut_times: false,
+            has_guessed_ids: false,
+        })
+    }
+
+    /// Notes the namespace's life before it gets a row, so that a later run takes no other for its own.
+    async fn claim(&self, name: &Name, import: &Import<'_>) -> Result<Progress> {
+        if import.metadata.is_null() {
+            let mut schema_line = self.rows(name)?;
+            schema_line.records = Box::new(schema_line.records.take(1));
+            let mut sender = import.sender(schema_line)?;
+            while sender.advance().await? {}
+        }
+        let metadata = self.present(name).await?;
+        ensure!(
+            import.metadata.is_null()
+                || metadata["awaits_first_upsert"] == true
+                || self.may_overwrite,
+            "it exists, and this import did not make it: delete it, or give --into-existing to \
+             keep its other rows"
+        );
+        let progress = Progress { life: life_of(&metadata), ..Progress::default() };
+        self.journal.append(&(name, &progress))?;
+        tokio::task::block_in_place(|| self.journal.sync())?;
+        Ok(progress)
     }
 
     async fn import(
@@ -87,40 +119,22 @@ impl Folder {
         counter: ProgressBar,
     ) -> Result<()> {
         let mut import = Import::new(&self.remote, &name, &self.options).await?;
-        let is_unused = import.metadata.is_null() || import.metadata["awaits_first_upsert"] == true;
-        let own = earlier.filter(|it| it.life.is_null() || it.life == life_of(&import.metadata));
-        if own.is_none() {
-            ensure!(
-                is_unused || self.may_overwrite,
-                "it exists, and this import did not make it: delete it, or give --into-existing to \
-                 keep its other rows"
-            );
-            // Before the first write, so that a later run knows the namespace for its own.
-            self.journal.append(&(&name, Progress::default()))?;
-            tokio::task::block_in_place(|| self.journal.sync())?;
-        }
-        let mut progress = own.unwrap_or_default();
         let fixed = ["sharding", "encryption"].iter().filter_map(|it| settings.remove_entry(*it));
-        (import.skip, import.fixed) = (progress.rows, fixed.collect());
+        import.fixed = fixed.collect();
+        let mut progress = match earlier.filter(|it| it.life == life_of(&import.metadata)) {
+            Some(progress) => progress,
+            None => self.claim(&name, &import).await?,
+        };
+        import.skip = progress.rows;
         if !progress.has_all_rows {
-            let records = open_export(&file_of(&self.path, &name))?;
-            let rows = Rows {
-                implied: Declarations::new(),
-                records,
-                ids: Ids::own(),
-                may_cut_times: false,
-                has_guessed_ids: false,
-            };
-            let mut sender = import.sender(rows)?;
+            let mut sender = import.sender(self.rows(&name)?)?;
             while sender.advance().await? {
-                if progress.life.is_null() {
-                    progress.life = self.present_life(&name).await?;
-                }
                 counter.inc(sender.done_rows - progress.rows);
                 progress.rows = sender.done_rows;
                 self.journal.append(&(&name, &progress))?;
             }
-            ensure!(progress.life == self.present_life(&name).await?, "it was replaced meanwhile");
+            let life = life_of(&self.present(&name).await?);
+            ensure!(progress.life == life, "it was replaced meanwhile");
             progress.has_all_rows = true;
             self.journal.append(&(&name, &progress))?;
         }

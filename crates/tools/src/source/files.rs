@@ -1,22 +1,18 @@
 //! From the paths that the user gave to the files that are read, and their bytes.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use flate2::read::MultiGzDecoder;
 use indicatif::ProgressBar;
-use percent_encoding::percent_decode_str;
-use serde_json::value::to_raw_value;
 use walkdir::WalkDir;
 
-use super::record::Record;
+use super::partition::Partition;
+use super::record::reading;
 
 const BUFFER_BYTES: usize = 256 << 10;
-/// What Hive, Spark and Arrow name the folder of the rows that have no value.
-const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 /// Where Delta Lake and Hudi say which of a table's files still count.
 const TABLE_LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
 
@@ -43,8 +39,7 @@ impl Format {
 
 pub(super) struct File {
     pub path: PathBuf,
-    /// The values that folders such as `matter=12` give to all its rows.
-    pub partition: Record,
+    pub partition: Partition,
 }
 
 /// The files that `paths` name or hold, in order, and their one format.
@@ -54,10 +49,7 @@ pub(super) fn find(paths: &[PathBuf], chosen: Option<Format>) -> Result<(Vec<Fil
         if path != "-" && path.is_dir() {
             files.extend(find_in(path, chosen)?);
         } else {
-            files.push(File {
-                path: path.clone(),
-                partition: partition(path.parent().unwrap_or(path), Path::new(""))?,
-            });
+            files.push(File { path: path.clone(), partition: Partition::of_file(path)? });
         }
     }
     let format_of = |File { path, .. }: &File| {
@@ -80,7 +72,16 @@ pub(super) fn find(paths: &[PathBuf], chosen: Option<Format>) -> Result<(Vec<Fil
 }
 
 fn check_are_no_table(files: &[File]) -> Result<()> {
-    let folders = BTreeSet::from_iter(files.iter().flat_map(|file| file.path.ancestors().skip(1)));
+    let mut paths = Vec::new();
+    for File { path, .. } in files {
+        // A link may lead into a table, or out of one.
+        paths.push(path.canonicalize().with_context(|| reading(path))?);
+        paths.push(std::path::absolute(path)?);
+    }
+    let folders =
+        BTreeSet::from_iter(paths.iter().flat_map(|path| {
+            path.ancestors().skip(1).take_while(|folder| !folder.ends_with(".."))
+        }));
     for log in folders.iter().flat_map(|folder| TABLE_LOGS.map(|name| folder.join(name))) {
         ensure!(
             !log.is_dir(),
@@ -108,26 +109,11 @@ fn find_in(folder: &Path, chosen: Option<Format>) -> Result<Vec<File>> {
             eprintln!("passing over {}, which is of another format", path.display());
             continue;
         }
-        files.push(File { partition: partition(folder, path.strip_prefix(folder)?)?, path });
+        files
+            .push(File { partition: Partition::within(folder, path.strip_prefix(folder)?)?, path });
     }
     ensure!(!files.is_empty(), "{} holds no file to import", folder.display());
     Ok(files)
-}
-
-/// That of the file at `path` within `folder`, whose own last names may be a part of it.
-fn partition(folder: &Path, path: &Path) -> Result<Record> {
-    let is_partition = |name: &&OsStr| name.as_encoded_bytes().contains(&b'=');
-    let outer = Vec::from_iter(folder.iter().rev().take_while(is_partition));
-    let folders = outer
-        .into_iter()
-        .rev()
-        .chain(path.parent().into_iter().flatten())
-        .filter_map(OsStr::to_str);
-    let column = |(name, value): (&str, &str)| {
-        let [name, value] = [name, value].map(|text| percent_decode_str(text).decode_utf8());
-        Ok((name?.into_owned(), to_raw_value(&Some(value?).filter(|it| it != NULL_PARTITION))?))
-    };
-    folders.filter_map(|folder| folder.split_once('=')).map(column).collect()
 }
 
 fn is_gzip(path: &Path) -> bool {

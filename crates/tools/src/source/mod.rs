@@ -5,6 +5,7 @@ mod files;
 mod ndjson;
 mod npy;
 mod parquet;
+mod partition;
 mod record;
 
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use serde_json::value::to_raw_value;
 
 use self::files::{File, Format};
 pub use self::npy::Npy;
+use self::partition::Partition;
 pub(crate) use self::record::{
     Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Record, Records, SCHEMA_KEY,
     Source, vector_declaration,
@@ -92,14 +94,14 @@ impl Input {
         let (files, format) = files::find(paths, format)?;
         let Reader { implied, open } = self.survey(&files, format, declared)?;
         let (dropped, bar) = (self.drop_column.clone(), bar.clone());
-        let records = files.into_iter().flat_map(move |File { path, partition }| {
+        let records = files.into_iter().flat_map(move |File { path, mut partition }| {
             bar.set_position(0);
             let records =
                 open(&path, &bar).unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
             let dropped = dropped.clone();
             records.map(move |record| {
                 record
-                    .and_then(|it| complete(it, &partition, &dropped))
+                    .and_then(|it| complete(it, &mut partition, &dropped))
                     .with_context(|| reading(&path))
             })
         });
@@ -109,7 +111,7 @@ impl Input {
     fn survey(&self, files: &[File], format: Format, declared: &Declared) -> Result<Reader> {
         let paths = Vec::from_iter(files.iter().map(|file| &*file.path));
         let mut dropped = self.drop_column.clone();
-        dropped.retain(|name| files.iter().all(|file| !file.partition.contains_key(name)));
+        dropped.retain(|name| files.iter().all(|file| !file.partition.has(name)));
         ensure!(
             format == Format::Csv || self.dialect == csv::Dialect::default(),
             "--delimiter, --quotes, --null and --trim go only with CSV"
@@ -189,18 +191,19 @@ pub(crate) fn open_export(path: &Path) -> Result<Records> {
 }
 
 /// Gives a row the values of its file's `partition`. Takes what is `dropped` out of a row or a schema line.
-fn complete(mut record: Record, partition: &Record, dropped: &[String]) -> Result<Record> {
+fn complete(mut record: Record, partition: &mut Partition, dropped: &[String]) -> Result<Record> {
     if let Some(schema) = record.get_mut(SCHEMA_KEY) {
         let mut kept: Declarations =
             serde_json::from_str(schema.get()).context("in a schema line")?;
+        // Every export starts so, including those of releases that wrote no mark.
+        if kept.get("id").is_some_and(|id| id.is_object()) {
+            partition.keep_only_inner();
+        }
         kept.retain(|name, _| !dropped.contains(name));
         *schema = to_raw_value(&kept)?;
         return Ok(record);
     }
-    for (name, value) in partition {
-        // Some writers keep the column in the files too, where it has its proper type.
-        record.entry(name.clone()).or_insert_with(|| value.clone());
-    }
+    partition.give(&mut record, dropped)?;
     record.retain(|name, _| !dropped.contains(name));
     Ok(record)
 }

@@ -13,6 +13,11 @@ const MAX_QUOTED_CHARS: usize = 60;
 
 #[derive(Default)]
 pub(super) struct Column {
+    pub has_value: bool,
+    /// Whether its name or any cell is unquoted. A writer that quotes everything quotes null too.
+    pub has_unquoted: bool,
+    /// Whether some cell looks null, but has quotes that it could do without.
+    pub has_spare_quotes: bool,
     narrowest: Option<&'static str>,
     /// Whether it has a `t`, an `f`, and anything else. PostgreSQL writes truth values so.
     letters: [bool; 3],
@@ -41,6 +46,11 @@ impl Column {
     /// The narrowest type that fits all its cells.
     pub fn narrowest(&self) -> Option<&'static str> {
         if self.letters == [true, true, false] { Some("bool") } else { self.narrowest }
+    }
+
+    /// Whether quotes tell some of its texts from null.
+    pub fn has_quoted_text(&self) -> bool {
+        self.has_unquoted && self.has_spare_quotes
     }
 
     /// Takes in a cell that is not null. `cite` says what it is and where, should that be needed.

@@ -1,10 +1,11 @@
-//! Separated values under a header. An empty cell is null.
+//! Separated values under a header. An empty cell is null, unless its quotes show a text.
 //!
 //! A first pass over all the files gives each column the narrowest type that fits all its cells.
 
 mod cell;
 mod column;
 mod list;
+mod quotes;
 mod table;
 
 use std::collections::BTreeMap;
@@ -18,13 +19,21 @@ use serde_json::json;
 
 use self::column::{Column, cite};
 pub(super) use self::table::Dialect;
-use self::table::Table;
+use self::table::{Cell, Table};
 use super::record::{
     Declarations, Declared, Reader, Record, check_columns, check_is_plain_file, reading,
 };
 
 /// For a vector, whatever its length.
 const VECTOR_TYPE: &str = "[]float";
+const CHANGED: &str = "the file changed meanwhile";
+
+/// How the cells of a column are read.
+struct Reading {
+    /// `None` if all are null.
+    type_name: Option<String>,
+    keeps_quoted: bool,
+}
 
 pub(super) fn survey(
     paths: &[&Path],
@@ -46,11 +55,13 @@ pub(super) fn survey(
         if by_user.is_none() && !is_vector {
             column.check(&name, given)?;
         }
-        let found = column.narrowest().unwrap_or(VECTOR_TYPE);
-        if !is_vector && found != "[]" {
+        let found = column.narrowest().or((is_vector && column.has_value).then_some(VECTOR_TYPE));
+        let found = found.or((!is_vector && column.has_quoted_text()).then_some("string"));
+        if !is_vector && found.is_some_and(|it| it != "[]") {
             implied.insert(name.clone(), json!({"type": found}));
         }
-        types.insert(name, given.unwrap_or(found).to_owned());
+        let keeps_quoted = column.has_quoted_text() && given.or(found) == Some("string");
+        types.insert(name, Reading { type_name: given.or(found).map(Into::into), keeps_quoted });
     }
     let (types, dialect, dropped) = (Arc::new(types), dialect.clone(), dropped.to_vec());
     Ok(Reader::new(implied, move |path, bar| {
@@ -73,12 +84,19 @@ fn survey_file(
     let mut table = Table::open(path, dialect, &ProgressBar::hidden())?;
     table.check_quotes(path)?;
     check_columns(table.names.iter().flatten().map(String::as_str), dropped)?;
+    let is_kept = |cell: &Cell| dropped.iter().all(|it| it != cell.name);
+    for heading in table.cells().filter(is_kept) {
+        columns.entry(heading.name.into()).or_default().has_unquoted |= !heading.is_quoted;
+    }
     while let Some(line) = table.advance()? {
-        for (name, cell) in table.cells().filter(|(name, _)| dropped.iter().all(|it| it != name)) {
-            let cite = || format!("{}, {}", path.display(), cite(line, name, cell));
+        for cell @ Cell { name, text, .. } in table.cells().filter(is_kept) {
+            let cite = || format!("{}, {}", path.display(), cite(line, name, text));
             let column = columns.entry(name.into()).or_default();
-            if vectors.iter().all(|vector| vector != name) {
-                column.note(cell, cite);
+            column.has_unquoted |= !cell.is_quoted;
+            column.has_spare_quotes |= cell.has_spare_quotes;
+            column.has_value |= !cell.looks_null;
+            if !cell.looks_null && vectors.iter().all(|vector| vector != name) {
+                column.note(text, cite);
             }
         }
     }
@@ -87,16 +105,21 @@ fn survey_file(
 
 fn next_record(
     table: &mut Table,
-    types: &BTreeMap<String, String>,
+    types: &BTreeMap<String, Reading>,
     dropped: &[String],
 ) -> Result<Option<Record>> {
     let Some(line) = table.advance()? else { return Ok(None) };
-    let convert = |(name, cell): (&str, &str)| {
-        let type_name = types.get(name).context("the file changed meanwhile")?;
-        let value = cell::to_json(cell, type_name)
-            .with_context(|| format!("{}, which is no `{type_name}`", cite(line, name, cell)))?;
-        Ok((name.into(), value))
-    };
-    let kept = table.cells().filter(|(name, _)| dropped.iter().all(|it| it != name));
-    kept.map(convert).collect::<Result<_>>().map(Some)
+    let mut record = Record::new();
+    let kept = table.cells().filter(|cell| dropped.iter().all(|it| it != cell.name));
+    for cell @ Cell { name, text, .. } in kept {
+        let Reading { type_name, keeps_quoted } = types.get(name).context(CHANGED)?;
+        if !cell.looks_null || cell.has_spare_quotes && *keeps_quoted {
+            let type_name = type_name.as_ref().context(CHANGED)?;
+            let value = cell::to_json(text, type_name).with_context(|| {
+                format!("{}, which is no `{type_name}`", cite(line, name, text))
+            })?;
+            record.insert(name.into(), value);
+        }
+    }
+    Ok(Some(record))
 }

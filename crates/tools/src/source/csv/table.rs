@@ -1,12 +1,12 @@
 //! Splitting one file into its header and its rows of cells.
 
-use std::io::BufRead;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use csv::{ErrorKind, Reader, ReaderBuilder, StringRecord, Trim};
 use indicatif::ProgressBar;
 
+use super::quotes::{Recording, check_quotes, quoted_cells};
 use crate::source::files::{Text, extension, open_text};
 
 /// The first of these that splits the header is the default.
@@ -20,8 +20,8 @@ pub(crate) struct Dialect {
     /// The character between cells, or `tab` [default: the header's comma, tab, semicolon or bar].
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
-    /// What a quotation mark at the start of a cell means [default: `csv`, but between tabs the
-    /// import stops where both readings are possible].
+    /// What a quotation mark at the start of a cell means [default: `csv`, but unless commas or
+    /// semicolons separate cells, the import stops where both readings are possible].
     #[arg(long)]
     quotes: Option<Quotes>,
     /// Take a cell with just this text for null, as an empty one is. May be repeated.
@@ -58,8 +58,21 @@ pub(super) struct Table {
     delimiter: u8,
     quotes: Option<Quotes>,
     null: Vec<String>,
-    reader: Reader<Text>,
+    reader: Reader<Recording<Text>>,
     row: StringRecord,
+    /// For each cell of the row, or at first of the header, whether it is quoted.
+    quoted: Vec<bool>,
+}
+
+pub(super) struct Cell<'a> {
+    /// Of its column.
+    pub name: &'a str,
+    pub text: &'a str,
+    pub is_quoted: bool,
+    /// Whether its text is one that stands for null.
+    pub looks_null: bool,
+    /// Whether it also has marks that it could do without. Databases tell a text from null by them.
+    pub has_spare_quotes: bool,
 }
 
 impl Table {
@@ -69,7 +82,7 @@ impl Table {
             .delimiter(delimiter)
             .quoting(dialect.quotes != Some(Quotes::Text))
             .trim(if dialect.trim { Trim::All } else { Trim::None })
-            .from_reader(open_text(path, bar)?);
+            .from_reader(Recording::new(open_text(path, bar)?));
         let header = reader.headers().map_err(explain)?.clone();
         if let Some(name) = header.iter().find(|name| name.trim() != *name) {
             bail!("the name `{name}` has a space at one end: remove such spaces with --trim");
@@ -79,15 +92,25 @@ impl Table {
             _ => Some(name.into()),
         };
         let names = header.iter().enumerate().map(name).collect();
-        Ok(Self {
+        let mut table = Self {
             names,
+            row: header.clone(),
             header,
             delimiter,
             quotes: dialect.quotes,
             null: dialect.null.clone(),
             reader,
-            row: StringRecord::new(),
-        })
+            quoted: Vec::new(),
+        };
+        table.note_quotes();
+        Ok(table)
+    }
+
+    fn note_quotes(&mut self) {
+        let (end, is_text) = (self.reader.position().byte(), self.quotes == Some(Quotes::Text));
+        let quoted = quoted_cells(self.reader.get_mut().pass(end), self.delimiter);
+        self.quoted.clear();
+        self.quoted.extend(quoted.map(|it| it && !is_text).take(self.names.len()));
     }
 
     /// Reads the file at `path` once more, for its quoting alone.
@@ -95,7 +118,7 @@ impl Table {
         if self.quotes == Some(Quotes::Text) {
             return Ok(());
         }
-        let may_be_text = self.quotes.is_none() && self.delimiter == b'\t';
+        let may_be_text = self.quotes.is_none() && !b",;".contains(&self.delimiter);
         let input = open_text(path, &ProgressBar::hidden())?;
         check_quotes(input, self.delimiter, may_be_text, self.names.len())
     }
@@ -105,6 +128,7 @@ impl Table {
         if !self.reader.read_record(&mut self.row).map_err(explain)? {
             return Ok(None);
         }
+        self.note_quotes();
         let line = self.row.position().map_or(0, csv::Position::line);
         ensure!(self.row != self.header || self.row.len() == 1, "line {line} repeats the header");
         let mut cells = self.names.iter().zip(&self.row);
@@ -117,11 +141,20 @@ impl Table {
         Ok(Some(line))
     }
 
-    /// The row's cells that are not null, each after its column's name.
-    pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
-        let cells = self.names.iter().zip(&self.row);
-        let named = cells.filter_map(|(name, cell)| Some((name.as_deref()?, cell)));
-        named.filter(|(_, cell)| !cell.is_empty() && self.null.iter().all(|null| null != cell))
+    /// Those of the row, or at first of the header, whose columns have names.
+    pub fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
+        self.names.iter().zip(&self.row).zip(&self.quoted).filter_map(
+            |((name, text), &is_quoted)| {
+                let looks_null = text.is_empty() || self.null.iter().any(|null| null == text);
+                let has_spare_quotes = looks_null && is_quoted && !self.needs_quotes(text);
+                Some(Cell { name: name.as_deref()?, text, is_quoted, looks_null, has_spare_quotes })
+            },
+        )
+    }
+
+    fn needs_quotes(&self, text: &str) -> bool {
+        // Otherwise the row would be a blank line.
+        text.is_empty() && self.names.len() == 1 || text.contains(['"', self.delimiter.into()])
     }
 }
 
@@ -152,95 +185,5 @@ fn explain(error: csv::Error) -> anyhow::Error {
              quote each cell that holds the separator, or name another with --delimiter"
         ),
         _ => error.into(),
-    }
-}
-
-/// The library takes any quoting, so one stray quote would make a single cell of many rows.
-/// Many writers of TSV never quote, so there a mark `may_be_text`.
-fn check_quotes(
-    mut input: impl BufRead,
-    delimiter: u8,
-    mut may_be_text: bool,
-    columns: usize,
-) -> Result<()> {
-    const ADVICE: &str = "; if no cell is quoted, give --quotes text";
-    #[derive(Clone, Copy, PartialEq)]
-    enum Cell {
-        Empty,
-        Blank,
-        Plain,
-        Quoted,
-        Closed,
-    }
-    if input.fill_buf()?.starts_with("\u{feff}".as_bytes()) {
-        input.consume('\u{feff}'.len_utf8());
-    }
-    let (mut cell, mut line, mut column, mut first_line) = (Cell::Empty, 1u64, 1u64, 1);
-    let mut held = Held::default();
-    for byte in input.bytes().chain([Ok(b'\n')]) {
-        let byte = byte?;
-        let ends_cell = [delimiter, b'\r', b'\n'].contains(&byte);
-        match (cell, byte) {
-            (Cell::Quoted, b'"') => {}
-            (Cell::Quoted, _) | (Cell::Closed, b'"') => held.note(byte),
-            (Cell::Closed, _) if ends_cell => {
-                // A writer that quotes its header means its other marks too.
-                may_be_text &= first_line > 1;
-                ensure!(
-                    !may_be_text || std::mem::take(&mut held).shows_quoting(columns),
-                    "line {first_line}, column {column}: the quotation marks may enclose one cell, or \
-                     be part of the text: say which with --quotes csv or --quotes text"
-                );
-            }
-            _ => {}
-        }
-        line += u64::from(byte == b'\n');
-        cell = match (cell, byte) {
-            (Cell::Quoted, b'"') => Cell::Closed,
-            (Cell::Quoted, _) | (Cell::Empty | Cell::Closed, b'"') => Cell::Quoted,
-            _ if ends_cell => {
-                (column, first_line) = (if byte == delimiter { column + 1 } else { 1 }, line);
-                Cell::Empty
-            }
-            (Cell::Closed, _) => {
-                bail!("line {line}, column {column}: text follows a closing quote{ADVICE}")
-            }
-            (Cell::Blank, b'"') => {
-                bail!("line {line}, column {column}: a space comes before an opening quote")
-            }
-            (Cell::Empty | Cell::Blank, b' ') => Cell::Blank,
-            (Cell::Empty | Cell::Blank | Cell::Plain, _) => Cell::Plain,
-        };
-    }
-    ensure!(
-        cell != Cell::Quoted,
-        "line {first_line}, column {column}: the quote is never closed{ADVICE}"
-    );
-    Ok(())
-}
-
-/// What stands between the quotation marks of a cell of TSV.
-#[derive(Default)]
-struct Held {
-    anything: bool,
-    tab: bool,
-    line_break: bool,
-    doubled_quote: bool,
-}
-
-impl Held {
-    fn note(&mut self, byte: u8) {
-        self.anything = true;
-        self.tab |= byte == b'\t';
-        self.line_break |= matches!(byte, b'\r' | b'\n');
-        self.doubled_quote |= byte == b'"';
-    }
-
-    /// Whether it needs its marks, and cannot be several rows of so many `columns`.
-    fn shows_quoting(self, columns: usize) -> bool {
-        match self.line_break {
-            true => !self.tab && columns > 1,
-            false => self.tab || self.doubled_quote || !self.anything,
-        }
     }
 }
