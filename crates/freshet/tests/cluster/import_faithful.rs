@@ -85,3 +85,92 @@ async fn an_export_gains_nothing_from_the_folder_that_it_is_kept_in() {
     tool(&cluster, &format!("import copy {file}")).await.ok();
     assert_eq!(exported(&cluster, "copy").await, exported(&cluster, "m").await);
 }
+
+fn parquet(name: &str) -> String {
+    format!("{}/tests/cluster/files/{name}.parquet", env!("CARGO_MANIFEST_DIR"))
+}
+
+#[tokio::test]
+async fn a_list_beside_a_declared_vector_stays_a_list() {
+    let cluster = Cluster::start(1, &[]).await;
+    let schema = json!({"embedding": {"type": "[2]i8", "ann": true}});
+    let flags = format!("--drop-column id --first-id 0 --metric cosine_distance --schema {schema}");
+    tool(&cluster, &format!("import m {} {flags}", parquet("whole"))).await.ok();
+    assert_eq!(column(&cluster, "m", "sums").await, json!([[20_000_000.01], [0.5]]));
+}
+
+#[tokio::test]
+async fn whole_numbers_in_parquet_take_the_types_that_hold_them_exactly() {
+    let cluster = Cluster::start(1, &[]).await;
+    let flags =
+        format!("--drop-column sums --schema {}", json!({"year": "int", "docket": "string"}));
+    tool(&cluster, &format!("import m {} {flags}", parquet("whole"))).await.ok();
+    assert_eq!(column(&cluster, "m", "id").await, json!([0, (1u64 << 53) + 1]));
+    assert_eq!(column(&cluster, "m", "year").await, json!([2020, null]));
+    assert_eq!(column(&cluster, "m", "docket").await, json!(["12", "14"]));
+}
+
+/// These two files were made by hand, since pyarrow writes neither layout.
+#[tokio::test]
+async fn empty_pages_and_two_level_lists_are_read() {
+    let cluster = Cluster::start(1, &[]).await;
+    tool(&cluster, &format!("import m {}", parquet("empty_page"))).await.ok();
+    assert_eq!(column(&cluster, "m", "id").await, json!([5, 6, 7]));
+    tool(&cluster, &format!("import n {} --first-id 0", parquet("two_level"))).await.ok();
+    assert_eq!(column(&cluster, "n", "a").await, json!([[1, 2], [], null, [3]]));
+}
+
+#[tokio::test]
+async fn mixed_units_a_table_as_one_object_and_a_late_embedding_are_refused() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let late = json!({"id": 2, "e": vec![0.5; 32]});
+    for (files, cause) in [
+        (format!("{} {}", parquet("seconds"), parquet("milliseconds")), "but seconds before"),
+        (
+            save(&folder, "a.json", r#"{"a":{"0":"x","1":"y"}}"#) + " --flatten --first-id 0",
+            "whole table",
+        ),
+        (
+            save(&folder, "b.csv", format!("id,e\n1,\n2,\"{}\"\n", late["e"])) + " --batch-bytes 1",
+            "looks like a vector",
+        ),
+        (save(&folder, "c.json", format!("{{\"id\":1}}\n{late}")), "looks like a vector"),
+    ] {
+        tool(&cluster, &format!("import m {files}")).await.failed(cause);
+        assert_eq!(cluster.client(0).metadata("m").await.unwrap().status, 404);
+    }
+}
+
+#[tokio::test]
+async fn a_column_gets_one_type_in_all_the_namespaces_of_an_import() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    for (name, text) in [
+        ("a.json", r#"[{"id":1,"to":"a","fee":100,"docket":"A-1"},{"id":1,"to":"b","fee":99.5}]"#),
+        ("b.csv", "id,to,docket\n1,a,1.10\n1,c,77\n"),
+        ("c.json", r#"[{"id":1,"to":"b","fee":1},{"id":1,"to":"d","fee":2}]"#),
+    ] {
+        let file = save(&folder, name, text);
+        tool(&cluster, &format!("import m {file} --namespace-column to")).await.ok();
+    }
+    for name in ["ma", "mb", "md"] {
+        assert_eq!(exported(&cluster, name).await.0["fee"]["type"], "float");
+    }
+    assert_eq!(column(&cluster, "ma", "docket").await, json!(["1.10"]));
+    assert_eq!(column(&cluster, "mc", "docket").await, json!(["77"]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug import_misreads")]
+async fn an_emptied_namespace_comes_back_settled() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    for write in [json!({"upsert_rows": [{"id": 1}]}), json!({"deletes": [1]})] {
+        Table::new("m", 0).write(&cluster.client(0), &write).await;
+    }
+    let file = save(&folder, "m.ndjson", tool(&cluster, "export m").await.ok().stdout);
+    tool(&cluster, &format!("import copy {file}")).await.ok();
+    let row = save(&folder, "row.json", r#"{"id":1,"vector":[0.5]}"#);
+    let add =
+        async |name| tool(&cluster, &format!("import {name} {row} --metric cosine_distance")).await;
+    add("m").await.failed("HTTP 400");
+    assert!(!add("copy").await.succeeded, "known bug import_misreads");
+}

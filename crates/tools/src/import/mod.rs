@@ -10,6 +10,7 @@ mod many;
 mod one;
 mod preamble;
 mod sender;
+mod shared_types;
 mod split;
 mod types;
 mod vector;
@@ -85,8 +86,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     if let Some(column) = &arguments.namespace_column {
         return arguments.connection.run(async |remote| {
-            let rows = open(&arguments, Declarations::new(), &progress::bar("reading"))?;
-            let split = Split::new(rows, name, column)?;
+            let split = split(&arguments, &remote, name, column).await?;
             many::of_split(remote, options, jobs, split, arguments.dry_run).await
         });
     }
@@ -131,6 +131,26 @@ async fn into_one(arguments: &Arguments, remote: &Remote, name: &Name) -> Result
     Ok(())
 }
 
+/// Sorts the rows by namespace, and gives each column one type in all of them.
+async fn split(
+    arguments: &Arguments,
+    remote: &Remote,
+    prefix: &str,
+    column: &str,
+) -> Result<Split> {
+    // The namespaces' types say how a cell of CSV is read, so its names need a pass of their own.
+    let values = arguments.input.values_in_csv(column)?;
+    let names = Vec::from_iter(values.iter().flat_map(|it| Name::new(&format!("{prefix}{it}"))));
+    let mut existing = shared_types::existing(remote, arguments.jobs, names).await;
+    let rows = open(arguments, existing.clone(), &progress::bar("reading"))?;
+    let mut split = Split::new(rows, prefix, column)?;
+    if values.is_empty() {
+        existing = shared_types::existing(remote, arguments.jobs, split.names()).await;
+    }
+    split.settle_types(&existing, arguments.options.declared(Declarations::new())?.by_user)?;
+    Ok(split)
+}
+
 /// Opens the files, for a namespace that has the `existing` attributes.
 fn open(arguments: &Arguments, existing: Declarations, bar: &ProgressBar) -> Result<Rows> {
     let (mut declared, id_column) =
@@ -153,6 +173,11 @@ fn open(arguments: &Arguments, existing: Declarations, bar: &ProgressBar) -> Res
     let start = Start::peek(&mut records)?;
     let vector = start.find_vector(&declared.all, &implied, arguments.options.metric.is_some())?;
     implied.extend(vector.map(|name| (name, vector_declaration())));
+    if start.lacks_a_list(&declared.all, &implied) {
+        let ahead = arguments.input.open(&declared, &ProgressBar::hidden())?.records;
+        start.watch(&declared.all, &implied, ahead).try_for_each(|record| record.map(drop))?;
+    }
+    let records = start.watch(&declared.all, &implied, records);
     let counts =
         may_count && id_column == "id" && start.row.is_some_and(|it| !it.contains_key("id"));
     let first_id = arguments.first_id.or(counts.then_some(0));

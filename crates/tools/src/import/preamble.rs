@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde_json::{Value, json};
 
-use crate::source::Declarations;
+use crate::source::{Declarations, is_vector_type};
 
 /// Reads `--schema`: JSON, or the name of a file that holds it.
 pub(super) fn parse_schema(text: &str) -> Result<Declarations> {
@@ -70,12 +70,6 @@ impl Preamble {
             r#"{{"create_namespace":true,{fixed}"distance_metric":{metric},"schema":{schema}"#
         ))
     }
-}
-
-pub(super) fn is_vector_type(declaration: &Value) -> bool {
-    declaration["type"]
-        .as_str()
-        .is_some_and(|name| name.starts_with('[') && !name.starts_with("[]"))
 }
 
 pub(super) fn body(start: &str, rows: &[String]) -> Bytes {

@@ -12,11 +12,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use freshet_model::Name;
+use freshet_model::request::VECTOR;
 use serde_json::Value;
 
 use super::batch::Ids;
 use super::one::Rows;
-use crate::source::{Declarations, Record, SCHEMA_KEY};
+use super::preamble::overlay;
+use super::shared_types::Seen;
+use crate::source::{Declarations, Record, SCHEMA_KEY, is_vector};
 
 /// What all the namespaces hold in memory together, and what one does.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -24,6 +27,7 @@ const EXTENT_BYTES: usize = 1 << 20;
 
 pub(super) struct Split {
     implied: Declarations,
+    seen: Seen,
     has_guessed_ids: bool,
     may_cut_times: bool,
     /// They apply to every namespace.
@@ -48,7 +52,7 @@ impl Split {
     ) -> Result<Self> {
         let file = tempfile::tempfile().context("making a file in TMPDIR")?;
         let (mut parts, mut schema_lines) = (BTreeMap::<_, Part>::new(), Vec::new());
-        let (mut number, mut buffered_bytes) = (0, 0);
+        let (mut number, mut buffered_bytes, mut seen) = (0, 0, Seen::default());
         for record in records {
             let mut record = record?;
             if record.contains_key(SCHEMA_KEY) {
@@ -59,6 +63,7 @@ impl Split {
                 .and_then(|name| ids.give(&mut record, number).map(|()| name));
             number += 1;
             let part = parts.entry(name.with_context(|| format!("row {number}"))?).or_default();
+            seen.note(&record);
             let row = serde_json::to_vec(&record)?;
             buffered_bytes += row.len();
             part.unwritten.extend(row);
@@ -73,12 +78,34 @@ impl Split {
         parts.values_mut().try_for_each(|part| part.write(&file))?;
         Ok(Self {
             implied,
+            seen,
             has_guessed_ids,
             may_cut_times,
             schema_lines,
             parts,
             file: Arc::new(file),
         })
+    }
+
+    /// `existing` are the types on which the namespaces that exist agree.
+    pub fn settle_types(
+        &mut self,
+        existing: &Declarations,
+        mut declared: Declarations,
+    ) -> Result<()> {
+        for line in &self.schema_lines {
+            let schema =
+                serde_json::from_str(line[SCHEMA_KEY].get()).context("in a schema line")?;
+            overlay(&mut declared, &schema)?;
+        }
+        let mut shared = self.seen.declarations(existing);
+        shared.retain(|name, _| {
+            !["id", VECTOR].contains(&name.as_str())
+                && !self.implied.get(name).is_some_and(is_vector)
+                && !declared.get(name).is_some_and(|it| is_vector(it) || it["type"].is_string())
+        });
+        self.implied.extend(shared);
+        Ok(())
     }
 
     pub fn names(&self) -> Vec<Name> {

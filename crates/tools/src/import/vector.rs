@@ -1,14 +1,16 @@
 //! Finding the vector in a file that does not say which column it is.
 //!
-//! Stored as a plain list of floats, it could never be searched. A vector must be in every row, so the first row decides.
+//! Stored as a plain list of floats, it could never be searched. The first row decides, and the import
+//! stops at an embedding that comes later.
 
-use anyhow::{Context, Result, bail};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
 use freshet_model::request::VECTOR;
-use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::preamble::{is_vector_type, overlay};
-use crate::source::{Declarations, Record, Records, SCHEMA_KEY};
+use super::preamble::overlay;
+use crate::source::{Declarations, Record, Records, SCHEMA_KEY, is_vector};
 
 /// A list of so many floats is taken for an embedding even if no metric was given.
 const MIN_EMBEDDING_LENGTH: usize = 32;
@@ -35,6 +37,49 @@ impl Start {
         Ok(Self { schema, row })
     }
 
+    fn has_vector(&self, declared: &Declarations, implied: &Declarations) -> bool {
+        self.row.as_ref().is_some_and(|row| row.contains_key(VECTOR))
+            || [declared, implied, &self.schema].iter().flat_map(|it| it.values()).any(is_vector)
+    }
+
+    /// Makes `records` fail where a column's first value is an embedding, if there is no vector.
+    pub fn watch(
+        &self,
+        declared: &Declarations,
+        implied: &Declarations,
+        records: Records,
+    ) -> Records {
+        if self.has_vector(declared, implied) {
+            return records;
+        }
+        let mut settled = BTreeSet::from_iter(typed_names(declared));
+        Box::new(records.map(move |record| {
+            let record = record?;
+            for (name, value) in &record {
+                if name == SCHEMA_KEY {
+                    let schema = serde_json::from_str(value.get()).context("in a schema line")?;
+                    settled.extend(typed_names(&schema));
+                } else if !settled.contains(name) && !is_blank(value) {
+                    ensure!(
+                        floats_in(value) < MIN_EMBEDDING_LENGTH,
+                        "`{name}` looks like a vector, which the first row lacks: declare it with \
+                         --schema, as a `nullable` vector or as `[]float`"
+                    );
+                    settled.insert(name.clone());
+                }
+            }
+            Ok(record)
+        }))
+    }
+
+    /// Whether the first write would fix the type of a list of floats that has not been seen yet.
+    pub fn lacks_a_list(&self, declared: &Declarations, implied: &Declarations) -> bool {
+        let is_seen =
+            |name| self.row.iter().filter_map(|row| row.get(name)).any(|it| !is_blank(it));
+        !self.has_vector(declared, implied)
+            && implied.iter().any(|(name, it)| it["type"] == "[]float" && !is_seen(name))
+    }
+
     /// The column to declare as a vector, if there is none yet and one is plainly meant.
     pub fn find_vector(
         &self,
@@ -42,20 +87,14 @@ impl Start {
         implied: &Declarations,
         has_metric: bool,
     ) -> Result<Option<String>> {
-        let Some(row) = self.row.as_ref().filter(|row| !row.contains_key(VECTOR)) else {
+        let Some(row) = self.row.as_ref().filter(|_| !self.has_vector(declared, implied)) else {
             return Ok(None);
         };
-        if [declared, implied, &self.schema].iter().flat_map(|it| it.values()).any(is_vector) {
-            return Ok(None);
-        }
-        let has_type = |name: &str| {
-            [declared, &self.schema]
-                .iter()
-                .any(|it| it.get(name).is_some_and(|it| it["type"].is_string()))
-        };
+        let typed = BTreeSet::from_iter(typed_names(declared).chain(typed_names(&self.schema)));
         let min_length = if has_metric { 1 } else { MIN_EMBEDDING_LENGTH };
-        let lists =
-            row.iter().filter(|(name, value)| !has_type(name) && floats_in(value) >= min_length);
+        let lists = row
+            .iter()
+            .filter(|(name, value)| !typed.contains(*name) && floats_in(value) >= min_length);
         match (&Vec::from_iter(lists.map(|(name, _)| name.as_str()))[..], has_metric) {
             ([], false) => Ok(None),
             ([only], true) => Ok(Some((*only).into())),
@@ -77,8 +116,13 @@ impl Start {
     }
 }
 
-fn is_vector(declaration: &Value) -> bool {
-    is_vector_type(declaration) || !matches!(declaration["ann"], Value::Null | Value::Bool(false))
+fn typed_names(declarations: &Declarations) -> impl Iterator<Item = String> {
+    let typed = declarations.iter().filter(|(_, it)| it.is_string() || it["type"].is_string());
+    typed.map(|(name, _)| name.clone())
+}
+
+fn is_blank(value: &RawValue) -> bool {
+    matches!(value.get().trim_matches(['[', ']']).trim(), "" | "null")
 }
 
 /// The length of `value`, if it is a list of numbers that are not all written as integers.

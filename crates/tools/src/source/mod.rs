@@ -8,6 +8,7 @@ mod parquet;
 mod partition;
 mod record;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,7 +21,7 @@ pub use self::npy::Npy;
 use self::partition::Partition;
 pub(crate) use self::record::{
     Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Record, Records, SCHEMA_KEY,
-    Source, vector_declaration,
+    Source, is_vector, is_vector_type, vector_declaration,
 };
 use self::record::{
     Reader, check_columns, check_is_plain_file, encode_vector, reading, repeated_column,
@@ -81,6 +82,21 @@ impl Input {
             source.implied.insert(name.clone(), vector_declaration());
         }
         Ok(source)
+    }
+
+    /// The distinct texts of one column. There are none unless the files are CSV.
+    pub fn values_in_csv(&self, column: &str) -> Result<BTreeSet<String>> {
+        let (files, format) = match &self.attributes {
+            Some(path) => files::find(std::slice::from_ref(path), None)?,
+            None => files::find(&self.paths, self.format)?,
+        };
+        let mut values = BTreeSet::new();
+        for File { path, partition } in files.iter().filter(|_| format == Format::Csv) {
+            let own = csv::values(path, &self.dialect, column).with_context(|| reading(path))?;
+            values.extend(partition.text(column).filter(|_| own.is_empty()));
+            values.extend(own);
+        }
+        Ok(values)
     }
 
     /// The rows of one file after another. Only one is open at a time.

@@ -87,11 +87,13 @@ fn objects(mut input: impl BufRead) -> Result<impl Iterator<Item = Result<Record
         input.consume(BYTE_ORDER_MARK.len());
     }
     let (is_array, mut number) = (input.fill_buf()?.trim_ascii_start().starts_with(b"["), 0);
+    let mut is_first = true;
     Ok(std::iter::from_fn(move || {
         if is_array {
             next_element(&mut input, &mut number).with_context(|| format!("element {number}"))
         } else {
-            next_record(&mut input, &mut number).with_context(|| format!("line {number}"))
+            let next = if std::mem::take(&mut is_first) { first_record } else { next_record };
+            next(&mut input, &mut number).with_context(|| format!("line {number}"))
         }
         .transpose()
     })
@@ -152,6 +154,21 @@ fn flatten(
         fields.extend(inner.into_iter().map(|(field, value)| (format!("{name}.{field}"), value)));
     }
     Ok(flat)
+}
+
+/// Refuses a lone object of objects that all have the same keys, which is how pandas writes a whole table.
+fn first_record(input: &mut impl BufRead, line_number: &mut u64) -> Result<Option<Record>> {
+    let record = next_record(input, line_number)?;
+    let mut keys = record.iter().flat_map(Record::values).map(|value| {
+        serde_json::from_str::<Record>(value.get()).ok().map(|it| Vec::from_iter(it.into_keys()))
+    });
+    let first = keys.next().flatten();
+    ensure!(
+        first.is_none() || keys.any(|it| it != first) || peek(input)?.is_some(),
+        "it may be a whole table: in pandas, write it with orient=\"records\". If it is one row, \
+         put it in an array"
+    );
+    Ok(record)
 }
 
 fn next_record(input: &mut impl BufRead, line_number: &mut u64) -> Result<Option<Record>> {

@@ -49,6 +49,10 @@ impl Partition {
         [&self.inner, &self.outer, &self.distant].iter().any(|it| it.contains_key(name))
     }
 
+    pub fn text(&self, name: &str) -> Option<String> {
+        serde_json::from_str(self.inner.get(name).or(self.outer.get(name))?.get()).ok()
+    }
+
     /// For an export, whose rows are whole wherever it is kept.
     pub fn keep_only_inner(&mut self) {
         self.outer.clear();

@@ -65,6 +65,16 @@ pub(crate) fn vector_declaration() -> Value {
     serde_json::json!({"ann": true})
 }
 
+pub(crate) fn is_vector_type(declaration: &Value) -> bool {
+    declaration["type"]
+        .as_str()
+        .is_some_and(|name| name.starts_with('[') && !name.starts_with("[]"))
+}
+
+pub(crate) fn is_vector(declaration: &Value) -> bool {
+    is_vector_type(declaration) || !matches!(declaration["ann"], Value::Null | Value::Bool(false))
+}
+
 pub(super) fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {
     let bytes: Vec<u8> = elements.iter().flat_map(|element| element.to_le_bytes()).collect();
     Ok(to_raw_value(&STANDARD.encode(bytes))?)

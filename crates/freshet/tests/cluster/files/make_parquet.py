@@ -40,3 +40,15 @@ close = pa.table({"at": pa.array([-2, -1], pa.timestamp("us")), "nanos": pa.arra
 for name, is_old in ("close", False), ("close96", True):
     pq.write_table(close, pathlib.Path(__file__).with_name(f"{name}.parquet"), store_schema=False, write_statistics=False,
                    use_deprecated_int96_timestamps=is_old)
+
+# Whole numbers as warehouses and pandas write them, a list beside a vector, and one hour in two units.
+whole = pa.table({
+    "id": pa.array([0, 2**53 + 1], pa.decimal128(38, 0)),
+    "year": [2020.0, None],
+    "docket": [12, 14],
+    "embedding": pa.array([[1, 2], [3, 4]], pa.list_(pa.int8())),
+    "sums": [[20000000.01], [0.5]],
+})
+hour = lambda unit: pa.table({"id": [1], "billed": pa.array([dt.timedelta(hours=1)], pa.duration(unit))})
+for name, table in ("whole", whole), ("seconds", hour("s")), ("milliseconds", hour("ms")):
+    pq.write_table(table, pathlib.Path(__file__).with_name(f"{name}.parquet"), write_statistics=False)

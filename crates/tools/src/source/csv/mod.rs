@@ -8,7 +8,7 @@ mod list;
 mod quotes;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -73,6 +73,23 @@ pub(super) fn survey(
     }))
 }
 
+fn open_checked(path: &Path, dialect: &Dialect) -> Result<Table> {
+    check_is_plain_file(path)?;
+    let table = Table::open(path, dialect, &ProgressBar::hidden())?;
+    table.check_quotes(path)?;
+    Ok(table)
+}
+
+/// The distinct texts of one `column`.
+pub(super) fn values(path: &Path, dialect: &Dialect, column: &str) -> Result<BTreeSet<String>> {
+    let (mut table, mut values) = (open_checked(path, dialect)?, BTreeSet::new());
+    while table.advance()?.is_some() {
+        let cell = table.cells().find(|cell| cell.name == column && !cell.looks_null);
+        values.extend(cell.map(|cell| cell.text.to_owned()));
+    }
+    Ok(values)
+}
+
 fn survey_file(
     path: &Path,
     dialect: &Dialect,
@@ -80,9 +97,7 @@ fn survey_file(
     dropped: &[String],
     columns: &mut BTreeMap<String, Column>,
 ) -> Result<()> {
-    check_is_plain_file(path)?;
-    let mut table = Table::open(path, dialect, &ProgressBar::hidden())?;
-    table.check_quotes(path)?;
+    let mut table = open_checked(path, dialect)?;
     check_columns(table.names.iter().flatten().map(String::as_str), dropped)?;
     let is_kept = |cell: &Cell| dropped.iter().all(|it| it != cell.name);
     for heading in table.cells().filter(is_kept) {

@@ -3,6 +3,9 @@
 //! Every column's type is mapped before a row is read, so a file that cannot be imported is
 //! refused whole.
 
+mod durations;
+mod pages;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::path::Path;
@@ -16,11 +19,12 @@ use parquet::record::Field;
 use parquet::record::reader::RowIter;
 use parquet::schema::types::{Type, TypePtr};
 use serde_json::value::{RawValue, to_raw_value};
-use serde_json::{Value, json};
+use serde_json::{Number, Value, json};
 
+use self::pages::WithoutEmptyPages;
 use super::record::{
-    Declarations, Reader, Record, Source, check_columns, encode_vector, nested_column, reading,
-    vector_declaration,
+    Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, nested_column,
+    reading, vector_declaration,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -34,6 +38,8 @@ struct Column {
     array: bool,
     /// Whether it holds times that the library cuts to milliseconds as it reads them.
     is_cut: bool,
+    /// The type that its values or elements are to have, if one is declared.
+    wanted: Option<String>,
 }
 
 /// What the user has said about the columns.
@@ -60,6 +66,7 @@ pub(super) fn survey(paths: &[&Path], options: Options) -> Result<Reader> {
             );
         }
     }
+    durations::check_units(paths, &options.dropped)?;
     Ok(Reader::new(implied, move |path, bar| Ok(open(path, &options, bar)?.records)))
 }
 
@@ -72,9 +79,8 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     let projection = project(metadata.schema(), "", options, &mut names, &mut columns)?;
     check_columns(names.iter().map(String::as_str), dropped)?;
     let columns = columns.into_iter().collect::<Result<Vec<_>>>()?;
-    for Column { name, .. } in columns.iter().filter(|column| column.is_cut) {
-        let given = declared.get(name).and_then(|declaration| declaration["type"].as_str());
-        let is_text = name == id_column || given.is_some_and(|it| it.ends_with("string"));
+    for Column { name, wanted, .. } in columns.iter().filter(|column| column.is_cut) {
+        let is_text = name == id_column || wanted.as_deref() == Some("string");
         ensure!(!is_text, "`{name}` has INT96 times, which can become only a `datetime`");
         ensure!(
             is_lossy,
@@ -92,7 +98,8 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
         Some((column.name.clone(), declaration))
     };
     let implied: Declarations = columns.iter().filter_map(declare).collect();
-    let rows = RowIter::from_file_into(Box::new(file)).project(Some(projection))?;
+    let rows =
+        RowIter::from_file_into(Box::new(WithoutEmptyPages(file))).project(Some(projection))?;
     let columns = BTreeMap::from_iter(columns.into_iter().map(|it| (it.name.clone(), it)));
     let records = bar.wrap_iter(rows).zip(1u64..).map(move |(row, number)| {
         let (mut fields, mut record) = (VecDeque::from(row?.into_columns()), Record::new());
@@ -128,7 +135,7 @@ fn project(
         }
         let is_plain = field.get_basic_info().converted_type() == ConvertedType::NONE;
         if !field.is_group() || !is_plain || is_repeated(field) {
-            columns.push(Column::of(name, field));
+            columns.push(Column::of(name, field, &options.declared));
             kept.push(field.clone());
         } else if options.flattens {
             let inner = project(field, &format!("{name}."), options, names, columns)?;
@@ -147,6 +154,8 @@ fn guess_vector<'a>(columns: &'a [Column], declared: &Declarations) -> &'a str {
     let type_of = |column: &Column| declared.get(&column.name).and_then(|it| it["type"].as_str());
     let is_float_list = |column: &&Column| column.array && column.element == Some("float");
     match columns.iter().filter(is_float_list).collect::<Vec<_>>()[..] {
+        [only] if declared.get(&only.name).is_some_and(is_vector) => &only.name,
+        _ if declared.values().any(is_vector) => "vector",
         [only] if type_of(only).is_some_and(|name| name.starts_with("[]")) => "vector",
         [only] if columns.iter().all(|column| column.name != "vector") => &only.name,
         _ => "vector",
@@ -154,7 +163,7 @@ fn guess_vector<'a>(columns: &'a [Column], declared: &Declarations) -> &'a str {
 }
 
 impl Column {
-    fn of(name: String, field: &TypePtr) -> Result<Self> {
+    fn of(name: String, field: &TypePtr, declared: &Declarations) -> Result<Self> {
         let (mut leaf, mut lists) = (field, usize::from(is_repeated(field)));
         // A list is a group around a repeated field, which may be a group around the element.
         while leaf.is_group()
@@ -172,10 +181,18 @@ impl Column {
             bail!("no attribute can hold the column `{name}`: leave it out with --drop-column");
         }
         let is_cut = leaf.is_primitive() && leaf.get_physical_type() == Physical::INT96;
-        Ok(Self { name, element, array: lists == 1, is_cut })
+        let wanted = declared.get(&name).and_then(|declaration| declaration["type"].as_str());
+        let wanted = wanted.map(|it| it.trim_start_matches("[]").into());
+        Ok(Self { name, element, array: lists == 1, is_cut, wanted })
     }
 
     fn convert(&self, field: &Field, is_vector: bool, is_lossy: bool) -> Result<Box<RawValue>> {
+        // The library wraps a list of the older, two-level layout in a second one.
+        if let Field::ListInternal(outer) = field
+            && let [list @ Field::ListInternal(_)] = outer.elements()
+        {
+            return self.convert(list, is_vector, is_lossy);
+        }
         match field {
             Field::ListInternal(list) if is_vector => {
                 let element = |field| number(field).map(|number| number as f32);
@@ -189,8 +206,20 @@ impl Column {
         }
     }
 
+    /// A whole number, as the integer or the text that it is to be.
+    fn whole_value(&self, field: &Field) -> Option<Value> {
+        match (self.wanted.as_deref().or(self.element)?, self.element?) {
+            ("int" | "uint", "int" | "float") => Number::from_i128(whole(field)?).map(Value::from),
+            ("string", "int" | "uint") => Some(whole(field)?.to_string().into()),
+            _ => None,
+        }
+    }
+
     /// NaN becomes null, since that is how pandas writes a missing number.
     fn value(&self, field: &Field) -> Result<Value> {
+        if let Some(value) = self.whole_value(field) {
+            return Ok(value);
+        }
         Ok(match *field {
             Field::Null => Value::Null,
             Field::Bool(value) => value.into(),
@@ -252,6 +281,7 @@ fn element_type(leaf: &Type) -> Option<&'static str> {
         (_, Converted::DATE | Converted::TIMESTAMP_MILLIS | Converted::TIMESTAMP_MICROS, _)
         | (.., Physical::INT96) => "datetime",
         (_, Converted::UTF8 | Converted::ENUM | Converted::JSON, _) => "string",
+        (_, Converted::DECIMAL, _) if leaf.get_scale() == 0 => "int",
         (Some(LogicalType::Float16), ..)
         | (_, Converted::DECIMAL, _)
         | (.., Physical::FLOAT | Physical::DOUBLE) => "float",
@@ -274,6 +304,24 @@ fn integer(field: &Field) -> Option<i64> {
         Field::UInt(value) => value.into(),
         _ => return None,
     })
+}
+
+/// `None` for a float so large that it may be a rounded integer.
+fn whole(field: &Field) -> Option<i128> {
+    let exact = |value: f64, digits: u32| {
+        (value.fract() == 0.0 && value.abs() < (1u64 << digits) as f64).then_some(value as i128)
+    };
+    match *field {
+        Field::ULong(value) => Some(value.into()),
+        Field::Float(value) => exact(value.into(), f32::MANTISSA_DIGITS),
+        Field::Double(value) => exact(value, f64::MANTISSA_DIGITS),
+        Field::Decimal(_) => {
+            let text = field.to_string();
+            let (units, fraction) = text.split_once('.').unwrap_or((&text, ""));
+            units.parse().ok().filter(|_| fraction.bytes().all(|digit| digit == b'0'))
+        }
+        _ => integer(field).map(Into::into),
+    }
 }
 
 fn number(field: &Field) -> Option<f64> {

@@ -1,0 +1,69 @@
+//! One type for each column of an import into many namespaces, so that they can be searched together.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use freshet_model::Name;
+use serde_json::{Value, json};
+
+use super::types::is_unknown;
+use crate::many::Jobs;
+use crate::remote::Remote;
+use crate::source::{Declarations, Record, is_vector_type};
+
+/// The types on which those of `names` that exist agree, except for vectors.
+pub(super) async fn existing(remote: &Remote, jobs: Jobs, names: Vec<Name>) -> Declarations {
+    let shared = Arc::new(Mutex::new(Declarations::new()));
+    let job = |name: Name, _| {
+        let (remote, shared) = (remote.clone(), shared.clone());
+        async move {
+            let metadata = remote.metadata(&name).await?.unwrap_or_default();
+            merge(&mut shared.lock().expect("no holder panics"), &metadata["schema"]);
+            Ok(())
+        }
+    };
+    // A namespace that cannot be read has been named, and must not stop the others.
+    let _ = jobs.run("reading types", names, job).await;
+    let mut types = std::mem::take(&mut *shared.lock().expect("no holder panics"));
+    types.retain(|_, declaration| !declaration.is_null() && !is_vector_type(declaration));
+    types
+}
+
+/// An attribute whose types differ becomes null.
+fn merge(types: &mut Declarations, schema: &Value) {
+    for (name, declaration) in schema.as_object().into_iter().flatten() {
+        if let Some(type_name) = declaration["type"].as_str().filter(|it| !is_unknown(it)) {
+            let earlier = types.entry(name).or_insert_with(|| json!({"type": type_name}));
+            if earlier["type"] != type_name {
+                *earlier = Value::Null;
+            }
+        }
+    }
+}
+
+/// The columns that have values, each with its type if some number shows it to be of floats.
+#[derive(Default)]
+pub(super) struct Seen(BTreeMap<String, Option<&'static str>>);
+
+impl Seen {
+    pub fn note(&mut self, row: &Record) {
+        for (name, value) in row.iter().filter(|(_, value)| value.get() != "null") {
+            let numbers = value.get().trim_start_matches('[').trim_start();
+            let is_float = numbers
+                .starts_with(|first: char| first == '-' || first.is_ascii_digit())
+                && numbers.contains(['.', 'e', 'E']);
+            let floats = if value.get().starts_with('[') { "[]float" } else { "float" };
+            let found = self.0.entry(name.clone()).or_default();
+            *found = found.or(is_float.then_some(floats));
+        }
+    }
+
+    /// The declarations without which a namespace could infer another type from its own rows.
+    pub fn declarations(&self, existing: &Declarations) -> Declarations {
+        let declare = |(name, floats): (&String, &Option<&str>)| {
+            let floats = floats.map(|it| json!({"type": it}));
+            Some((name.clone(), existing.get(name).cloned().or(floats)?))
+        };
+        self.0.iter().filter_map(declare).collect()
+    }
+}
