@@ -257,8 +257,7 @@ impl Owner {
     /// Makes a change, unless its router must first show the [`Presence`] of its client.
     async fn change(&self, work: &mut Work<'_>) -> Result<Reply, Failure> {
         let (context, request) = (self.namespaces.context(), work.request);
-        let fingerprint = identity::fingerprint(&self.host, request).await;
-        let presence = |probes| Presence::new(probes, context.process_id, fingerprint);
+        let presence = |probes| Presence::new(probes, context.process_id);
         work.call.presence = request.probes.as_ref().map(presence);
         let mut facts = Facts::default();
         let reply = match request.operation {
@@ -273,9 +272,6 @@ impl Owner {
             Err(Failure::Error(error)) => Refusal::of(error).is_some(),
             reply => reply.is_ok(),
         };
-        if let Some(fingerprint) = fingerprint.filter(|_| is_final) {
-            context.note_answer(fingerprint);
-        }
         match reply {
             Ok(reply) => Ok(Reply { facts, ..reply }),
             Err(Failure::Error(refusal)) if is_final => Ok(Reply { facts, ..refusal.into() }),
@@ -284,13 +280,16 @@ impl Owner {
     }
 
     async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
-        let (write, parsed) = match work.request.operation {
+        let (mut write, parsed) = match work.request.operation {
             Operation::Write => self.parse(work.request, api::parse_write).await?,
             _ => self.parse_other_copy(work).boxed().await?,
         };
         match &write {
             api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
             api::Write::Copy(copy) => facts.details().note_copy(copy),
+        }
+        if let api::Write::Copy(copy) = &mut write {
+            copy.may_drop = work.request.may_delete();
         }
         let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
         // For a copy in the background that is an ending, which must be recorded.

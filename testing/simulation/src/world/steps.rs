@@ -126,6 +126,7 @@ pub(crate) struct Obstruction {
     pub(crate) sender: usize,
     pub(crate) steps: Vec<Step>,
     /// If given, requests for other keys pass.
+    /// One that begins with a slash stands for every key that contains it.
     pub(crate) key: Option<String>,
     pub(crate) phase: Phase,
     /// Otherwise they are held until the obstruction ends.
@@ -236,6 +237,13 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
     }
 
+    /// Holds up its swaps, as an owner, of the head or the floor at `key`.
+    pub fn hold_swaps(self: &Arc<Self>, sender: usize, key: &str) -> impl Sized + use<> {
+        let (steps, key) =
+            (vec![Step::FloorWrite, Step::Deletion, Step::Publish], Some(key.into()));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Lets its reads and swaps of floors take effect, and loses their replies, likewise.
     pub fn lose_floor_replies(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Floor];
@@ -252,6 +260,12 @@ impl World {
     pub fn hold_uploads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Upload];
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
+    /// The same, but not its receipts.
+    pub fn hold_segments(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::Upload], Some("/segments/".into()));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
     }
 
     /// Likewise holds back its log entries, but not its seals.
@@ -372,7 +386,9 @@ impl World {
             it.sender == passage.sender
                 && it.phase == phase
                 && it.steps.iter().any(|step| passage.is(*step))
-                && it.key.as_ref().is_none_or(|key| *key == passage.key)
+                && it.key.as_ref().is_none_or(|key| {
+                    *key == passage.key || key.starts_with('/') && passage.key.contains(key)
+                })
         };
         loop {
             let cleared = self.hazards.cleared.notified();

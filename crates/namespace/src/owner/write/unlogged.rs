@@ -14,7 +14,7 @@ use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
-use freshet_storage::head::Deletion;
+use freshet_storage::head::{Deletion, ReceiptsInfo};
 use freshet_storage::receipts::{Gap, Receipt};
 use freshet_storage::retention::purging::PurgeRequest;
 use tokio::sync::oneshot;
@@ -36,8 +36,8 @@ use crate::owner::saved_receipts::{
 use crate::owner::tenure::Tenure;
 use crate::owner::{overdue, purge};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Verdict, ambiguous, issue};
-use crate::receipts::identity::Identity;
+use crate::receipts::duplicates::{Verdict, issue};
+use crate::receipts::identity::{Identity, Reach};
 use crate::replica::Update;
 use crate::state::{Documents, State};
 
@@ -53,9 +53,7 @@ impl Writer {
     /// A [gap](Receipt::gap) takes their place.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         Box::pin(deletion::prepare(&self.tenure, call.deadline)).await?;
-        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
-        let found = futures::future::try_join(find_lost_receipts(&self.tenure), unloaded);
-        let (lost, mut unloaded_receipts) = self.await_receipts(call, found).await?;
+        let (lost, mut unloaded_receipts) = self.survey_receipts(call).await?;
         let salvage = Salvage::new(&lost, &unloaded_receipts);
         unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
         let allowed = |state: &State| match state.documents {
@@ -74,15 +72,32 @@ impl Writer {
             is_polled: false,
         };
         let change = || Change::Replace(Box::new(nothing));
-        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await.map(drop)
+        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await?;
+        let host = &self.tenure.context.host;
+        if host.now() <= call.arrived + deletion::SLOW_DELETION {
+            return Ok(());
+        }
+        // The swap has seen to its own delay, but not to that of its confirmation.
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let (done, finished) = oneshot::channel();
+        host.detach(async move {
+            let mut saved = tenure.head.lock().await;
+            let _ = done.send(deletion::renew_point(&tenure, &collector, &mut saved).await);
+        });
+        match host.until(call.deadline, finished).await {
+            Ok(Ok(Ok(()))) => Ok(()),
+            _ => Err(unsettled().into()),
+        }
     }
 
-    /// A damaged namespace is soon released, and its receipts age only while it has an owner.
-    async fn await_receipts<T>(
+    /// The objects of receipts that are lost, and the receipts of a log that is not loaded.
+    async fn survey_receipts(
         &self,
         call: &Call,
-        found: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
+    ) -> Result<(Vec<ReceiptsInfo>, Vec<Receipt>), Error> {
+        let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
+        let found = Box::pin(futures::future::try_join(find_lost_receipts(&self.tenure), unloaded));
+        // A damaged namespace is soon released, and its receipts age only while it has an owner.
         tokio::select! {
             biased;
             _ = self.tenure.ended() => Err(no_longer_owner()),
@@ -140,8 +155,8 @@ impl Writer {
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
         let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
-            let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
-            salvage = Salvage::new(&[], &self.await_receipts(call, unloaded).await?);
+            let (lost, unloaded) = self.survey_receipts(call).await?;
+            salvage = Salvage::new(if identity.may_fall_in_gap() { &[] } else { &lost }, &unloaded);
         }
         self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
     }
@@ -160,11 +175,6 @@ impl Writer {
                 return Err(not_found(&call.name));
             }
             Ok(change != PurgeChange::Within(self.tenure.purge_within()))
-        };
-        // A second purge undoes nothing, so a resend need not be told from a new request.
-        let identity = match (change, identity) {
-            (PurgeChange::Now, Identity::Numbered { .. }) => Identity::Anonymous,
-            _ => identity,
         };
         let status = purge::foresee(&self.tenure, change, call.deadline);
         let describe = async { Ok(Some(descriptions::encode(&status.await?))) };
@@ -196,8 +206,7 @@ impl Writer {
                     .await;
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
-            (Ok(Verdict::Ambiguous(_)), Ok(true)) => Err(ambiguous()),
-            (Ok(Verdict::MayBeLate), Ok(true)) => Err(Error::Overtaken),
+            (Ok(verdict), Ok(true)) => verdict.check_applies().map(|()| WriteOutcome::default()),
             (Ok(_), Ok(_)) => {
                 Ok(WriteOutcome { description: describe.await?, ..WriteOutcome::default() })
             }
@@ -257,7 +266,10 @@ async fn swap(
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
     let is_deletion =
         matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
+    let repeatable = identity.repeatable(matches!(change, Change::Purging(PurgeChange::Now)));
     let mut saved = tenure.head.lock().await;
+    // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
+    let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
     let mut head = tenure.revise(&saved);
     if is_deletion {
         overdue::check_deletion(tenure, &head)?;
@@ -279,11 +291,9 @@ async fn swap(
             }
             head.position = paused.end;
             let now = tenure.context.host.wall_time();
-            // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
-            let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
             let stamp =
                 head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
-            replacement.install(&mut head, stamp, now)?;
+            replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
             if !is_deletion && replacement.undoes.is_none() && counts_copies(&tenure.context) {
                 head.last_copy = Some(head.generation);
             }
@@ -342,8 +352,16 @@ async fn swap(
         sequencer.restart(documents);
         overdue::note_filled(tenure, &saved.head);
     }
+    let reach = if replacement.is_some() { Reach::Everything } else { Reach::Settings };
+    sequencer.receipts.last_changes.note(reach, repeatable, tenure.age());
     for receipt in issued {
         sequencer.receipts.remember(receipt);
+    }
+    if is_deletion && !is_repeat {
+        // Under the same lock, or the point could be expired first.
+        Box::pin(deletion::renew_point(tenure, collector, &mut saved))
+            .await
+            .map_err(|_| unsettled())?;
     }
     Ok(())
 }
