@@ -238,6 +238,9 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     if schema.unsettled {
         reply["awaits_first_upsert"] = true.into();
     }
+    if let Some(metric) = schema.metric().filter(|_| schema.live_vectors().next().is_none()) {
+        reply["distance_metric"] = metric.name().into();
+    }
     if properties.read_only {
         reply["read_only"] = true.into();
     }

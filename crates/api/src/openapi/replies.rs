@@ -153,6 +153,7 @@ fn metadata() -> Value {
         ("index", index, "Queries see every write either way."),
         ("recall", map(recall), "For each vector attribute, if there are any."),
         ("pinning", pinning, "Only if it is pinned."),
+        ("distance_metric", named("Metric"), "Only if it has one, and no vector that shows it."),
         ("awaits_first_upsert", boolean(), "Only if it is true: any vector can then still be added."),
         ("read_only", boolean(), "Only if it is true."),
         ("retention_seconds", unsigned(), "Only if it was set for this namespace."),

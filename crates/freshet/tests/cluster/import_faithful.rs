@@ -174,3 +174,24 @@ async fn an_emptied_namespace_comes_back_settled() {
     add("m").await.failed("HTTP 400");
     assert!(!add("copy").await.succeeded, "known bug import_misreads");
 }
+
+#[tokio::test]
+async fn a_move_keeps_the_metric_of_a_dropped_vector() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let write = async |body| drop(Table::new("m", 0).write(&cluster.client(0), &body).await);
+    write(
+        json!({"upsert_rows": [{"id": 1, "vector": [1]}], "distance_metric": "euclidean_squared"}),
+    )
+    .await;
+    write(json!({"schema": {"vector": {"drop": true}}})).await;
+    let (path, original) = (folder.0.path().display(), exported(&cluster, "m").await);
+    tool(&cluster, &format!("export --prefix= --to {path}")).await.ok();
+    cluster.client(0).delete("m").await.unwrap().ok().unwrap();
+    tool(&cluster, &format!("import --all {path}")).await.ok();
+    assert_eq!(exported(&cluster, "m").await, original);
+    write(json!({"schema": {"next": {"type": "[2]f32", "ann": true, "nullable": true}}})).await;
+    assert_eq!(
+        exported(&cluster, "m").await.0["next"]["ann"]["distance_metric"],
+        "euclidean_squared"
+    );
+}

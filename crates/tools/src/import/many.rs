@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use freshet_model::Name;
 use indicatif::{HumanCount, ProgressBar};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::batch::{Ids, report_repeats};
 use super::one::{Import, Options, Rows};
@@ -17,10 +17,12 @@ use super::split::Split;
 use crate::many::Jobs;
 use crate::many::folder::{Exported, Manifest, file_of};
 use crate::many::journal::Journal;
-use crate::remote::{Remote, life_of};
+use crate::remote::{Remote, accepted, life_of};
 use crate::source::{Declarations, open_export};
 
 const PROGRESS_FILE: &str = "_import.jsonl";
+/// A namespace with rows takes a metric only from a vector, and keeps it when that is dropped.
+const METRIC_CARRIER: &str = "freshet_import_metric";
 
 /// How far one namespace has come.
 #[derive(Default, Serialize, Deserialize)]
@@ -111,6 +113,21 @@ impl Folder {
         Ok(progress)
     }
 
+    /// For a namespace that was exported with no vector. It is safe to repeat.
+    async fn give_metric(&self, name: &Name, exported: &Value) -> Result<()> {
+        let metric = self.options.metric.as_deref().or(exported.as_str());
+        if self.present(name).await?["distance_metric"].as_str() == metric {
+            return Ok(());
+        }
+        for step in
+            [json!({"type": "[1]f32", "ann": true, "nullable": true}), json!({"drop": true})]
+        {
+            let write = json!({"distance_metric": metric, "schema": {METRIC_CARRIER: step}});
+            accepted(self.remote.write(name, write.to_string().into()).await?)?;
+        }
+        Ok(())
+    }
+
     async fn import(
         self: Arc<Self>,
         name: Name,
@@ -137,6 +154,9 @@ impl Folder {
             ensure!(progress.life == life, "it was replaced meanwhile");
             progress.has_all_rows = true;
             self.journal.append(&(&name, &progress))?;
+        }
+        if let Some(metric) = settings.remove("distance_metric") {
+            self.give_metric(&name, &metric).await?;
         }
         if !settings.is_empty() {
             tokio::task::block_in_place(|| self.journal.sync())?;
