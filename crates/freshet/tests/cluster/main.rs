@@ -53,6 +53,7 @@ mod slow_link;
 mod status_command;
 mod stored_buckets;
 mod table;
+mod text_edges;
 mod text_index;
 mod tool;
 mod upgrade;
