@@ -2,7 +2,7 @@
 //!
 //! If a node vanishes together with a quorum of them, its namespaces wait for evidence of its end. So
 //! they are spread over zones and machines, and at most one shares the node's own, unless there is no
-//! other. The choice bears only on availability.
+//! other. While death is presumed, a node with a quorum on its own machine makes no roll calls.
 
 use std::time::Duration;
 

@@ -25,6 +25,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_format::Unknown;
@@ -89,6 +90,9 @@ pub(crate) struct Freshness {
     has_ended: bool,
     /// Until when `me` can be expected to get its first sponsors.
     sponsored_by: Instant,
+    presumes_death: bool,
+    /// The members that would be frozen together with us and then be presumed dead: those on our machine.
+    frozen_with_us: BTreeSet<Incarnation>,
     wishes: Wishes,
     tally: Tally,
     roll_calls: RollCalls,
@@ -108,12 +112,19 @@ impl Freshness {
             woke: Instant::default(),
             has_ended: false,
             sponsored_by: Instant::default(),
+            presumes_death: false,
+            frozen_with_us: BTreeSet::new(),
             wishes: Wishes::new(wanted_sponsors, now),
             tally: Tally::default(),
             roll_calls: RollCalls::default(),
             lease: Lease::new(lease, now),
             fencing: Fencing::default(),
         }
+    }
+
+    /// See [`SponsorSettings::presumes_death`](crate::SponsorSettings::presumes_death).
+    pub(crate) fn presuming_death(self, presumes_death: bool) -> Self {
+        Self { presumes_death, ..self }
     }
 
     /// A newer roster, which the bucket held after `sent`.
@@ -128,6 +139,11 @@ impl Freshness {
         }
         if let Some(record) = view.me.and_then(|me| view.roster.sponsorship(me)) {
             self.tally.on_record(&view.roster, record);
+        }
+        let machine = view.me.and_then(|me| view.member(me)?.machine.as_ref());
+        if self.presumes_death && machine.is_some() {
+            let beside = view.roster.members.iter().filter(|it| it.machine.as_ref() == machine);
+            self.frozen_with_us = beside.map(|it| it.incarnation).collect();
         }
         self.lease.on_members(view.roster.members.len());
         self.wishes.on_view(view, now);
@@ -252,12 +268,14 @@ impl Freshness {
         self.tally.sponsors().len()
     }
 
+    /// Whether a roll call can be a proof. It cannot if one suspended machine could wake with a whole quorum.
     pub(crate) fn has_quorum_of_sponsors(&self) -> bool {
-        self.sponsors() >= self.tally.quorum()
+        let beside = self.tally.sponsors().filter(|it| self.frozen_with_us.contains(it)).count();
+        self.sponsors() >= self.tally.quorum() && beside < self.tally.quorum()
     }
 
     pub(crate) fn awaits_sponsors(&self, now: Instant) -> bool {
-        now < self.sponsored_by && !self.has_quorum_of_sponsors()
+        now < self.sponsored_by && self.sponsors() < self.tally.quorum()
     }
 
     /// Whether this process should wait a moment before it stops being a sponsor.

@@ -271,3 +271,21 @@ fn sponsors_are_spread_so_that_one_at_most_shares_the_nodes_zone_or_machine() {
         }
     }
 }
+
+#[test]
+fn while_death_is_presumed_a_quorum_on_the_nodes_own_machine_proves_nothing() {
+    for (on_machine, is_presumed, is_proved) in
+        [(3, true, false), (2, true, true), (3, false, true)]
+    {
+        let mut roster = roster_with_feature(4);
+        roster.members[..on_machine].iter_mut().for_each(|it| it.machine = Some("one".into()));
+        let mut node = Process::new(0, 3, roster);
+        node.freshness = node.freshness.presuming_death(is_presumed);
+        let choice = node.propose();
+        node.land(&choice);
+        node.raise_floor();
+        let (ticket, calls) = node.ask();
+        node.hear_yes(&calls);
+        assert_eq!((node.covers(ticket), ticket.needs_bucket()), (is_proved, !is_proved));
+    }
+}

@@ -64,6 +64,7 @@ impl SponsorArguments {
             count: self.count().unwrap_or(0).into(),
             machine: evidence.machine(),
             place: evidence.place(),
+            presumes_death: self.presume_dead_after.is_some(),
             evidence: Some(evidence),
         }
     }

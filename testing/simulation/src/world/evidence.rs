@@ -76,7 +76,13 @@ impl World {
     /// For a process on `computer`, with true evidence.
     pub fn sponsor_settings(&self, computer: &Computer, count: usize) -> SponsorSettings {
         let place = Some(computer.place.clone());
-        SponsorSettings { count, machine: None, place, evidence: Some(self.fates.clone()) }
+        SponsorSettings {
+            count,
+            machine: None,
+            place,
+            presumes_death: false,
+            evidence: Some(self.fates.clone()),
+        }
     }
 
     /// The addresses of the sponsors of the node at `address`, and its quorum.
