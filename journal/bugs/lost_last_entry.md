@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_follower_notices_a_run_of_lost_entries`, `even_if_they_were_written_and_lost_just_after_its_last_probe`, `a_follower_notices_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
-- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `the_loss_of_an_entry_together_with_every_object_that_mentions_it_is_noticed`. Since commits [no longer wait for the floor](../two-keys.md), an entry's two keys are all that mentions it for about a second: `the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_before_the_floor_followed`.
+- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `writes_are_not_acknowledged_for_long_while_the_floor_cannot_follow_them`, `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_follower_notices_a_run_of_lost_entries`, `even_if_they_were_written_and_lost_just_after_its_last_probe`, `a_follower_notices_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
+- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `the_loss_of_an_entry_together_with_every_object_that_mentions_it_is_noticed`. Since commits [no longer wait for the floor](../two-keys.md), an entry's two keys are all that mentions it until the floor follows. That concerns about a second of writes, or two if the floor cannot be saved: `the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_before_the_floor_followed`.
 
 ## How it showed
 
@@ -33,6 +33,9 @@ It was also tried to share a look among the probes that began before it. With lo
 With 250 ms, a query took 639 ms during a takeover, where another test allows 500.
 
 The case that first showed the bug passes on a development build.
+
+Once commits no longer waited for the floor, an independent tester refused its PUTs, and 20 s of acknowledged writes were lost unnoticed. Acknowledgments now wait once a write of the floor has taken a second.
+That bounds the loss, and slows writes on a store that is so slow. It does not end it: that would take a third PUT for each entry, or a second round trip. Neither was tried.
 
 ## Cost
 

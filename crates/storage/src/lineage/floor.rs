@@ -11,8 +11,8 @@ use freshet_model::{Error, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::errors::{unavailable, unreachable, unreadable};
-use crate::head::Head;
 use crate::head::claims::Stamp;
+use crate::head::{Head, SavedHead};
 use crate::paths;
 use crate::position::{Epoch, Position, Slot};
 
@@ -63,6 +63,7 @@ pub struct SavedFloor {
     tag: Option<Tag>,
     /// Whether the next swap can go by those two.
     is_known: bool,
+    /// Whether the bucket was ever found to hold less than it did before.
     has_gone_back: bool,
     /// The start of the epoch whose owner raises it, if one does.
     own_start: Option<Position>,
@@ -145,6 +146,24 @@ impl Floor {
         floor.transpose().map_err(|error| unreadable(&key, error))
     }
 
+    /// Whether the bucket still has what this floor showed, now that it has the one `found`. A floor may be lost or
+    /// damaged alone, so without one the head decides.
+    pub async fn still_holds(
+        self,
+        bucket: &Bucket,
+        name: &Name,
+        found: Option<Self>,
+    ) -> Result<bool, Error> {
+        if let Some(found) = found {
+            return Ok(found.covers(self));
+        }
+        match Box::pin(SavedHead::read(bucket, name)).await {
+            Ok(saved) => Ok(saved.is_some_and(|it| it.head.revision >= self.revision)),
+            Err(Error::Damaged(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Whether the floor is sound, and says that the namespace does not exist.
     pub(crate) async fn confirms_deletion(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
         let object = bucket.get(&paths::floor(name)).await.map_err(unreachable)?;
@@ -159,12 +178,6 @@ impl SavedFloor {
         Self { own_start: Some(epoch.start()), ..Self::default() }
     }
 
-    /// Whether the bucket was ever found to hold a lower floor than it did before. It is then a copy,
-    /// or has been rolled back, and may lack more than the floor.
-    pub fn has_gone_back(&self) -> bool {
-        self.has_gone_back
-    }
-
     /// Makes the bucket's floor cover `wanted`. A damaged one is replaced. Further calls need no read,
     /// unless a swap is lost.
     pub async fn raise(
@@ -173,10 +186,25 @@ impl SavedFloor {
         name: &Name,
         wanted: Floor,
     ) -> Result<(), Error> {
+        self.raise_watching(bucket, name, wanted, || {}).await
+    }
+
+    /// The same, but calls `on_gone_back` before it repairs a floor that has gone back, since that removes the sign.
+    /// The bucket is then a copy, or has been rolled back, and may lack more than the floor.
+    pub async fn raise_watching(
+        &mut self,
+        bucket: &Bucket,
+        name: &Name,
+        wanted: Floor,
+        on_gone_back: impl Fn(),
+    ) -> Result<(), Error> {
         let key = paths::floor(name);
         for lost_swaps in 0..MAX_SWAPS {
             if !self.is_known || lost_swaps > 0 {
                 self.read(bucket, name).await?;
+            }
+            if self.has_gone_back {
+                on_gone_back();
             }
             if self.floor.is_some_and(|floor| floor.covers(wanted)) {
                 return Ok(());
@@ -216,7 +244,9 @@ impl SavedFloor {
             None | Some(Err(DecodeError::Damaged(_))) => None,
             Some(Err(error)) => return Err(unreadable(&key, error)),
         };
-        self.has_gone_back |= floor.zip(self.floor).is_some_and(|(now, then)| !now.covers(then));
+        if let Some(earlier) = self.floor {
+            self.has_gone_back |= !earlier.still_holds(bucket, name, floor).await?;
+        }
         (self.floor, self.tag) = (floor, object.map(|object| object.tag));
         self.is_known = true;
         Ok(())

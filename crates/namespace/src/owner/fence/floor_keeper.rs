@@ -19,6 +19,8 @@ use crate::context::Context;
 
 /// Between writes that nobody waits for.
 const SPACING: Duration = Duration::from_secs(1);
+/// Once a write has taken this long, acknowledgments wait for the floor. That bounds what can be lost unnoticed.
+const MAX_UNAWAITED: Duration = Duration::from_secs(1);
 /// After a write has failed, in spite of its own retries.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -72,6 +74,8 @@ struct Wanted {
 struct Progress {
     saved: Option<Floor>,
     failures: u64,
+    /// When the first attempt began that has not been followed by a success.
+    raising_since: Option<Instant>,
     has_gone_back: bool,
 }
 
@@ -111,7 +115,7 @@ impl FloorKeeper {
         gap.slot.0.checked_sub(1).map(|slot| gap.epoch.start().advance(slot))
     }
 
-    /// Waits until the floor has what `needed` names, or a write of it has failed.
+    /// Waits until the floor has what `needed` names and does not lag, or a write of it has failed.
     pub async fn reach(&self, needed: Needed) -> Result<(), Error> {
         let wanted = *self.wanted.borrow();
         let revision = match needed {
@@ -119,7 +123,9 @@ impl FloorKeeper {
             Needed::LatestHead => wanted.floor.map_or(0, |floor| floor.revision),
             Needed::Settings => wanted.for_settings,
         };
-        if self.saved_revision() >= Some(revision) { Ok(()) } else { self.catch_up().await }
+        let since = self.progress.borrow().raising_since;
+        let lags = since.is_some_and(|since| self.context.host.now() >= since + MAX_UNAWAITED);
+        if lags || self.saved_revision() < Some(revision) { self.catch_up().await } else { Ok(()) }
     }
 
     /// `head` has been saved. Its `change` is not to be shown until the floor has reached it.
@@ -196,7 +202,7 @@ impl FloorKeeper {
         found.raise(&self.context.bucket, name, floor).await
     }
 
-    /// See [`SavedFloor::has_gone_back`].
+    /// See [`SavedFloor::raise_watching`].
     pub fn has_gone_back(&self) -> bool {
         self.progress.borrow().has_gone_back
     }
@@ -215,9 +221,12 @@ async fn run(
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);
         let Ok(Some(floor)) = wanted else { return };
         let is_last = wishes.has_changed().is_err();
-        let is_saved = Box::pin(known.raise(bucket, &name, floor)).await.is_ok();
+        report.send_modify(|it| _ = it.raising_since.get_or_insert(host.now()));
+        let on_gone_back = || report.send_modify(|it| it.has_gone_back = true);
+        let is_saved =
+            Box::pin(known.raise_watching(bucket, &name, floor, on_gone_back)).await.is_ok();
         report.send_modify(|it| {
-            it.has_gone_back = known.has_gone_back();
+            it.raising_since.take_if(|_| is_saved);
             it.saved = if is_saved { Some(floor) } else { it.saved };
             it.failures += u64::from(!is_saved);
         });

@@ -237,6 +237,8 @@ impl Fence {
     /// Ends the tenure, since the store may lack what we have applied. The next claim holds it against the floor.
     fn distrust_store(&self) -> Error {
         tracing::error!(namespace = %self.replica.name(), "the bucket has lost what it held a moment ago");
+        // Otherwise that claim could be served from segments that only our cache still has.
+        self.replica.purge_cache();
         self.end.send(Ending::Untidy);
         unsettled()
     }

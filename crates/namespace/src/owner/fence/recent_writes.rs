@@ -27,10 +27,9 @@ pub(super) async fn are_there(
         }
     }
     let Some(saved) = floor.saved() else { return Ok(true) };
-    match Floor::read(bucket, name).await {
-        Ok(Some(found)) => Ok(found.covers(saved)),
-        // It holds no data, and its next swap replaces it.
-        Ok(None) | Err(Error::Damaged(_)) => Ok(true),
-        Err(error) => Err(error),
-    }
+    let found = match Floor::read(bucket, name).await {
+        Err(Error::Damaged(_)) => None,
+        found => found?,
+    };
+    saved.still_holds(bucket, name, found).await
 }

@@ -1,6 +1,7 @@
 //! What must have happened, besides its PUT, before a change is acknowledged.
 
 use freshet_storage::head::HeadSummary;
+use freshet_storage::lineage::floor::{Floor, SavedFloor};
 
 use super::*;
 
@@ -92,6 +93,54 @@ fn while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go
             },
         );
     }
+}
+
+#[test]
+fn writes_are_not_acknowledged_for_long_while_the_floor_cannot_follow_them() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            let (owner, _) = create(client).await;
+            sleep(FLOOR_LAG * 2).await;
+            let refused = client.fleet.world.hold_floor_swaps(owner, FLOOR);
+            client.try_once(owner, NAME, remove(1), ms(5_000)).await;
+            sleep(FLOOR_LAG).await;
+            let attempt = client.try_once(owner, NAME, remove(2), ms(5_000)).await;
+            assert!(!is_answered(&attempt), "{attempt:?}");
+            drop(refused);
+            succeed(client, owner, remove(0)).await;
+        },
+    );
+}
+
+#[test]
+fn nothing_is_acknowledged_once_the_bucket_has_gone_back_to_before_the_creation() {
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..3).await;
+        rig.index(NAME).await;
+        for key in rig.objects().keys().filter(|key| key.contains(NAME)) {
+            rig.replace(key, None);
+        }
+        assert_ne!(rig.try_write(NAME, &[3], &[], None).await, 200);
+    });
+}
+
+#[test]
+fn a_floor_that_has_gone_back_is_reported_before_it_is_repaired() {
+    tell_afresh(async |rig| {
+        let host = rig.fleet.computer(NODE).unwrap().host();
+        let (bucket, name) = (&rig.world.bucket(NODE, &host), &Name::new(NAME).unwrap());
+        let (mut saved, at) =
+            (SavedFloor::default(), |revision| Floor { revision, ..Floor::LOWEST });
+        saved.raise(bucket, name, at(1)).await.unwrap();
+        let older = rig.world.storage.read(FLOOR);
+        saved.raise(bucket, name, at(2)).await.unwrap();
+        rig.replace(FLOOR, older.clone());
+        let when_reported = std::sync::OnceLock::new();
+        let report = || _ = when_reported.set(rig.world.storage.read(FLOOR));
+        saved.raise_watching(bucket, name, at(3), report).await.unwrap();
+        assert_eq!(when_reported.get(), Some(&older));
+    });
 }
 
 #[test]
