@@ -172,3 +172,34 @@ fn pages_of_an_approximate_search_fit_together_whatever_bound_each_had() {
         assert_eq!(paged, page(0, 30).into_rows());
     }
 }
+
+/// Whether the parts share a bound depends on what their holders have cached.
+#[test]
+#[should_panic(expected = "known bug spread_pages_follow_the_cache")]
+fn a_page_is_the_same_with_a_bound_or_without_however_the_segments_are_divided() {
+    let (table, vectors) = table_of_noise(300);
+    let schema = table.snapshot.schema();
+    for (vector, offset) in vectors.iter().flat_map(|it| [0, 10, 20].map(|offset| (it, offset))) {
+        let query = &nearest(vector, false, None, offset, 10);
+        let page = |holders: u128, shares_bound: bool| {
+            let (_, parts) = table.snapshot.divide(|info| Some(info.contents.0 % holders));
+            let (mut all, mut bound) = (Partial::default(), None);
+            for ((_, part), number) in parts.into_iter().zip(0..) {
+                let search =
+                    PartSearch::new(part, query.clone(), Seat { number, follows_cursor: false });
+                let mut search = if shares_bound { search.within(bound) } else { search };
+                let partial = sent(table.objects.read(|reader| search.run(reader)).0);
+                bound = bound.or(partial.bound());
+                all.merge(partial, query, schema);
+            }
+            let Merged::Hits(hits) = all.finish(query, schema).unwrap() else { panic!("no hits") };
+            Vec::from_iter(hits.into_iter().map(|hit| hit.id))
+        };
+        let bounded = page(4, true);
+        assert_eq!(
+            [&page(4, false), &page(2, false)],
+            [&bounded; 2],
+            "known bug spread_pages_follow_the_cache"
+        );
+    }
+}
