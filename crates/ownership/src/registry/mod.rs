@@ -498,6 +498,7 @@ impl Registry {
         replica.usage().note_request();
         let floor = FirstFloor::read(&self.context, name, saved.head.epoch);
         let owner = Owner::start(replica, saved, floor, Some(end_of_log));
+        owner.check_inherited_keys();
         Some(Arc::new(Owned::new(owner, Some(inheritance))))
     }
 

@@ -145,7 +145,8 @@ pub(crate) async fn take(
         head.begin_mirroring();
     }
     // A follower has opened the namespace already, and we have outlived any attempt of our own.
-    let is_untried = held.is_none() && found.owner != Some(me);
+    let was_follower = held.is_some();
+    let is_untried = !was_follower && found.owner != Some(me);
     let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
@@ -185,6 +186,9 @@ pub(crate) async fn take(
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
     let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, floor, None);
     drop(memory);
+    if was_follower {
+        owner.check_inherited_keys();
+    }
     owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     owner.record_opening().await.map_err(|_| no_longer_owner())?;
     Ok(owner)

@@ -336,6 +336,21 @@ pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Resu
     Ok(!start_sizes(bucket, name, position).await?.is_empty())
 }
 
+/// Whether one of the two keys of a committed entry is empty.
+pub async fn has_lost_key(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
+    Ok(matches!(start_sizes(bucket, name, position).await?[..], [only] if only > SEAL_BYTES))
+}
+
+/// Copies such an entry to its other key.
+pub async fn restore_key(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+) -> Result<(), Error> {
+    Slots { host, bucket, name, room: &Room::default(), lineage: None }.repair(position).await
+}
+
 /// Whether the slot holds an entry. Sizes decide, unless only one key is too large for a seal, since that may be damage.
 pub async fn holds_entry(
     host: &Host,

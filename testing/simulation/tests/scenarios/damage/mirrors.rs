@@ -73,6 +73,34 @@ fn verify_names_a_lost_key_and_the_next_owner_puts_it_back() {
 }
 
 #[test]
+fn a_follower_that_becomes_the_owner_puts_a_lost_key_back() {
+    for (key, is_killed) in both_keys(1, 0).into_iter().zip([true, false]) {
+        tell(
+            |plan| plan.indexers = 0,
+            async |client| {
+                let (owner, follower) = create_with_follower(client).await;
+                let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+                for node in
+                    fleet.node_addresses().into_iter().filter(|it| ![owner, follower].contains(it))
+                {
+                    fleet.stop(node).await;
+                }
+                let exact = storage.read(&key);
+                storage.overwrite_one(&key, None);
+                if is_killed {
+                    fleet.kill(owner)
+                } else {
+                    fleet.stop(owner).await
+                }
+                succeed(client, follower, READ).await;
+                sleep(ms(8_000)).await;
+                assert!(exact.is_some() && storage.read(&key) == exact, "{key} is not back");
+            },
+        );
+    }
+}
+
+#[test]
 fn a_late_entry_in_place_of_one_lost_seal_never_counts_and_the_other_seal_stays() {
     for lost in [0, 1] {
         tell_afresh(async |rig| {
