@@ -20,4 +20,4 @@ deleted, and its purge waits until what was staged has gone.
 
 ## Cost
 
-A copy into a new or purged name takes one more swap of its head.
+A copy into a new or purged name takes one more swap of its head, beside the PUT of its marker.

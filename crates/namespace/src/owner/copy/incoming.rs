@@ -216,7 +216,9 @@ async fn note_staging(tenure: &Tenure, collector: &Collector) -> Result<(), Erro
     if !head.note_staging() {
         return Ok(());
     }
-    change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await
+    // Every upload waits for the marker, and tries again if this fails. So the swap takes no time of its own.
+    let changed = change_head(tenure, collector, &mut saved, HeadChange::bare(head));
+    futures::join!(changed, collector.ensure_marker()).0
 }
 
 /// What the request asks for. Failing that, the key of the empty namespace that it fills, or else the source's.
