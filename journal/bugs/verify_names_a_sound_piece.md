@@ -4,7 +4,7 @@
 - **Harm:** broken promise
 - **Found by:** an independent tester of backups
 - **Test:** `verify_names_the_damaged_piece_of_a_large_file` in `crates/freshet/tests/cluster/backup_safety.rs`
-- **Left:** Pieces have no checksums of their own. If the bad block spans two, both are named, joined by "or". The tester's script damages such a block, and still exits with 1.
+- **Left:** Pieces have no checksums of their own. If the bad block spans two, both are named, joined by "or": `verify_names_only_the_damaged_piece_of_a_block_that_spans_two`. The tester's script damages such a block, and still exits with 1.
 
 ## How it showed
 

@@ -100,8 +100,8 @@ async fn a_damaged_note_of_a_restore_or_a_removal_stops_no_backup() {
     }
 }
 
-#[tokio::test]
-async fn verify_names_the_damaged_piece_of_a_large_file() {
+/// Damages the last piece of a segment at `offset`, and says how many objects `verify` names. That piece must be one.
+async fn pieces_named_after_damage_at(offset: usize) -> usize {
     let (cluster, folder) = (start(1).await, Folder::new());
     let (client, archive) = (cluster.client(0), folder.0.path().display());
     let mut table = Table::new("cases", 1024);
@@ -112,11 +112,22 @@ async fn verify_names_the_damaged_piece_of_a_large_file() {
     pieces.retain(|path, _| path.to_str().unwrap().contains("/segment-"));
     let (last, mut bytes) = pieces.pop_last().unwrap();
     assert!(!pieces.is_empty());
-    bytes[3 << 20] ^= 1;
+    bytes[offset] ^= 1;
     std::fs::write(&last, bytes).unwrap();
     let named = format!("{}:", last.file_name().unwrap().display());
     let ran = tool(&cluster, &format!("verify --backup {archive}")).await.failed(&named);
-    assert_eq!(ran.stdout.matches("/segment-").count(), 1, "{ran:?}");
+    ran.stdout.matches("/segment-").count()
+}
+
+#[tokio::test]
+async fn verify_names_the_damaged_piece_of_a_large_file() {
+    assert_eq!(pieces_named_after_damage_at(3 << 20).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug verify_names_a_sound_piece")]
+async fn verify_names_only_the_damaged_piece_of_a_block_that_spans_two() {
+    assert_eq!(pieces_named_after_damage_at(0).await, 1, "known bug verify_names_a_sound_piece");
 }
 
 #[tokio::test]
