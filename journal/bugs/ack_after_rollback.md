@@ -16,3 +16,5 @@ The floor's keeper reported a lower floor only once it had repaired it, and writ
 ## Fix
 
 The keeper reports at the read. If a floor that was there is missing or damaged, the head must have reached it (`Floor::still_holds`). That costs a read of the head, and only while the floor is gone.
+
+That alone left 40 writes acknowledged: the owner gave the namespace up, claimed it again, and served a segment that only its cache still had. So it now drops that cache too. Only the tester's script covers this step.
