@@ -20,12 +20,13 @@ use freshet_host::{Host, Instant, vital};
 use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority};
-use self::record::{Occasion, Record, UNANSWERED, recorded_headers};
-pub(crate) use self::record::{REQUEST_ID, given_request_id};
+use self::record::{Occasion, Record, UNANSWERED};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
 use self::sink::Sink;
 use self::usage::{SAVE_INTERVAL, UsageTables};
 pub use self::usage::{UsageLine, UsageTotals};
+use crate::audit_headers::recorded_headers;
+pub(crate) use crate::audit_headers::{REQUEST_ID, given_request_id};
 use crate::authorized::Authorized;
 use crate::endpoint::{Endpoint, Operation};
 use crate::facts::Facts;
