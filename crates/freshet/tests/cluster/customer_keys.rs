@@ -312,6 +312,10 @@ async fn a_revoked_key_does_not_make_a_poll_say_that_a_finished_copy_has_failed(
     copy.upsert(&cluster.client(0).with_header("idempotency-key", "write"), 0..1, 2).await;
     copy.until_indexed(&client).await;
     revoke(&cluster, &["key-1"]).await;
+    for node in cluster.nodes() {
+        node.kill().await;
+        node.start().await.unwrap();
+    }
     until_true("the key is refused", async || status_of_query(&client, "copy").await == 424).await;
     until_true("the poll ends", async || poll(1).await["status"] == "finished").await;
     assert_eq!(poll(1).await["result"]["success"]["rows_affected"], 500);
