@@ -16,6 +16,7 @@ use crate::customer_keys::{CustomerKeys, KEY_CHECK_INTERVAL};
 use crate::fold_budget::FoldBudget;
 use crate::holds::Holds;
 use crate::inline_budget::InlineBudget;
+use crate::load_turns::LoadTurns;
 use crate::pins::Pins;
 use crate::put_budget::PutBudget;
 use crate::recall::Budget;
@@ -52,6 +53,8 @@ pub struct Context {
     pub settings: Settings,
     /// The memory of requests and of backlogs.
     pub memory: Governor,
+    /// For claims.
+    pub load_turns: LoadTurns,
     /// The customers' keys of what is open or cached.
     pub keys: CustomerKeys,
     /// The segments that queries are still reading.
@@ -87,6 +90,7 @@ impl Context {
         // Followers on other nodes rely on the roster's grace period.
         let grace = settings.grace.max(cluster.view().roster.grace);
         let settings = Settings { grace, ..settings };
+        let load_turns = LoadTurns::within(settings.backlog_memory_bytes);
         let memory = Governor::new(settings.request_memory_bytes, settings.backlog_memory_bytes);
         let pins = Pins::new(cache.memory_bytes(), settings.read_memory_bytes);
         let id_pins = Pins::within(settings.request_memory_bytes / 4, settings.read_memory_bytes);
@@ -112,6 +116,7 @@ impl Context {
             cluster,
             settings,
             memory,
+            load_turns,
             holds: Holds::default(),
             spreads: Spreads::default(),
             pins,

@@ -19,6 +19,7 @@ mod fold_budget;
 mod follower;
 mod holds;
 mod inline_budget;
+mod load_turns;
 mod loader;
 mod owner;
 mod parts;

@@ -234,3 +234,20 @@ async fn no_step_is_sent_while_a_member_lacks_the_feature() {
     assert!(status == 503 && reply["error"].as_str().unwrap().contains("upgraded"), "{reply}");
     assert_eq!(*network.calls_held.lock(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_part_is_sent_only_the_attributes_that_the_query_names() {
+    let network = Network::start(features::ALL).await;
+    let names = Vec::from_iter(network.names_on(1).take(2));
+    for (name, row) in
+        names.iter().zip([json!({"id": 1, "a\"b": 1, "unnamed": 1}), json!({"id": 2})])
+    {
+        let write = network.post(&format!("/v2/namespaces/{name}"), &json!({"upsert_rows": [row]}));
+        assert_eq!(write.await.0, 200);
+    }
+    network.host.sleep(Duration::from_secs(5)).await;
+    *network.held.lock() = Some(b"unnamed");
+    let query = json!({"namespaces": names, "rank_by": ["a\"b", "desc"], "top_k": 5, "include_attributes": true});
+    let (status, reply) = network.post("/v2/query", &query).await;
+    assert_eq!((status, &reply["rows"][0]["unnamed"]), (200, &json!(1)), "{reply}");
+}

@@ -98,6 +98,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         address: server.url(),
         role: Role::Node,
         weight: 1,
+        is_router: false,
         features: Default::default(),
         memory_bytes: None,
         lease: None,

@@ -34,8 +34,6 @@ pub(super) struct Wishes {
     last_join: Instant,
     /// How often this process has rejoined.
     evictions: u32,
-    /// Whether it has ever had `QUORUM` sponsors. If it has fewer now, the cluster has shrunk.
-    has_had_enough: bool,
     /// The sum of the revisions of the records that name us as a sponsor, and when that last changed.
     served: (u64, Instant),
 }
@@ -48,7 +46,6 @@ impl Wishes {
             newest: None,
             last_join: now,
             evictions: 0,
-            has_had_enough: false,
             served: (0, now),
         }
     }
@@ -57,7 +54,6 @@ impl Wishes {
         let roster = &view.roster;
         self.evictions = view.own_incarnations.len().saturating_sub(1) as u32;
         let record = view.me.and_then(|me| roster.sponsorship(me));
-        self.has_had_enough |= record.is_some_and(|it| it.sponsors.len() >= QUORUM);
         let revisions = served(view).fold(0, |sum, (_, it)| it.revision.wrapping_add(sum));
         if revisions != self.served.0 {
             self.served = (revisions, now);
@@ -84,7 +80,7 @@ impl Wishes {
     pub(super) fn is_briefly_needed(&self, view: &View, now: Instant) -> bool {
         served(view).any(|(node, record)| {
             let is_other = |it: &&Incarnation| {
-                Some(**it) != view.me && view.member(**it).is_some_and(|it| it.weight > 0)
+                Some(**it) != view.me && view.member(**it).is_some_and(is_staying)
             };
             let has_quorum =
                 |all: &[Incarnation]| all.iter().filter(is_other).count() >= record.quorum;
@@ -101,10 +97,8 @@ impl Wishes {
         let can_wait = match record {
             Some(it) => {
                 let mut members = it.sponsors.iter().filter_map(|it| view.member(*it));
-                // A second sponsor raises the quorum. In a cluster that has shrunk, a newcomer may be
-                // from the other side of a split, and roll calls would fail until it was evicted again.
-                let enough = if self.has_had_enough { it.quorum } else { QUORUM };
-                members.clone().count() >= enough && members.all(|it| it.weight > 0)
+                // With fewer, the loss of two processes would need an operator.
+                members.clone().count() >= QUORUM && members.all(is_staying)
             }
             // One that has been evicted may well be again.
             None => self.evictions > 0,
@@ -150,6 +144,11 @@ fn served(view: &View) -> impl Iterator<Item = (&Member, &Sponsorship)> {
     ours.filter_map(|it| Some((view.member(it.node).filter(|node| node.weight > 0)?, it)))
 }
 
+/// A process gives up its weight when it is stopping or sick.
+fn is_staying(member: &Member) -> bool {
+    member.weight > 0 || member.is_router
+}
+
 fn candidates(roster: &Roster, node: Incarnation) -> Vec<&Member> {
     let sponsored = roster.sponsored_beside(node);
     let is_candidate = |it: &&Member| {
@@ -163,19 +162,21 @@ fn candidates(roster: &Roster, node: Incarnation) -> Vec<&Member> {
 /// How likely a node and its sponsors are to go together. The gravest count comes first.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Risk {
-    /// A process gives up its weight when it is stopping or sick.
-    without_weight: usize,
+    not_staying: usize,
     pairs_in_one_zone: usize,
     in_own_zone: usize,
     pairs_on_one_machine: usize,
     on_own_machine: usize,
+    /// These have no weight to give up, and so give no warning.
+    routers: usize,
 }
 
 impl Risk {
     fn of(node: &Member, sponsors: &[&Member]) -> Self {
         let mut risk = Self::default();
         for (at, sponsor) in sponsors.iter().enumerate() {
-            risk.without_weight += usize::from(sponsor.weight == 0);
+            risk.not_staying += usize::from(!is_staying(sponsor));
+            risk.routers += usize::from(sponsor.is_router);
             risk.in_own_zone += usize::from(sponsor.zone == node.zone);
             risk.on_own_machine += usize::from(sponsor.machine == node.machine);
             for other in &sponsors[..at] {

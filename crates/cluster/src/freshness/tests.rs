@@ -271,3 +271,31 @@ fn sponsors_are_spread_so_that_one_at_most_shares_the_nodes_zone_or_machine() {
         }
     }
 }
+
+#[test]
+fn a_router_in_a_third_zone_is_taken_before_a_second_sponsor_in_the_nodes_own() {
+    let mut roster = roster_with_feature(5);
+    for (member, zone) in roster.members.iter_mut().zip(["a", "a", "a", "b", "c"]) {
+        member.zone = Some(zone.into());
+    }
+    let is_taken = |roster: &Roster| choose(roster, &roster.members[0], 3).contains(&founder(4));
+    roster.members[4].weight = 0;
+    assert!(!is_taken(&roster), "it is stopping or sick");
+    roster.members[4].is_router = true;
+    assert!(is_taken(&roster));
+}
+
+#[test]
+fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
+    let mut node = Process::new(0, 3, roster_with_feature(3));
+    let choice = node.propose();
+    node.land(&choice);
+    node.land(&[evict(2, 0)]);
+    let choice = node.propose();
+    node.land(&[choice, vec![crate::roster::tests::admit("back", 7, &node.view.roster)]].concat());
+    let choice = node.propose();
+    assert!(!choice.is_empty());
+    node.land(&choice);
+    let sponsors = &node.view.roster.sponsorship(node.name).unwrap().sponsors;
+    assert!(sponsors.iter().any(|it| it.token == 7), "{sponsors:?}");
+}

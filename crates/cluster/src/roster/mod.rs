@@ -97,6 +97,9 @@ pub struct Member {
     pub role: Role,
     /// Its share of namespaces. Zero for a pure router, and for a node that is draining.
     pub weight: u32,
+    /// It was started with no weight, so its lack of one does not mean that it is stopping or sick.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_router: bool,
     /// The group of machines that may fail together with it, if the operator named one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
@@ -395,6 +398,7 @@ pub(crate) mod tests {
             address: String::new(),
             role: Role::Node,
             weight: 1,
+            is_router: false,
             zone: None,
             machine: None,
             place: None,

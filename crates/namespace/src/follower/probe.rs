@@ -75,7 +75,7 @@ struct Loading {
     result: Shared<Task<Result<InDoubt, Error>>>,
 }
 
-/// The log from a confirmed state to the first slot that a probe found empty.
+/// The log from a confirmed state to the first slot that a probe found empty, or had no room for.
 #[derive(Clone)]
 struct Stretch {
     from: Applied,
@@ -148,13 +148,18 @@ impl Prober {
         self.check_recorded_ends(&head, &known, &log)?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
-        if known.entries.len() + log.entries.len() > MAX_ENTRIES_IN_DOUBT {
-            return Err(unavailable("too many entries are in doubt"));
-        }
+        // Of too many, the first are loaded all the same, so that the next probe can confirm most of those.
+        let room = MAX_ENTRIES_IN_DOUBT.saturating_sub(known.entries.len());
+        let left_out = log.entries.get(room).map(|entry| entry.position);
+        log.entries.truncate(room);
+        log.end = left_out.unwrap_or(log.end);
         let entries = self.extend(known, log, schema);
         let in_doubt = try_join_all(entries.into_iter().map(|entry| entry.result)).await;
         // Otherwise every later probe would share the failure.
         let in_doubt = in_doubt.inspect_err(|_| *self.furthest.lock() = None)?;
+        if left_out.is_some() {
+            return Err(unavailable("too many entries are in doubt"));
+        }
         Ok(Arc::new(Probe { from, in_doubt, possible: OnceCell::new() }))
     }
 

@@ -466,9 +466,9 @@ impl Owner {
         let Ok(saved) = self.tenure.head.try_lock() else { return false };
         let now = self.tenure.context.host.wall_time();
         let can_wait = |due: Option<i64>| due.is_none_or(|due| due > now);
+        let (limit_bytes, is_upgraded) =
+            (index::merge_limit_bytes(&self.tenure), index::is_upgraded(&self.tenure));
         let look = |state: &State| {
-            let (limit_bytes, is_upgraded) =
-                (index::merge_limit_bytes(&self.tenure), index::is_upgraded(&self.tenure));
             let is_merged = |snapshot| index::is_merged(snapshot, limit_bytes, is_upgraded);
             state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
         };

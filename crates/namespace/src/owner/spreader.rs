@@ -73,13 +73,7 @@ impl Spreader {
     /// Starts the task if the namespace is too large for this node, or was spread by its last owner.
     pub(crate) fn start_if_needed(&self) {
         let (Self { replica, owner, epoch, .. }, context) = (self, self.replica.context());
-        let capacity = context.capacity();
-        let load = replica.read(|state| {
-            let segments = state.documents.snapshot().into_iter().flat_map(|it| it.segments());
-            segments.map(|(segment, _)| capacity.share(segment.info())).sum::<f64>()
-        });
-        let is_outgrown =
-            load.is_ok_and(|load| load > SPREAD_ABOVE) && can_spread(&context.cluster.view());
+        let is_outgrown = self.is_outgrown();
         let mut started = self.running.lock();
         if started.strong_count() == 0 && (is_outgrown || replica.is_spread()) {
             let running = Arc::<Running>::default();
@@ -90,6 +84,16 @@ impl Spreader {
                 Rounds { replica, owner: *owner, epoch: *epoch, running, reports, last_whole };
             context.host.detach(rounds.run());
         }
+    }
+
+    fn is_outgrown(&self) -> bool {
+        let (replica, context) = (&self.replica, self.replica.context());
+        let capacity = context.capacity();
+        let load = replica.read(|state| {
+            let segments = state.documents.snapshot().into_iter().flat_map(|it| it.segments());
+            segments.map(|(segment, _)| capacity.share(segment.info())).sum::<f64>()
+        });
+        load.is_ok_and(|load| load > SPREAD_ABOVE) && can_spread(&context.cluster.view())
     }
 
     /// For the query that has opened the namespace: other nodes may still have its segments cached.
@@ -103,8 +107,9 @@ impl Spreader {
     }
 
     /// A bound on one merge job's memory, and so on its segment, such that each node can hold several.
+    /// A new owner has no layout yet, so this also goes by the size, for which it locks the replica's state.
     pub(crate) fn merge_limit_bytes(&self) -> u64 {
-        if !self.replica.is_spread() {
+        if !self.replica.is_spread() && !self.is_outgrown() {
             return u64::MAX;
         }
         (self.replica.context().capacity().bytes / MERGES_PER_NODE).max(MIN_MERGE_LIMIT_BYTES)

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use freshet_cluster::{Incarnation, Standing};
-use freshet_host::Instant;
+use freshet_host::{Instant, Share};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{
@@ -306,7 +306,12 @@ impl Registry {
         held.insert(name.clone(), Held::Opening(opening.clone()));
         drop(held);
         // In its own task, so that no client's hang-up abandons a claim.
-        self.context.host.detach(self.clone().hold(name.clone(), intent, show, sender));
+        self.context.host.detach(self.clone().hold(
+            name.clone(),
+            (intent, Share::current()),
+            show,
+            sender,
+        ));
         Ok((Held::Opening(opening), true))
     }
 
@@ -314,12 +319,13 @@ impl Registry {
     async fn hold(
         self: Arc<Self>,
         name: Name,
-        intent: Arc<Mutex<Intent>>,
+        (intent, share): (Arc<Mutex<Intent>>, Share),
         preview: oneshot::Sender<Replica>,
         sender: oneshot::Sender<Opened>,
     ) {
-        let opening = std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, intent, preview)))
-            .catch_unwind();
+        // Its reads wait in the line of the key that began it, and not in that of the node's own work.
+        let opening = share.scope(Box::pin(self.acquire(&name, intent, preview)));
+        let opening = std::panic::AssertUnwindSafe(opening).catch_unwind();
         let opened = opening.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
         if let Some(follower) = self.follower(&name).filter(|_| opened.is_err()) {
             // The claim may have listed an older head's segments. While the follower has the namespace

@@ -149,6 +149,9 @@ pub(crate) async fn take(
     let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
+    // Before the swap, so that waiting leaves no epoch behind.
+    let turns =
+        context.load_turns.take(head.epoch.0.saturating_sub(found.position.epoch.0).max(1)).await;
     let floor = FirstFloor::read(context, name, head.epoch);
     let mut memory = found.has_open_log().then(|| context.memory.begin_load());
     let loaded = match time_aside {
@@ -173,6 +176,7 @@ pub(crate) async fn take(
             proof.map_err(unavailable).and(loaded)
         }
     };
+    drop(turns);
     if let Err(Error::Damaged(_)) = loaded {
         Box::pin(check_not_overtaken(context, name, &head)).await?;
     }

@@ -19,6 +19,8 @@ const FIRST_SURPLUS: usize = 2;
 const LEAST_ROWS_ASKED: usize = 32;
 /// It then asks for twice as many each time, up to this.
 const MOST_ROWS_ASKED: usize = FIRST_SURPLUS * MAX_QUERY_ROWS;
+/// At each level of the filter for many groups.
+const BRANCHES: usize = 8;
 
 pub(super) struct Staged {
     pub page: ResultPage,
@@ -94,16 +96,20 @@ impl Staged {
 
     /// What to ask next.
     pub fn query(&self) -> Query {
+        let mut filters = self.filters.clone();
         let (ranking, limit) = match &self.rule {
             Rule::SortKeys(keys) => {
                 let (field, descending) = keys[0];
                 (Ranking::Field { field, descending }, self.page.end() - self.rows.len())
             }
-            Rule::PerGroup(rule) => (rule.ranking.clone(), rule.asked),
+            Rule::PerGroup(rule) => {
+                filters.extend(rule.outside_full_groups());
+                (rule.ranking.clone(), rule.asked)
+            }
             Rule::BestFirst(rule) => return rule.query(self.page.end() - self.rows.len()),
             Rule::Fill => (Ranking::Field { field: Field::Id, descending: false }, self.rows.len()),
         };
-        let filter = (!self.filters.is_empty()).then(|| Filter::And(self.filters.clone()));
+        let filter = (!filters.is_empty()).then_some(Filter::And(filters));
         let projection = self.projection.clone();
         Query { filter, output: Output::Rows { ranking, offset: 0, limit, projection } }
     }
@@ -112,14 +118,14 @@ impl Staged {
     pub fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
         let needed = self.page.end() - self.rows.len();
         let found_bytes = resident_bytes(&found);
-        let mut narrow = |(rows, narrowing): (Vec<Row>, Option<Filter>)| {
-            let are_last = narrowing.is_none();
-            self.filters.extend(narrowing);
-            (rows, are_last)
-        };
         let (rows, are_last) = match &mut self.rule {
-            Rule::SortKeys(keys) => narrow(sort(keys, found, needed)),
-            Rule::PerGroup(rule) => narrow(rule.thin(found, needed)),
+            Rule::SortKeys(keys) => {
+                let (rows, narrowing) = sort(keys, found, needed);
+                let are_last = narrowing.is_none();
+                self.filters.extend(narrowing);
+                (rows, are_last)
+            }
+            Rule::PerGroup(rule) => rule.thin(found, needed),
             Rule::BestFirst(rule) => rule.absorb(found, self.rows.len(), &mut self.page),
             Rule::Fill => return Some(self.fill(found)),
         };
@@ -199,12 +205,18 @@ fn sort(
 }
 
 impl PerGroup {
-    /// The new rows whose groups have room. If more are needed and there may be more, it also gives
-    /// the filter that leaves out the groups which have just filled up, however large those are.
-    fn thin(&mut self, found: Vec<Row>, needed: usize) -> (Vec<Row>, Option<Filter>) {
+    /// The filter that leaves out the groups which have filled up, however large those are.
+    fn outside_full_groups(&self) -> Option<Filter> {
+        let full = self.counts.iter().filter(|(_, count)| **count == self.limit);
+        let full = Vec::from_iter(full.map(|(values, _)| values.as_slice()));
+        (!full.is_empty()).then(|| Filter::Not(Box::new(in_groups(&self.fields, &full, 0))))
+    }
+
+    /// The new rows whose groups have room, and whether they are the last that are needed or can be found.
+    fn thin(&mut self, found: Vec<Row>, needed: usize) -> (Vec<Row>, bool) {
         let is_all = found.len() < self.asked;
         let mut rows = Vec::new();
-        let mut filled = Vec::new();
+        let mut has_filled = false;
         for row in found {
             let value = |field: &Field| row.document.scalar(*field).cloned();
             let count = self.counts.entry(self.fields.iter().map(value).collect()).or_insert(0);
@@ -212,19 +224,37 @@ impl PerGroup {
                 continue;
             }
             *count += 1;
-            if *count == self.limit {
-                let tests = self.fields.iter().map(|field| Filter::equal_to(*field, value(field)));
-                filled.push(Filter::And(tests.collect()));
-            }
+            has_filled |= *count == self.limit;
             rows.push(row);
             if rows.len() == needed {
-                return (rows, None);
+                return (rows, true);
             }
         }
         // Once it has asked for more rows than an answer holds, some group has just filled up. Only an
         // index that disagrees with its rows could make that untrue, and must not cause a loop.
-        let is_all = is_all || filled.is_empty() && self.asked >= MOST_ROWS_ASKED;
+        let is_all = is_all || !has_filled && self.asked >= MOST_ROWS_ASKED;
         self.asked = self.asked.max(MOST_ROWS_ASKED.min(self.asked.saturating_mul(2)));
-        (rows, (!is_all).then(|| Filter::Not(Box::new(Filter::Or(filled)))))
+        (rows, is_all)
     }
+}
+
+/// Passes the rows of the ascending `groups`, which agree on the fields before `depth`. It is a tree of sorted
+/// lists, so a row takes a few lookups however many groups there are.
+fn in_groups(fields: &[Field], groups: &[&[Option<Scalar>]], depth: usize) -> Filter {
+    let Some(&field) = fields.get(depth) else { return Filter::And(Vec::new()) };
+    let runs = Vec::from_iter(groups.chunk_by(|left, right| left[depth] == right[depth]));
+    let mut has_value =
+        Filter::In(field, runs.iter().filter_map(|run| run[0][depth].clone()).collect());
+    if groups[0][depth].is_none() {
+        has_value = Filter::Or(vec![Filter::IsNull(field), has_value]);
+    }
+    let rest = match runs.len() {
+        _ if depth + 1 == fields.len() => return has_value,
+        1 => in_groups(fields, groups, depth + 1),
+        count => {
+            let branches = runs.chunks(count.div_ceil(BRANCHES));
+            Filter::Or(branches.map(|runs| in_groups(fields, &runs.concat(), depth)).collect())
+        }
+    };
+    Filter::And(vec![has_value, rest])
 }

@@ -356,3 +356,23 @@ fn rows_from_before_a_vector_was_added_get_no_stand_ins_in_the_tail() {
     });
     assert!(taken.bytes_max < 4 << 20, "it took {} bytes", taken.bytes_max);
 }
+
+#[test]
+fn a_limit_on_groups_does_not_try_each_full_group_on_each_row() {
+    let mut table = table(vec![attribute(ScalarType::String, false, false); 2]);
+    let row = |id: u64| document(id, [id / 20, id / 10].map(|it| text(&it.to_string())));
+    table.write((0..20_000).map(row).collect(), vec![]);
+    table.fold_all();
+    for attributes in [1..2, 0..2] {
+        let fields = attributes.map(|it| Field::Attribute(AttributeId(it))).collect();
+        let ranking = Box::new(Ranking::Field { field: Field::Id, descending: false });
+        let query = rows(None, Ranking::PerGroup { ranking, fields, limit: 1 }, 2000);
+        // This is time as the governor counts it, which no clock affects.
+        let counted = std::cell::Cell::new(Duration::ZERO);
+        let is_too_long = |more| counted.replace(counted.get() + more) > Duration::from_millis(300);
+        let answer = freshet_governor::supervise_steps(is_too_long, || table.query(&query));
+        let ids =
+            answer.expect("it counted too much").into_rows().into_iter().map(|it| it.document.id);
+        assert!(ids.eq((0..2000).map(|group| Id(Scalar::Uint(group * 10)))));
+    }
+}

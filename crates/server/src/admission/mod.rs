@@ -12,6 +12,7 @@
 mod arrears;
 mod delay;
 mod door;
+mod fanout_turns;
 mod fifo;
 mod gate;
 mod growth;

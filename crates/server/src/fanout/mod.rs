@@ -5,9 +5,11 @@
 //! rows that have won. The coordinator [merges](merging) what they return as it comes.
 //!
 //! A part's first step is routed like any query, so it waits out a change of owner. If a later one finds its
-//! snapshot gone, the whole [run] begins again. Any other failure of a part fails the query.
+//! snapshot gone, the whole [run] begins again. A step that gets a 429 is sent again, with fewer beside it.
+//! Any other failure of a part fails the query.
 
 mod merging;
+mod narrowing;
 mod run;
 
 use std::sync::Arc;

@@ -39,7 +39,7 @@ use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::routes::{Route, Routes};
 use self::suspects::{Suspects, Verdict};
 use self::zones::Side;
-use crate::admission::Gate;
+use crate::admission::{FanoutTurns, Gate};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::Owner;
@@ -59,6 +59,7 @@ const DEADLY: &str = "two nodes died while they had this request, so it is not s
 pub(crate) struct Router {
     pub(crate) owner: Owner,
     pub(crate) suspects: Suspects,
+    pub(crate) fanout_turns: FanoutTurns,
     /// The process has been told to stop.
     pub(crate) is_stopping: AtomicBool,
     started: Instant,
@@ -84,6 +85,7 @@ impl Router {
             gate: Gate::new(owner.namespaces.context().settings.search_threads),
             owner,
             is_stopping: AtomicBool::new(false),
+            fanout_turns: FanoutTurns::default(),
             routes: Routes::default(),
             peers: Mutex::default(),
         }
@@ -101,6 +103,7 @@ impl Router {
         }
         let mut progress = Progress::new(request, arrival);
         let mut may_spread = is_query;
+        let outlasts_outage = request.operation.changes_state() && !cluster.is_in_outage();
         let reply = loop {
             // Before the check, so that a change never goes out under an incarnation newer than it.
             let view = cluster.view();
@@ -133,7 +136,9 @@ impl Router {
                 }
                 None => Outcome::Unavailable("no node can take the namespace".into()),
             };
-            match progress.after(outcome, host.now(), || self.is_hopeless(&request.name)) {
+            match progress
+                .after(outcome, host.now(), || self.is_hopeless(&request.name, outlasts_outage))
+            {
                 Next::Reply(reply) => break reply,
                 Next::Retry => {}
                 Next::BackOff(pause) => Box::pin(self.back_off(pause, &view)).await,
@@ -481,12 +486,13 @@ impl Router {
     }
 
     /// Whether a request that has failed should be refused now, rather than held and tried again.
-    fn is_hopeless(&self, name: &Name) -> bool {
+    /// A change that came before an outage is held, as it would be if its namespace were open.
+    fn is_hopeless(&self, name: &Name, outlasts_outage: bool) -> bool {
         let cluster = &self.owner.cluster;
         // If every node is stopping, to hold it would only delay the restart that it is waiting for.
         let has_nowhere_to_go =
             self.is_stopping.load(Ordering::Relaxed) && cluster.view().preferred(name).is_none();
-        has_nowhere_to_go || cluster.is_in_outage()
+        has_nowhere_to_go || !outlasts_outage && cluster.is_in_outage()
     }
 
     async fn back_off(&self, pause: Duration, tried: &Arc<View>) {

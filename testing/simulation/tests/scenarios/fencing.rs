@@ -138,3 +138,23 @@ fn the_backlog_of_a_node_is_indexed_soon_after_a_late_fence() {
         fleet.world.wait_for(ms(60_000), is_indexed).await.expect("it is indexed within a minute");
     });
 }
+
+#[test]
+fn old_rows_are_served_while_an_owner_with_a_long_log_is_unfenced() {
+    let without_indexing = |plan: &mut Plan| {
+        sponsored(plan);
+        plan.indexers = 0;
+    };
+    tell(without_indexing, async |client| {
+        let (group, survivor) = owner_with(client, 2).await;
+        for score in 0..300 {
+            succeed(client, group[0], upsert(client, [1], score)).await;
+        }
+        group.iter().for_each(|it| client.fleet.vanish(*it));
+        sleep(LONG_ENOUGH).await;
+        let query = serde_json::json!({"filters": ["id", "Eq", 7], "top_k": 1});
+        let path = format!("/v2/namespaces/{NAME}/query");
+        assert_eq!(client.status_of(survivor, "POST", path, query).await, 200);
+        client.fleet.world.fence_the_vanished().await;
+    });
+}

@@ -33,6 +33,7 @@ mod many_names;
 mod lookups;
 mod moves;
 mod other_stores;
+mod overloads;
 mod parts;
 mod past;
 mod pools;

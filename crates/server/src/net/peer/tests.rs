@@ -89,6 +89,7 @@ impl Fixture {
             address,
             role: Role::Node,
             weight: 1,
+            is_router: false,
             zone: None,
             machine: None,
             place: None,
