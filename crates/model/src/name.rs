@@ -15,6 +15,11 @@ const MAX_NAME_BYTES: usize = 128;
 pub struct Name(Arc<str>);
 
 impl Name {
+    /// Whether any name starts with `prefix`.
+    pub fn may_begin_with(prefix: &str) -> bool {
+        ["", ".", ".."].contains(&prefix) || Self::new(prefix).is_ok()
+    }
+
     /// Checks a name.
     pub fn new(name: &str) -> Result<Self, Error> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);

@@ -118,12 +118,8 @@ pub(crate) async fn count(
 /// The prefixes of the names that the key may see and that start with `wanted`, in order.
 fn prefixes<'a>(grant: &'a Grant, wanted: &'a str) -> impl Iterator<Item = &'a str> {
     let narrowed = grant.prefixes.iter().filter_map(|allowed| narrower(allowed, wanted));
-    narrowed.filter(|prefix| may_begin_a_name(prefix))
-}
-
-/// The store may refuse any other prefix, which would pass for an outage and be tried again and again.
-fn may_begin_a_name(prefix: &str) -> bool {
-    ["", ".", ".."].contains(&prefix) || Name::new(prefix).is_ok()
+    // The store may refuse any other prefix, which would pass for an outage and be tried again and again.
+    narrowed.filter(|prefix| Name::may_begin_with(prefix))
 }
 
 /// The prefix of the names that have both.

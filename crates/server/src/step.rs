@@ -53,5 +53,6 @@ pub(crate) struct Opened {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OwnSchema(pub(crate) Arc<Schema>);
 
+impl Wire for Step {}
 impl Wire for Done {}
 impl Wire for OwnSchema {}

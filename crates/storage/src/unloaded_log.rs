@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 
 use crate::head::Head;
 use crate::lineage::floor::Floor;
-use crate::list::list_all;
+use crate::list::list_where;
 use crate::log::{ListedSlot, Room, SEAL_BYTES, Slots};
 use crate::paths;
 use crate::position::{Epoch, Position};
@@ -116,7 +116,10 @@ async fn list_in_batches(
     name: &Name,
     head: &Head,
 ) -> Result<(Vec<Vec<Position>>, Seals), Error> {
-    let listed = list_all(bucket, &paths::prefix(name)).await?;
+    let is_unindexed = |it: &freshet_bucket::Listed| {
+        paths::Side::parse(name, &it.key).is_some_and(|(_, slot)| slot >= head.position)
+    };
+    let listed = list_where(bucket, &paths::prefix(name), is_unindexed).await?;
     let (mut batches, mut batch_bytes, mut seals) = (Vec::<Vec<_>>::new(), 0, Seals::new());
     let ends = head.recorded_ends();
     for slot in ListedSlot::all(name, head, listed) {

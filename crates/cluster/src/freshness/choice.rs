@@ -53,7 +53,6 @@ impl Wishes {
     pub(super) fn on_view(&mut self, view: &View, now: Instant) {
         let roster = &view.roster;
         self.evictions = view.own_incarnations.len().saturating_sub(1) as u32;
-        let record = view.me.and_then(|me| roster.sponsorship(me));
         let revisions = served(view).fold(0, |sum, (_, it)| it.revision.wrapping_add(sum));
         if revisions != self.served.0 {
             self.served = (revisions, now);

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use freshet_model::Name;
 use freshet_server::{Access, Grant, Quotas, Scope};
 use jiff::{Timestamp, Unit};
 
@@ -101,6 +102,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments;
     if arguments.no_delete && access != Access::Write {
         bail!("--no-delete goes with --access write");
+    }
+    if let Some(prefix) = prefix.iter().find(|it| !Name::may_begin_with(it)) {
+        bail!(
+            "no namespace can start with `{prefix}`: leave out any `*`, and repeat --prefix for several"
+        );
     }
     let scope = match (all_namespaces, prefix.is_empty()) {
         (true, _) => Scope::AllNamespaces,

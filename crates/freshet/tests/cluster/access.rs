@@ -89,6 +89,18 @@ pub async fn send(client: &Client, method: &str, path: &str, body: &str) -> Repl
     reply
 }
 
+#[test]
+fn no_key_is_made_for_a_prefix_that_no_name_can_have() {
+    let folder = tempfile::tempdir().unwrap();
+    for (prefix, is_made) in [("acme-*", false), ("acme-,birch-", false), ("acme-", true)] {
+        let (mut command, file) = (Command::new(BINARY), folder.path().join("keys.toml"));
+        command
+            .args(["key", "acme", "--access=read", "--prefix", prefix, "--keys-file"])
+            .arg(&file);
+        assert_eq!((command.output().unwrap().status.success(), file.exists()), (is_made, is_made));
+    }
+}
+
 #[tokio::test]
 async fn a_key_can_pin_only_so_much_on_each_node() {
     let tenants = Tenants::start().await;

@@ -35,6 +35,8 @@ use tokio::sync::Semaphore;
 const CONCURRENT_SPANS: usize = 32;
 /// Heads that are read at once, for one span and for all. The second keeps up with the listing of heads.
 const READS_PER_SPAN: usize = 32;
+/// Past so many of one namespace's objects, only the last entry of each epoch is kept.
+const MAX_PARTS: usize = 50_000;
 const CONCURRENT_READS: usize = 128;
 
 /// A node looks this often in a period whether the census has fallen to it, or a failed one can be repeated.
@@ -45,6 +47,8 @@ const LOOKS_PER_PERIOD: u32 = 8;
 struct Objects {
     parts: Vec<Part>,
     has_upload: bool,
+    /// Some entries are left out, so only its owner can tell whether it has a stray.
+    is_abridged: bool,
 }
 
 /// What was found in one span.
@@ -164,7 +168,8 @@ impl Census {
         };
         let head = &saved.head;
         let strays = Vec::from_iter(objects.parts.iter().filter(|part| may_be_stray(head, **part)));
-        let Some(newest) = strays.iter().map(|part| part.epoch()).max() else {
+        let unseen = objects.is_abridged.then_some(head.epoch);
+        let Some(newest) = strays.iter().map(|part| part.epoch()).max().or(unseen) else {
             if objects.has_upload {
                 return self.remind(&name).await.map(|()| None);
             }
@@ -210,6 +215,13 @@ fn add(listed: &mut BTreeMap<Name, Objects>, Listed { key, bytes }: &Listed) {
         Some(Part::Log(_)) if *bytes == SEAL_BYTES => {}
         Some(part) => {
             let objects = listed.entry(name).or_default();
+            if let (Some(Part::Log(last)), Part::Log(next)) = (objects.parts.last(), part)
+                && last.epoch == next.epoch
+                && objects.parts.len() >= MAX_PARTS
+            {
+                objects.parts.pop();
+                objects.is_abridged = true;
+            }
             objects.parts.push(part);
             objects.has_upload |= parse_upload_note(key).is_some();
         }

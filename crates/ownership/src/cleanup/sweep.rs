@@ -23,13 +23,13 @@ use freshet_model::{Error, Name};
 use freshet_namespace::{Context, Failure, no_longer_owner};
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::Aspect;
-use freshet_storage::list::list_all;
+use freshet_storage::list::pages;
 use freshet_storage::paths::{self, Marker};
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::watch_period;
 use freshet_storage::retention::purging::wait_ms;
 use futures::future::ready;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::peer::{self, Message};
@@ -50,6 +50,9 @@ const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// that precede it, so that most of the time goes to visits.
 const MIN_SWEEP_TIME: Duration = Duration::from_secs(10);
 const MIN_SWEEP_PAUSES: u32 = 4;
+
+/// Of more, a sweep keeps the most urgent half, and is followed by another.
+const MAX_NAMESPACES: usize = 50_000;
 
 /// Sweeps the namespaces that fall to this node.
 pub(crate) struct Sweeper {
@@ -87,7 +90,7 @@ impl Sweeper {
     /// Whether every marker that falls to this node was dealt with.
     async fn sweep(&self) -> Result<bool, Error> {
         let Context { host, settings, .. } = &*self.registry.context;
-        let namespaces = self.list_namespaces().await?;
+        let (namespaces, is_all) = self.list_namespaces().await?;
         let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
         let (count, end) =
             (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
@@ -95,33 +98,47 @@ impl Sweeper {
             .take_while(|_| ready(host.now() < end))
             .map(|(name, markers)| self.visit_anywhere(name, markers))
             .buffer_unordered(CONCURRENT_SWEEPS);
-        Ok(visits.filter(|is_done| ready(*is_done)).count().await == count)
+        Ok(visits.filter(|is_done| ready(*is_done)).count().await == count && is_all)
     }
 
     /// The namespaces that fall to this node, most urgent first, with their markers that cannot wait.
-    async fn list_namespaces(&self) -> Result<Vec<(Name, Vec<Marker>)>, Error> {
+    /// Also whether those are all.
+    async fn list_namespaces(&self) -> Result<(Vec<(Name, Vec<Marker>)>, bool), Error> {
         let (registry, context) = (&self.registry, &self.registry.context);
-        let listed = list_all(&context.bucket, paths::MARKERS).await?;
-        let listed: Vec<_> = listed.iter().filter_map(|it| Marker::parse(&it.key)).collect();
-        let present: BTreeSet<ObjectId> = listed.iter().map(|(_, marker)| marker.id).collect();
-        self.first_visits.lock().retain(|marker, _| present.contains(marker));
-        registry.sweep_order.lock().keep_only(&listed);
-
-        // A reminder that is further ahead than any wait was set by another clock, or under a longer
-        // `purge_within`, so it is visited now.
-        let now = context.host.wall_time();
-        let ahead =
-            now.saturating_add(1)..=now.saturating_add(wait_ms(context.settings.purge_within));
-        let mut markers: BTreeMap<Name, Vec<Marker>> = BTreeMap::new();
-        for (name, marker) in listed {
-            let can_wait = marker.due.is_some_and(|due| ahead.contains(&due));
-            if !can_wait && (registry.holds(&name) || self.is_preferred(&name)) {
-                markers.entry(name).or_default().push(marker);
+        let mut pages = pages(&context.bucket, paths::MARKERS, None, None);
+        let (mut markers, mut known, mut is_all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), true);
+        while let Some(page) = pages.try_next().await? {
+            // A reminder that is further ahead than any wait was set by another clock, or under a longer
+            // `purge_within`, so it is visited now.
+            let now = context.host.wall_time();
+            let ahead =
+                now.saturating_add(1)..=now.saturating_add(wait_ms(context.settings.purge_within));
+            for (name, marker) in page.iter().filter_map(|it| Marker::parse(&it.key)) {
+                let was_visited = self.first_visits.lock().contains_key(&marker.id);
+                if was_visited || registry.sweep_order.lock().knows(&name, marker.id) {
+                    known.push((name.clone(), marker));
+                }
+                let can_wait = marker.due.is_some_and(|due| ahead.contains(&due));
+                if !can_wait && (registry.holds(&name) || self.is_preferred(&name)) {
+                    markers.entry(name).or_default().push(marker);
+                }
+            }
+            if markers.len() > MAX_NAMESPACES {
+                markers = self.by_urgency(markers).into_iter().take(MAX_NAMESPACES / 2).collect();
+                is_all = false;
             }
         }
-        let (mut namespaces, order) = (Vec::from_iter(markers), registry.sweep_order.lock());
+        let present: BTreeSet<ObjectId> = known.iter().map(|(_, marker)| marker.id).collect();
+        self.first_visits.lock().retain(|marker, _| present.contains(marker));
+        registry.sweep_order.lock().keep_only(&known);
+        Ok((self.by_urgency(markers), is_all))
+    }
+
+    fn by_urgency(&self, markers: BTreeMap<Name, Vec<Marker>>) -> Vec<(Name, Vec<Marker>)> {
+        let (mut namespaces, order) = (Vec::from_iter(markers), self.registry.sweep_order.lock());
+        let now = self.registry.context.host.wall_time();
         namespaces.sort_by_cached_key(|(name, markers)| order.rank(name, markers, now));
-        Ok(namespaces)
+        namespaces
     }
 
     fn is_preferred(&self, name: &Name) -> bool {

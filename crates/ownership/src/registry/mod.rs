@@ -34,9 +34,8 @@ use freshet_storage::lineage::current_head::{
 };
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
 use freshet_storage::lineage::newer_objects::check_none_is_newer;
-use freshet_storage::list::list_all;
+use freshet_storage::list::list_abridged;
 use freshet_storage::log::Room;
-use freshet_storage::paths;
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::Shared;
@@ -484,7 +483,7 @@ impl Registry {
     /// Holds a head whose floor is lost against the namespace's objects instead.
     async fn check_without_floor(&self, name: &Name, head: &Head) -> Result<(), Error> {
         let Context { host, bucket, .. } = &*self.context;
-        let listed = list_all(bucket, &paths::prefix(name)).await?;
+        let listed = list_abridged(bucket, name).await?.listed;
         let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
         let room = &Room::new(host, &self.context.memory);
         let checked =

@@ -49,6 +49,10 @@ impl SweepOrder {
         }
     }
 
+    pub fn knows(&self, name: &Name, marker: ObjectId) -> bool {
+        self.0.contains_key(&(name.clone(), marker))
+    }
+
     pub fn keep_only(&mut self, listed: &[(Name, Marker)]) {
         let present = BTreeSet::from_iter(listed.iter().map(|(name, marker)| (name, marker.id)));
         self.0.retain(|(name, marker), _| present.contains(&(name, *marker)));

@@ -36,6 +36,7 @@ use parking_lot::Mutex;
 
 use arrears::Arrears;
 use delay::SearchDelay;
+pub(crate) use fanout_turns::FanoutTurns;
 use fifo::{Fifo, LONG_WAIT, LONGEST_BURST, Outlook};
 pub(crate) use gate::Gate;
 use growth::Growth;

@@ -15,6 +15,7 @@ use freshet_model::{
 use freshet_namespace::{Found, Task};
 use freshet_search::{Hit, Merged, Partial, Statistics};
 
+use super::narrowing::narrowed;
 use crate::step::{Done, Handle, Opened, OwnSchema, Step};
 
 /// Decoded, a byte of a schema or of a partial answer may come to this many.
@@ -30,6 +31,8 @@ pub(super) struct Merging {
     schemas: BTreeMap<Bytes, (usize, Arc<Schema>)>,
     /// The queries, under the joint schema once that is known, and until then under some part's.
     bound: Option<(Arc<Schema>, Vec<Query>)>,
+    /// What the parts that need the joint schema are sent of it.
+    joint: Option<Arc<Schema>>,
     statistics: Statistics,
     /// One for each query, until they become the `merged`.
     partials: Vec<Partial>,
@@ -60,6 +63,7 @@ impl Merging {
             parts: BTreeMap::new(),
             schemas: BTreeMap::new(),
             bound: None,
+            joint: None,
             statistics: Statistics::default(),
             partial_bytes: 0,
             merged: Vec::new(),
@@ -93,9 +97,8 @@ impl Merging {
 
     pub fn step(&self, run: u64, number: usize, task: Task) -> Step {
         let part = self.parts.get(&number);
-        let joint = self.bound.as_ref().filter(|_| part.is_some_and(|it| it.needs_schema));
-        let (handle, joint) = (part.map(|it| it.handle), joint.map(|it| it.0.clone()));
-        Step { run, handle, joint, task, skips_hold: false }
+        let joint = self.joint.clone().filter(|_| part.is_some_and(|it| it.needs_schema));
+        Step { run, handle: part.map(|it| it.handle), joint, task, skips_hold: false }
     }
 
     /// Takes in the `body` of a reply from the part with that `number`.
@@ -166,13 +169,19 @@ impl Merging {
     }
 
     /// Checks the request against all the schemas together, once every part has given its own. Gives
-    /// the parts that could do nothing without the joint schema.
-    pub fn join_schemas(&mut self) -> Result<Vec<usize>, Error> {
+    /// the parts that could do nothing without the joint schema. `body` is the request's JSON.
+    pub fn join_schemas(&mut self, body: &[u8]) -> Result<Vec<usize>, Error> {
         if self.bound.is_none() || self.schemas.len() > 1 {
             let schemas = self.schemas.values().map(|(first, it)| (&self.names[*first], &**it));
             let bind = || JointSchema::new(schemas.collect())?.bind(&self.request);
             let (schema, queries) = self.memory.cover(bind)??;
             self.bound = Some((Arc::new(schema), queries));
+        }
+        if let Some((joint, _)) = &self.bound
+            && self.parts.values().any(|part| part.needs_schema)
+        {
+            let narrow = || narrowed(joint, &self.request, body);
+            self.joint = Some(self.memory.cover(narrow)?.map_or_else(|| joint.clone(), Arc::new));
         }
         Ok(self.parts.iter().filter(|(_, part)| part.needs_schema).map(|it| *it.0).collect())
     }

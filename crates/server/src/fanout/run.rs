@@ -1,18 +1,19 @@
 //! One run of a query across namespaces: the calls to its parts, a bounded number at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{Ack, Incarnation, Role};
+use freshet_cluster::{Ack, Incarnation, Role, Wire};
 use freshet_governor::{Reservation, Stages};
 use freshet_host::Lane;
 use freshet_model::request::QueryRequest;
 use freshet_model::{Error, Name, QueryOutcome};
 use freshet_namespace::Task;
 use freshet_search::Seat;
-use futures::{FutureExt, StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::merging::Merging;
@@ -29,6 +30,11 @@ const MAX_STEPS_IN_FLIGHT: usize = 128;
 const MAX_BYTES_IN_FLIGHT: usize = 16 << 20;
 /// Roughly what a call in flight takes beside its body.
 const CALL_BYTES: usize = 16 << 10;
+/// A byte of a step's schema or statistics is copied this often, on its way and where it is decoded.
+const COPIES_OF_STEP: usize = 4;
+/// A step that gets a 429 is sent again after this pause, until the first such is so long ago.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
+const MAX_TIME_REFUSED: Duration = Duration::from_secs(5);
 /// A node that is not told of a release within this time lets the snapshots expire.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -79,8 +85,9 @@ impl<'a> Run<'a> {
     /// `None` if none of the namespaces exists.
     pub async fn answer(mut self) -> Result<Option<QueryOutcome>, Setback> {
         let Plan { request, names, template, .. } = self.plan;
-        let in_flight_bytes = self.width() * (template.body.len() + CALL_BYTES);
-        self.memory.grow(in_flight_bytes as u64).map_err(Error::from)?;
+        let (Router { owner, fanout_turns, .. }, width) =
+            (self.router, self.width(template.body.len()));
+        let _turn = fanout_turns.take(&owner.host, template.tenant, width).await?;
         let merging = Box::new(Merging::new(request.clone(), names.clone(), self.memory.clone()));
 
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
@@ -88,8 +95,9 @@ impl<'a> Run<'a> {
         if self.holders.insert(merging.holders()).is_empty() {
             return Ok(None);
         }
-        let bytes = merging.joining_bytes();
-        let (merging, unsearched) = self.compute(merging, bytes, Merging::join_schemas).await?;
+        let (bytes, body) = (merging.joining_bytes(), template.body.clone());
+        let (merging, unsearched) =
+            self.compute(merging, bytes, move |it| it.join_schemas(&body)).await?;
         let again = |part| (part, Task::CountOrSearch(self.seats(part)));
         let merging = self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;
 
@@ -104,8 +112,8 @@ impl<'a> Run<'a> {
         Ok(Some(self.compute(merging, 0, Merging::finish).await?.1))
     }
 
-    fn width(&self) -> usize {
-        let fitting = MAX_BYTES_IN_FLIGHT / self.plan.template.body.len().max(1);
+    fn width(&self, step_bytes: usize) -> usize {
+        let fitting = MAX_BYTES_IN_FLIGHT / step_bytes.max(1);
         fitting.min(self.plan.names.len()).clamp(1, MAX_STEPS_IN_FLIGHT)
     }
 
@@ -124,17 +132,44 @@ impl<'a> Run<'a> {
         tasks: Vec<(usize, Task)>,
     ) -> Result<Box<Merging>, Setback> {
         let step = |(part, task)| (part, merging.step(self.id, part, task));
-        let steps = Vec::from_iter(tasks.into_iter().map(step));
-        let call = |(part, step)| self.call(part, step).map(move |it| (part, it)).boxed();
-        let mut replies = stream::iter(steps).map(call).buffer_unordered(self.width());
-        while let Some((part, reply)) = replies.next().await {
-            if let Some(body) = reply? {
+        let mut steps = VecDeque::from_iter(tasks.into_iter().map(step));
+        let step_bytes = self.largest_bytes(&steps);
+        let mut width = self.width(step_bytes).min(steps.len());
+        let in_flight_bytes = (width * (step_bytes + CALL_BYTES)) as u64;
+        self.memory.grow(in_flight_bytes).map_err(Error::from)?;
+
+        let (host, mut calls, mut first_refusal) =
+            (&self.router.owner.host, FuturesUnordered::new(), None);
+        loop {
+            while calls.len() < width
+                && let Some((part, step)) = steps.pop_front()
+            {
+                let call = self.call(part, step.clone());
+                calls.push(call.map(move |reply| (part, step, width, reply)).boxed());
+            }
+            let Some((part, step, width_then, reply)) = calls.next().await else { break };
+            if matches!(&reply, Err(Setback::Refused(reply)) if reply.status == 429)
+                && host.now() < *first_refusal.get_or_insert(host.now()) + MAX_TIME_REFUSED
+            {
+                // Its own steps may be what crowds it out.
+                width = width.min(width_then.div_ceil(2));
+                steps.push_back((part, step));
+            } else if let Some(body) = reply? {
                 let bytes = body.len();
                 (merging, ()) =
                     self.compute(merging, bytes, move |it| it.absorb(part, &body)).await?;
             }
         }
+        self.memory.shrink(in_flight_bytes);
         Ok(merging)
+    }
+
+    /// The most that one of a round's `steps` takes. They differ much only in whether they have the joint schema.
+    fn largest_bytes(&self, steps: &VecDeque<(usize, Step)>) -> usize {
+        match steps.iter().map(|(_, step)| step).max_by_key(|step| step.joint.is_some()) {
+            Some(step) if step.handle.is_some() => COPIES_OF_STEP * step.clone().encode().len(),
+            _ => self.plan.template.body.len(),
+        }
     }
 
     /// The body of the part's reply, or `None` if the part is missing and may be.
@@ -158,6 +193,9 @@ impl<'a> Run<'a> {
         };
         if let Some(Search(stages, ..)) = reply.facts.search {
             self.plan.stages.lock().include(stages);
+        }
+        if reply.status == 429 {
+            host.sleep(host.jitter(REFUSAL_PAUSE)).await;
         }
         match reply.status {
             200 => Ok(Some(reply.body)),

@@ -10,6 +10,7 @@
 //!
 //! Where most names are deleted ones, it goes by the [`live_keys`] instead, and reads the heads that they lead to.
 
+mod abridged;
 mod cuts;
 pub mod live_keys;
 mod mending;
@@ -25,8 +26,9 @@ use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
+pub use self::abridged::{Abridged, list_abridged};
 pub use self::mending::mend_live_keys;
-pub use self::pages::{PAGE_KEYS, list_all, list_between, pages};
+pub use self::pages::{PAGE_KEYS, list_all, list_between, list_where, pages};
 pub use self::scan::Wanted;
 use self::scan::{Candidate, SHORT_PAGE_TIME, Scan};
 use crate::errors::{unavailable, unreachable};

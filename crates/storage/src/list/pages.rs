@@ -36,6 +36,19 @@ pub async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Erro
     list_between(bucket, prefix, None, None).await
 }
 
+/// Those of them that are `wanted`. The others take no memory beyond their page.
+pub async fn list_where(
+    bucket: &Bucket,
+    prefix: &str,
+    wanted: impl Fn(&Listed) -> bool,
+) -> Result<Vec<Listed>, Error> {
+    let (mut pages, mut listed) = (pages(bucket, prefix, None, None), Vec::new());
+    while let Some(page) = pages.try_next().await? {
+        listed.extend(page.into_iter().filter(&wanted));
+    }
+    Ok(listed)
+}
+
 /// Those of them whose keys come `after` one key and are no later than the `last`.
 pub async fn list_between(
     bucket: &Bucket,

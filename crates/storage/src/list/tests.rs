@@ -288,3 +288,20 @@ async fn a_listing_that_does_not_advance_is_an_error() {
     store.make_up_pages(|_| full_page(1));
     assert!(pages(&bucket, "", None, None).take(3).try_concat().await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn of_a_long_log_a_listing_keeps_the_unindexed_entries_and_the_last_before_them() {
+    use crate::position::{Epoch, Position, Slot};
+    let ((store, bucket), name) = (Scripted::new(), Name::new("a").unwrap());
+    let at = |slot| Position { epoch: Epoch(1), slot: Slot(slot) };
+    let key = |slot| paths::Part::Log(at(slot)).key(&name);
+    let head = Head { epoch: Epoch(1), position: at(199_000), ..Head::unwritten() };
+    store.plant(&paths::head(&name), head.encode()).await;
+    for slot in 0..200_000 {
+        store.plant(&key(slot), "entry").await;
+    }
+    let Abridged { listed, lacks_orphans } = list_abridged(&bucket, &name).await.unwrap();
+    assert!(lacks_orphans && listed.len() < 75_000);
+    let keys = std::collections::BTreeSet::from_iter(listed.into_iter().map(|it| it.key));
+    assert!((198_999..200_000).all(|slot| keys.contains(&key(slot))));
+}

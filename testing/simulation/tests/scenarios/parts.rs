@@ -166,3 +166,25 @@ fn a_stopping_holder_hands_its_segments_over_warm() {
         );
     });
 }
+
+#[test]
+fn a_namespace_that_is_reopened_is_not_merged_into_segments_that_no_node_can_hold() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        plan.nodes = NODES;
+        (plan.settings.part_limit_bytes, plan.settings.idle_release) = (24 << 20, ms(20_000));
+        let client = Client::new(Fleet::launch(&world, plan));
+        for id in BALLAST_ID..BALLAST_ID + 60 {
+            client.perform(NAME, upsert(&client, [id], 0)).await;
+            client.await_index(NAME).await;
+        }
+        read_for(&client, UNTIL_SETTLED).await;
+        sleep(2 * UNTIL_SETTLED).await;
+        assert!(client.fleet.holders(NAME).is_empty());
+        let before = world.storage.named_segments(NAME);
+        assert!(before.len() > 1);
+        read_for(&client, UNTIL_SETTLED).await;
+        assert_eq!(world.storage.named_segments(NAME).len(), before.len());
+    });
+    told.unwrap();
+}

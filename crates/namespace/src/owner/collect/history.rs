@@ -13,7 +13,7 @@ use freshet_storage::errors::missing;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::read_current_head;
 use freshet_storage::lineage::newer_objects::{check_none_is_newer, refuse_every_head};
-use freshet_storage::list::list_all;
+use freshet_storage::list::list_abridged;
 use freshet_storage::log::Room;
 use freshet_storage::paths;
 use freshet_storage::position::Position;
@@ -41,7 +41,7 @@ impl History {
             return Ok(());
         }
         let Tenure { context, name, .. } = &*self.tenure;
-        let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
+        let listed = list_abridged(&context.bucket, name).await?.listed;
         let saved = read_current_head(&context.bucket, name).await?;
         let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
         self.judge(&head, &listed, |position| head.has_filled(position)).await

@@ -14,7 +14,7 @@ use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::needs::OwnersWork;
 use freshet_storage::head::restore_points::RestorePoint;
 use freshet_storage::head::{Head, SavedHead};
-use freshet_storage::list::list_all;
+use freshet_storage::list::{Abridged, list_abridged, list_where};
 use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
 use freshet_storage::paths::{self, Part, Side};
 use freshet_storage::position::{Epoch, Position};
@@ -34,7 +34,7 @@ impl Collector {
     /// Gives them, with the rest of the garbage that it listed.
     pub async fn adopt_orphans(&self) -> Result<BTreeSet<Part>, Error> {
         let Tenure { context, name, epoch, replica, head, .. } = &*self.tenure;
-        let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
+        let Abridged { listed, lacks_orphans } = list_abridged(&context.bucket, name).await?;
         let saved = head.lock().await;
         // This fails after a release, when nobody would delete what we find.
         let tail: BTreeSet<Position> =
@@ -80,6 +80,9 @@ impl Collector {
         drop(saved);
         if !context.bucket.delete_where_possible(&uploads).await.is_empty() {
             return Err(unavailable("an unfinished upload could not be deleted"));
+        }
+        if lacks_orphans {
+            return Err(unavailable("there are more orphans than are deleted at once"));
         }
         Ok(orphans)
     }
@@ -135,11 +138,11 @@ impl Collector {
             return Ok(());
         }
         context.host.sleep(context.settings.grace * 5 / 4 + DELETION_TIME).await;
-        let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
         let is_seal = |it: &Listed| it.bytes == SEAL_BYTES && Side::parse(name, &it.key).is_some();
-        let mut parts =
-            listed.iter().filter(|it| !is_seal(it)).filter_map(|it| Part::parse(name, &it.key));
-        if parts.any(|part| garbage.contains(&part)) {
+        let is_left = |it: &Listed| {
+            !is_seal(it) && Part::parse(name, &it.key).is_some_and(|part| garbage.contains(&part))
+        };
+        if !list_where(&context.bucket, &paths::prefix(name), is_left).await?.is_empty() {
             return Err(unavailable("some garbage has yet to be deleted"));
         }
         Ok(())
