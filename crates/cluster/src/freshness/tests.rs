@@ -292,7 +292,11 @@ fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
     node.land(&choice);
     node.land(&[evict(2, 0)]);
     let choice = node.propose();
-    node.land(&[choice, vec![crate::roster::tests::admit("back", 7, &node.view.roster)]].concat());
+    let mut back = node.view.roster.members[1].clone();
+    (back.name, back.features) = ("back".into(), [FORMAT_5.name.into()].into());
+    back.incarnation = Incarnation { admitted: node.view.roster.version, token: 7 };
+    node.land(&[choice, vec![Change::Admit(back)]].concat());
+    assert_eq!(node.view.roster.members.len(), 3);
     let choice = node.propose();
     assert!(!choice.is_empty());
     node.land(&choice);

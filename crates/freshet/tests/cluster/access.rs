@@ -637,3 +637,22 @@ async fn a_prefix_leaves_out_legal_holds_but_not_what_is_merely_read_only() {
     lock("a-hold", false).await;
     assert_eq!(searched(json!({"prefix": "a-"})).await, ["a-appeal", "a-hold", "a-matter"]);
 }
+
+#[tokio::test]
+async fn the_refused_uploads_of_one_key_leave_connections_for_another() {
+    let tenants = Tenants::start().await;
+    let node = tenants.cluster.node(0);
+    node.set_variable("FRESHET_MAX_CONNECTIONS", "64");
+    node.restart().await.unwrap();
+    let busy = tenants.mint("busy --access write --prefix busy-").await;
+    let good = tenants.mint("good --access write --prefix good-").await;
+    let mut uploads = Vec::new();
+    for _ in 0..100 {
+        let mut upload = crate::raw::Raw::connect(&node.url()).await;
+        upload.send(crate::raw::head("POST /v2/namespaces/busy-1", &busy, 1000, "") + "{").await;
+        uploads.push(upload);
+    }
+    // Other refused bodies are awaited for ten seconds.
+    let client = tenants.client(0, &good).with_timeout(std::time::Duration::from_secs(8));
+    assert_eq!(client.get("/nothing").await.unwrap().status, 404);
+}

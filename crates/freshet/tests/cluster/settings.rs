@@ -49,3 +49,16 @@ async fn a_node_warns_of_an_unknown_variable_and_of_peers_that_differ_in_tls() {
     assert!(matches!(&warnings[..], [only] if only.contains("FRESHET_TLS_CERT")), "{warnings:?}");
     assert!(!log().contains("hunter2"));
 }
+
+#[tokio::test]
+async fn a_node_that_fails_exits_though_nobody_reads_its_log() {
+    let (mut log, _unread) = std::os::unix::net::UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while std::io::Write::write(&mut log, &[0]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let (folder, mut node) = (Folder::new(), tokio::process::Command::new(BINARY));
+    node.args(["node", "--bucket=s3://unused", "--listen=127.0.0.1:0", "--keys-file"]);
+    node.arg(folder.0.path().join("missing")).stderr(std::os::fd::OwnedFd::from(log));
+    let ended = tokio::time::timeout(Duration::from_secs(60), node.kill_on_drop(true).status());
+    assert_eq!(ended.await.expect("it hangs").unwrap().code(), Some(1));
+}

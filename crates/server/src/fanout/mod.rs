@@ -101,13 +101,18 @@ async fn answer(
         let memory = owner.namespaces.memory().reserve(Pool::Requests, grant.tenant);
         Arc::new(memory.beside(parsed.request_bytes()))
     };
-    let (began, mut runs) = (host.now(), 1..=MAX_RUNS);
+    let (began, mut runs, mut crowded) = (host.now(), 1..=MAX_RUNS, 0);
     let (outcome, memory) = loop {
         runs.next().ok_or_else(|| Error::Unavailable("the query kept losing its nodes".into()))?;
         let memory = reserve();
-        match Run::new(router, &plan, memory.clone()).answer().await {
+        match Run::new(router, &plan, memory.clone(), crowded).answer().await {
             Ok(outcome) => break (outcome, memory),
             Err(Setback::Refused(reply)) => return Err(reply),
+            Err(Setback::Crowded(error)) if runs.is_empty() => return Err(error.into()),
+            Err(Setback::Crowded(_)) => {
+                crowded += 1;
+                plan.stages.lock().restart();
+            }
             Err(Setback::Lost) => {
                 metrics::counter!("freshet_fanout_restarts_total").increment(1);
                 plan.stages.lock().restart();

@@ -26,6 +26,8 @@ use crate::step::Step;
 
 /// A query has at most this many steps in flight, and so opens at most this many cold namespaces at once.
 const MAX_STEPS_IN_FLIGHT: usize = 128;
+/// That is divided by this after each run that was crowded out.
+const NARROWING: usize = 12;
 /// Fewer go at once if their copies of a long query would come to more than this.
 const MAX_BYTES_IN_FLIGHT: usize = 16 << 20;
 /// Roughly what a call in flight takes beside its body.
@@ -57,13 +59,18 @@ pub(super) struct Plan {
 pub(super) enum Setback {
     /// This is the client's answer.
     Refused(Reply),
+    /// The coordinator had no memory for merging, which the run's own steps may have taken.
+    Crowded(Error),
     /// A part's snapshot is gone, or its node.
     Lost,
 }
 
 impl From<Error> for Setback {
     fn from(error: Error) -> Self {
-        Self::Refused(error.into())
+        match error {
+            Error::Overloaded { .. } => Self::Crowded(error),
+            _ => Self::Refused(error.into()),
+        }
     }
 }
 
@@ -72,14 +79,17 @@ pub(super) struct Run<'a> {
     router: &'a Router,
     plan: &'a Plan,
     id: u64,
+    max_width: usize,
     memory: Arc<Reservation>,
     /// The nodes that keep snapshots, once every first step has ended. Until then any node may.
     holders: Option<BTreeSet<Incarnation>>,
 }
 
 impl<'a> Run<'a> {
-    pub fn new(router: &'a Router, plan: &'a Plan, memory: Arc<Reservation>) -> Self {
-        Self { router, plan, id: router.owner.host.random(), memory, holders: None }
+    /// So many earlier runs have been `crowded` out.
+    pub fn new(router: &'a Router, plan: &'a Plan, memory: Arc<Reservation>, crowded: u32) -> Self {
+        let max_width = MAX_STEPS_IN_FLIGHT.div_ceil(NARROWING.pow(crowded));
+        Self { router, plan, id: router.owner.host.random(), max_width, memory, holders: None }
     }
 
     /// `None` if none of the namespaces exists.
@@ -87,7 +97,8 @@ impl<'a> Run<'a> {
         let Plan { request, names, template, .. } = self.plan;
         let (Router { owner, fanout_turns, .. }, width) =
             (self.router, self.width(template.body.len()));
-        let _turn = fanout_turns.take(&owner.host, template.tenant, width).await?;
+        let turn = fanout_turns.take(&owner.host, template.tenant, width).await;
+        let _turn = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
         let merging = Box::new(Merging::new(request.clone(), names.clone(), self.memory.clone()));
 
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
@@ -114,7 +125,7 @@ impl<'a> Run<'a> {
 
     fn width(&self, step_bytes: usize) -> usize {
         let fitting = MAX_BYTES_IN_FLIGHT / step_bytes.max(1);
-        fitting.min(self.plan.names.len()).clamp(1, MAX_STEPS_IN_FLIGHT)
+        fitting.min(self.plan.names.len()).clamp(1, self.max_width)
     }
 
     fn seats(&self, part: usize) -> Vec<Seat> {
