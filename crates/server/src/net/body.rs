@@ -22,6 +22,8 @@ const MAX_STALL: Duration = Duration::from_secs(30);
 const MAX_CHANGE_TIME: Duration = Duration::from_secs(240);
 const GROWTH: usize = 32;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a connection beyond its key's share, which meanwhile takes the place of another key's.
+const BRIEF_DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// As [`read`], for a change that may have been on its way for `elapsed` already.
 pub(super) async fn read_change(
@@ -69,10 +71,11 @@ pub(super) async fn read(
 
 /// Throws away the rest of a refused body. Most clients send all of it before they read, and
 /// would see a reset connection instead of the refusal.
-pub(super) fn discard(mut body: Incoming) {
+pub(super) fn discard(mut body: Incoming, is_over_limit: bool) {
     if !body.is_end_stream() {
         let drain = async move { while let Some(Ok(_)) = body.frame().await {} };
-        tokio::spawn(timeout(DISCARD_TIMEOUT, drain));
+        let limit = if is_over_limit { BRIEF_DISCARD_TIMEOUT } else { DISCARD_TIMEOUT };
+        tokio::spawn(timeout(limit, drain));
     }
 }
 

@@ -126,7 +126,7 @@ impl Site {
                 Err(refusal) => self.record_refusal(&head, connection, refuse(refusal)),
             },
         };
-        body::discard(body);
+        body::discard(body, connection.is_over_limit());
         let spent =
             response.status().is_server_error() && self.last_pause().has_held(connection.opened);
         let is_closing = self.closing.load(Relaxed);
