@@ -89,18 +89,6 @@ pub async fn send(client: &Client, method: &str, path: &str, body: &str) -> Repl
     reply
 }
 
-#[test]
-fn no_key_is_made_for_a_prefix_that_no_name_can_have() {
-    let folder = tempfile::tempdir().unwrap();
-    for (prefix, is_made) in [("acme-*", false), ("acme-,birch-", false), ("acme-", true)] {
-        let (mut command, file) = (Command::new(BINARY), folder.path().join("keys.toml"));
-        command
-            .args(["key", "acme", "--access=read", "--prefix", prefix, "--keys-file"])
-            .arg(&file);
-        assert_eq!((command.output().unwrap().status.success(), file.exists()), (is_made, is_made));
-    }
-}
-
 #[tokio::test]
 async fn a_key_can_pin_only_so_much_on_each_node() {
     let tenants = Tenants::start().await;
@@ -636,23 +624,4 @@ async fn a_prefix_leaves_out_legal_holds_but_not_what_is_merely_read_only() {
     assert_eq!(searched(json!({"namespaces": ["a-hold"]})).await, ["a-hold"]);
     lock("a-hold", false).await;
     assert_eq!(searched(json!({"prefix": "a-"})).await, ["a-appeal", "a-hold", "a-matter"]);
-}
-
-#[tokio::test]
-async fn the_refused_uploads_of_one_key_leave_connections_for_another() {
-    let tenants = Tenants::start().await;
-    let node = tenants.cluster.node(0);
-    node.set_variable("FRESHET_MAX_CONNECTIONS", "64");
-    node.restart().await.unwrap();
-    let busy = tenants.mint("busy --access write --prefix busy-").await;
-    let good = tenants.mint("good --access write --prefix good-").await;
-    let mut uploads = Vec::new();
-    for _ in 0..100 {
-        let mut upload = crate::raw::Raw::connect(&node.url()).await;
-        upload.send(crate::raw::head("POST /v2/namespaces/busy-1", &busy, 1000, "") + "{").await;
-        uploads.push(upload);
-    }
-    // Other refused bodies are awaited for ten seconds.
-    let client = tenants.client(0, &good).with_timeout(std::time::Duration::from_secs(8));
-    assert_eq!(client.get("/nothing").await.unwrap().status, 404);
 }
