@@ -24,6 +24,10 @@ Each process-wide task and thread is also marked as [vital](../../crates/host/sr
 process, and a panic's message goes through the same queue. `a_panic_in_a_vital_loop_is_logged_and_ends_the_process` in
 `crates/freshet/src/serve/panics.rs` was written with that.
 
+A tester of clients then found that a process which ended with an error hung on printing it
+(stalled_log_keeps_process_alive). That line goes through the queue too, as
+`a_node_that_fails_exits_though_nobody_reads_its_log` in `crates/freshet/tests/cluster/settings.rs` checks.
+
 ## Cost
 
 A crash loses the lines that are still queued. A stop waits up to a second for them.

@@ -10,6 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use crate::fixture::{BINARY, Cluster, Folder, settled, until, until_true};
+use crate::raw::{Raw, head};
 
 const ROWS: &str =
     r#"{"distance_metric":"cosine_distance","upsert_rows":[{"id":1,"vector":[1,2]}]}"#;
@@ -624,4 +625,20 @@ async fn a_prefix_leaves_out_legal_holds_but_not_what_is_merely_read_only() {
     assert_eq!(searched(json!({"namespaces": ["a-hold"]})).await, ["a-hold"]);
     lock("a-hold", false).await;
     assert_eq!(searched(json!({"prefix": "a-"})).await, ["a-appeal", "a-hold", "a-matter"]);
+}
+
+#[tokio::test]
+async fn an_upload_beyond_its_keys_connections_soon_gives_up_its_place() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("busy --access write --prefix a --max-connections 1").await;
+    let (url, mut uploads) = (tenants.cluster.node(0).url(), Vec::new());
+    for _ in 0..2 {
+        let mut upload = Raw::connect(&url).await;
+        upload.send(head("POST /v2/namespaces/a", &key, 1000, "") + "{").await;
+        uploads.push(Box::pin(async move { (upload.status().await, upload.status().await) }));
+    }
+    // Other refused bodies are awaited for ten seconds.
+    let first_to_end = futures::future::select_all(uploads);
+    let ended = tokio::time::timeout(std::time::Duration::from_secs(8), first_to_end).await;
+    assert_eq!(ended.expect("it keeps its place").0, (Some(429), None));
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use freshet_governor::Tenant;
+use freshet_host::Share;
 use serde_json::{Value, json};
 
 use super::*;
@@ -61,6 +63,35 @@ fn a_lone_query_across_namespaces_is_not_crowded_out_by_its_own_steps() {
             let values = Vec::from_iter((0..6000).map(|it| format!("{it:036}")));
             let query = json!({"namespaces": names, "filters": ["a", "In", values], "top_k": 1});
             assert_eq!(client.status_of(0, "POST", "/v2/query".into(), query).await, 200);
+        },
+    );
+}
+
+#[test]
+fn the_openings_of_one_key_do_not_hold_up_those_of_another() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let (fleet, host) = (&client.fleet, client.fleet.computer(0).unwrap().host());
+            let open = |tenant, name: &str| {
+                let call = freshet_namespace::Call {
+                    name: name.to_owned().try_into().unwrap(),
+                    arrived: host.now(),
+                    ticket: None,
+                    deadline: host.now() + ms(10_000),
+                    may_claim: true,
+                    held_bytes: 0,
+                    presence: None,
+                    text: Default::default(),
+                };
+                let (node, share) = (fleet.node(0).unwrap(), Share::new(Tenant(tenant), name));
+                host.spawn(share.scope(async move { node.namespaces().size(&call).await.is_ok() }))
+            };
+            let _flood = Vec::from_iter(names(5000).iter().map(|name| open(1, name)));
+            sleep(ms(50)).await;
+            let began = fleet.world.now();
+            assert!(!open(2, "missing").await);
+            assert!(fleet.world.now() - began < ms(1_000));
         },
     );
 }
