@@ -15,7 +15,8 @@ The wait for an opening ends in an outage, and the router then retried nothing.
 
 ## Fix
 
-The router holds a change that came before the outage was noticed, until its deadline.
+A change that came before the outage was noticed waits for its opening until its deadline. A first attempt had the
+router retry every such change. Two tests showed that it delayed refusals which are meant to be prompt.
 
 ## Cost
 

@@ -20,6 +20,8 @@ pub(crate) struct Intent {
     pub purpose: Purpose,
     /// A change is waiting that the receipts will have to judge.
     pub needs_receipts: bool,
+    /// A change waits through an outage that begins meanwhile, as it would if the namespace were open.
+    pub is_change: bool,
     /// That of the query which started the opening. One that joins it may have come after the head was read.
     pub guess: Option<Guess>,
 }
@@ -72,6 +74,7 @@ impl Intent {
         Self {
             creation,
             needs_receipts: identity != Identity::Anonymous,
+            is_change: true,
             ..Self::existing(may_claim)
         }
     }

@@ -17,6 +17,7 @@ mod unclaimed;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing};
 use freshet_host::{Instant, Share};
@@ -55,6 +56,8 @@ use crate::transfer::prepared::Prepared;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
+/// Between a change's attempts to open its namespace in an outage.
+const OUTAGE_PAUSE: Duration = Duration::from_millis(500);
 
 type Opened = Result<Arc<Owned>, Failure>;
 
@@ -225,8 +228,12 @@ impl Registry {
             return Ok(owned);
         }
         // The opening has a task of its own, which goes on through an outage.
-        let opening = self.wait_until_open(name, intent);
-        let opened = Box::pin(self.context.cluster.wait_for_bucket(deadline, opening)).await;
+        let Context { host, cluster, .. } = &*self.context;
+        let opened = if intent.is_change && !cluster.is_in_outage() {
+            Box::pin(host.until(deadline, self.open_despite_outage(name, intent))).await.ok()
+        } else {
+            Box::pin(cluster.wait_for_bucket(deadline, self.wait_until_open(name, intent))).await
+        };
         opened.unwrap_or_else(|| Err(unavailable("the namespace is still opening").into()))
     }
 
@@ -238,6 +245,18 @@ impl Registry {
             Held::Owned(_) => return None,
         };
         preview.await.ok()
+    }
+
+    /// The caller's deadline bounds the attempts.
+    async fn open_despite_outage(self: &Arc<Self>, name: &Name, intent: Intent) -> Opened {
+        let Context { host, cluster, .. } = &*self.context;
+        loop {
+            match self.wait_until_open(name, intent.clone()).await {
+                Err(Failure::Error(Error::Unavailable(_))) if cluster.is_in_outage() => {}
+                opened => return opened,
+            }
+            host.sleep(OUTAGE_PAUSE).await;
+        }
     }
 
     async fn wait_until_open(self: &Arc<Self>, name: &Name, mut intent: Intent) -> Opened {

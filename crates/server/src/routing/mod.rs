@@ -103,7 +103,6 @@ impl Router {
         }
         let mut progress = Progress::new(request, arrival);
         let mut may_spread = is_query;
-        let outlasts_outage = request.operation.changes_state() && !cluster.is_in_outage();
         let reply = loop {
             // Before the check, so that a change never goes out under an incarnation newer than it.
             let view = cluster.view();
@@ -136,9 +135,7 @@ impl Router {
                 }
                 None => Outcome::Unavailable("no node can take the namespace".into()),
             };
-            match progress
-                .after(outcome, host.now(), || self.is_hopeless(&request.name, outlasts_outage))
-            {
+            match progress.after(outcome, host.now(), || self.is_hopeless(&request.name)) {
                 Next::Reply(reply) => break reply,
                 Next::Retry => {}
                 Next::BackOff(pause) => Box::pin(self.back_off(pause, &view)).await,
@@ -486,13 +483,12 @@ impl Router {
     }
 
     /// Whether a request that has failed should be refused now, rather than held and tried again.
-    /// A change that came before an outage is held, as it would be if its namespace were open.
-    fn is_hopeless(&self, name: &Name, outlasts_outage: bool) -> bool {
+    fn is_hopeless(&self, name: &Name) -> bool {
         let cluster = &self.owner.cluster;
         // If every node is stopping, to hold it would only delay the restart that it is waiting for.
         let has_nowhere_to_go =
             self.is_stopping.load(Ordering::Relaxed) && cluster.view().preferred(name).is_none();
-        has_nowhere_to_go || !outlasts_outage && cluster.is_in_outage()
+        has_nowhere_to_go || cluster.is_in_outage()
     }
 
     async fn back_off(&self, pause: Duration, tried: &Arc<View>) {
