@@ -30,6 +30,7 @@ use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
 use crate::owner::fence::Saved;
+use crate::owner::overdue;
 use crate::owner::tenure::Tenure;
 use crate::receipts::duplicates::{Answer, Verdict};
 use crate::receipts::identity::Identity;
@@ -101,6 +102,7 @@ impl Writer {
         first: Option<FirstBinding>,
     ) -> Result<WriteOutcome, Failure> {
         let tenure = &self.tenure;
+        overdue::before_write(tenure).await?;
         // A write that reaches the log need not wait for a silence to end, so this counts only below.
         let may_reply = tenure.check_not_silent();
         let committed = self.committed_snapshot(call.deadline).await?;
@@ -133,7 +135,8 @@ impl Writer {
         };
         // This reply is drawn from the state, like a query's.
         may_reply?;
-        Box::pin(self.answer_unchanged(call, identity, answer)).await
+        let target = Target::Log { names_a_key: request.names_a_key() };
+        Box::pin(self.answer_unchanged_at(target, call, identity, answer)).await
     }
 
     /// After a 429, an SDK's resend of a write that repeats another byte for byte could not be told from a
@@ -224,7 +227,7 @@ impl Writer {
         identity: Identity,
         answer: Answer,
     ) -> Result<WriteOutcome, Failure> {
-        self.answer_unchanged_at(Target::Log, call, identity, answer).await
+        self.answer_unchanged_at(Target::Log { names_a_key: false }, call, identity, answer).await
     }
 
     /// See [`Self::answer_unchanged`].
