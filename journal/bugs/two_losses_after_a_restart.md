@@ -16,8 +16,6 @@ A node that was down to one sponsor waited for the roster to settle before it to
 
 ## Fix
 
-It takes the second at once. The swap of the roster that records this is still a gap.
-
-## Cost
-
-In a split network, that sponsor may be out of reach. Queries then read the roster until it is evicted.
+The roster says which members have rejoined after an eviction. Any other is taken as a second sponsor at once, which
+takes one swap of the roster. One that has rejoined still waits: taking those too brought back
+[an earlier bug](sponsors_across_a_split.md).

@@ -99,6 +99,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         role: Role::Node,
         weight: 1,
         is_router: false,
+        has_rejoined: false,
         features: Default::default(),
         memory_bytes: None,
         lease: None,

@@ -96,8 +96,16 @@ impl Wishes {
         let can_wait = match record {
             Some(it) => {
                 let mut members = it.sponsors.iter().filter_map(|it| view.member(*it));
-                // With fewer, the loss of two processes would need an operator.
-                members.clone().count() >= QUORUM && members.all(is_staying)
+                // Without a second sponsor, the loss of two processes needs an operator. But one raises the quorum,
+                // and a process that has rejoined may be from the other side of a split.
+                let is_fresh = |other: &Member| {
+                    !other.has_rejoined
+                        && other.incarnation != it.node
+                        && !it.sponsors.contains(&other.incarnation)
+                };
+                let enough =
+                    if view.roster.members.iter().any(is_fresh) { QUORUM } else { it.quorum };
+                members.clone().count() >= enough && members.all(is_staying)
             }
             // One that has been evicted may well be again.
             None => self.evictions > 0,

@@ -100,6 +100,9 @@ pub struct Member {
     /// It was started with no weight, so its lack of one does not mean that it is stopping or sick.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_router: bool,
+    /// Its process has been evicted before, and so may well be again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rejoined: bool,
     /// The group of machines that may fail together with it, if the operator named one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
@@ -399,6 +402,7 @@ pub(crate) mod tests {
             role: Role::Node,
             weight: 1,
             is_router: false,
+            has_rejoined: false,
             zone: None,
             machine: None,
             place: None,

@@ -90,6 +90,7 @@ impl Fixture {
             role: Role::Node,
             weight: 1,
             is_router: false,
+            has_rejoined: false,
             zone: None,
             machine: None,
             place: None,
