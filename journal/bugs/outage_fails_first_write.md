@@ -18,6 +18,10 @@ The wait for an opening ends in an outage, and the router then retried nothing.
 A change that came before the outage was noticed waits for its opening until its deadline. A first attempt had the
 router retry every such change. Two tests showed that it delayed refusals which are meant to be prompt.
 
+One seed of the test showed a second cause. An idle peer made no calls that could fail, so the owner took the outage for
+its own trouble, and resigned as the bucket returned. A peer that cannot read the roster now says so, and is not
+compared with.
+
 ## Cost
 
 In a long outage such a change is refused after 25 s, and not 3.

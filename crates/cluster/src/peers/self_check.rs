@@ -54,6 +54,9 @@ pub(crate) struct Signs {
     /// Its last large ping to some peer came back.
     #[serde(default)]
     pub(crate) passes_large_packets: bool,
+    /// Its reads of the roster go unanswered. An idle process makes no other calls that could fail.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_cut_off: bool,
 }
 
 /// What the process should do about its health.
@@ -80,6 +83,7 @@ impl Verdict {
 #[derive(Default)]
 pub(crate) struct SelfCheck {
     pub(crate) lacks_cpu: bool,
+    pub(crate) is_cut_off: bool,
     /// Some kind of request to the bucket fails here, and has passed on a peer.
     pub(crate) fails_a_trial: bool,
     ailing_since: Option<Instant>,
@@ -162,6 +166,7 @@ impl SelfCheck {
             lacks_cpu: self.lacks_cpu,
             is_withdrawn: self.is_withdrawn(),
             passes_large_packets: passes_large_packets(peers),
+            is_cut_off: self.is_cut_off,
         }
     }
 
@@ -221,7 +226,7 @@ impl SelfCheck {
 fn compare(own: Signs, peer: Signs) -> Verdict {
     let is_slower =
         |ours: Duration, theirs: Duration, limit| ours > limit && ours > theirs * TIMES_A_PEERS;
-    if peer.is_bucket_failing {
+    if peer.is_bucket_failing || peer.is_cut_off {
         Verdict::Work
     } else if own.is_bucket_failing {
         Verdict::Resign
@@ -257,6 +262,7 @@ mod tests {
     const WELL: Signs = Signs {
         bucket_delay: ms(150),
         is_bucket_failing: false,
+        is_cut_off: false,
         round_trip: ms(1),
         lacks_cpu: false,
         is_withdrawn: false,
