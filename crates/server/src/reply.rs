@@ -150,7 +150,7 @@ impl From<Error> for Reply {
             retry_after: freshet_api::retry_after(&error),
             is_final: matches!(
                 error,
-                Error::Ambiguous | Error::NameInUse(_) | Error::CopyFailed(_)
+                Error::Ambiguous | Error::Repeated | Error::NameInUse(_) | Error::CopyFailed(_)
             ),
             resend: match error {
                 Error::Overloaded { .. } | Error::Unavailable(_) => Resend::Safe,

@@ -308,3 +308,22 @@ async fn deleting_the_largest_rows_makes_room_under_a_quota() {
     let status = write(json!({"upsert_rows": [row(1000)]})).await;
     assert_eq!(status, 200, "known bug deleted_rows_still_fill_quota");
 }
+
+#[tokio::test]
+async fn a_key_that_may_not_delete_drops_no_attribute_by_a_copy() {
+    const COPY: &str = r#"{"copy_from_namespace":"a-source"}"#;
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("loader --access write --prefix a- --no-delete").await;
+    for (name, body, status) in [
+        ("a-copy", r#"{"schema":{"filed":"datetime"}}"#, 200),
+        ("a-source", r#"{"upsert_rows":[{"id":1}]}"#, 200),
+        ("a-copy", COPY, 403),
+        ("a-new", COPY, 200),
+        ("a-source", r#"{"schema":{"filed":"datetime"}}"#, 200),
+        ("a-copy", r#"{"branch_from_namespace":"a-source"}"#, 200),
+    ] {
+        let reply =
+            send(&tenants.client(0, &key), "POST", &format!("/v2/namespaces/{name}"), body).await;
+        assert_eq!(reply.status, status, "{name} {body}");
+    }
+}

@@ -71,12 +71,7 @@ impl Intent {
     /// For a change that is attempted as `identity`.
     pub fn to_change(may_claim: bool, creation: Creation, identity: Identity) -> Self {
         let creation = creation.or_for_receipt(identity);
-        Self {
-            creation,
-            needs_receipts: identity != Identity::Anonymous,
-            is_change: true,
-            ..Self::existing(may_claim)
-        }
+        Self { creation, needs_receipts: true, is_change: true, ..Self::existing(may_claim) }
     }
 
     pub async fn may_create(&self) -> bool {

@@ -43,7 +43,7 @@ fn the_purge_of_a_lifted_hold_waits_for_the_segments_that_it_was_copying() {
             let fleet = &client.fleet;
             client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
             client.await_index(NAME).await;
-            let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_uploads(it)));
+            let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
             hold(client).await;
             let erase = [Operation::SetReadOnly(false), Operation::Delete, Operation::Purge];
             change(client, "held", &erase).await;
@@ -64,7 +64,7 @@ fn a_purge_waits_for_a_loan_that_is_made_after_it_began() {
             let fleet = &client.fleet;
             succeed(client, 0, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
             client.await_index(NAME).await;
-            let _copies = Vec::from_iter((0..INDEXER).map(|it| fleet.world.hold_uploads(it)));
+            let _copies = Vec::from_iter((0..INDEXER).map(|it| fleet.world.hold_segments(it)));
             let fold = fleet.world.hold_uploads(INDEXER);
             succeed(client, 0, upsert(client, [30], 0)).await;
             tokio::join!(hold(client), async {
@@ -77,6 +77,31 @@ fn a_purge_waits_for_a_loan_that_is_made_after_it_began() {
             sleep(MINUTE).await;
             assert_ne!(with_mark(client, "namespaces/tenant/", b""), [""; 0]);
             assert_eq!(purge_status(client, NAME).await["is_purging"], true);
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug purge_done_before_late_put")]
+fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            succeed(client, 0, upsert(client, 0..5, 0)).await;
+            storage.set_weather(Weather { late_landing: 0.5, ..Weather::fair(20..=40) });
+            for _ in 0..4 {
+                client.try_once(0, NAME, upsert(client, [7], 0), CALM_PATIENCE).await;
+            }
+            storage.set_weather(Weather::fair(20..=40));
+            succeed(client, 0, remove(7)).await;
+            succeed(client, 0, Operation::Purge).await;
+            await_purge(client, NAME).await;
+            for _ in 0..40 {
+                let holding = super::undo::holding_row_7(client);
+                assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
+                sleep(ms(500)).await;
+            }
         },
     );
 }

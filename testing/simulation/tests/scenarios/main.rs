@@ -46,10 +46,12 @@ mod put_budget;
 mod read_only;
 mod receipts;
 mod regressions;
+mod repeats;
 mod resends;
 mod roll_calls;
 mod same_bytes;
 mod spreading;
+mod stamps;
 mod standby_copies;
 mod thorough_purging;
 mod throttled_keys;
@@ -133,9 +135,14 @@ async fn create(client: &Client) -> (usize, usize) {
     (owner, (owner + 1) % 3)
 }
 
-/// Through `node`, and with no resending.
+/// Through `node`, and with no resending, but for a repeat that is told to bring a key.
 async fn succeed(client: &Client, node: usize, operation: Operation) {
-    let attempt = client.try_once(node, NAME, operation, CALM_PATIENCE).await;
+    let mut attempt = client.try_once(node, NAME, operation.clone(), CALM_PATIENCE).await;
+    if attempt == Attempt::Refused(409) {
+        attempt = client
+            .try_once_under(Some(client.unique()), node, NAME, operation, CALM_PATIENCE)
+            .await;
+    }
     assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
 }
 

@@ -20,7 +20,7 @@ use super::resolve::{Resolved, Sequenced, Writes};
 use crate::owner::backlog::Backlog;
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, issue};
-use crate::receipts::identity::Identity;
+use crate::receipts::identity::{Identity, Reach};
 use crate::receipts::table::ReceiptTable;
 use crate::state::{Documents, State, backlog_bytes, schema_backlog_bytes};
 
@@ -43,6 +43,8 @@ pub(super) struct Sequencer {
     pub encrypts_answers: bool,
     /// The commit stamp of the last change of the rows or the schema, be that a deletion.
     pub updated_at: i64,
+    /// No further change may get this commit stamp, or an earlier one.
+    pub closed_stamp: i64,
 }
 
 /// The batches that will make up the next entry. A batch is never split between entries.
@@ -91,6 +93,7 @@ impl Sequencer {
             receipts,
             encrypts_answers: false,
             updated_at: 0,
+            closed_stamp: 0,
         };
         sequencer.restart(&state.documents);
         sequencer
@@ -140,6 +143,9 @@ impl Sequencer {
         self.group.schema_changed |= schema_changed;
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
+        if is_change {
+            self.receipts.last_changes.note(Reach::Contents, identity.repeatable(false), age);
+        }
         self.add_receipt(identity, issue(identity, Ok(&outcome), is_change, age));
         self.add_receipt(identity, description);
         Ok(outcome)
@@ -169,6 +175,7 @@ impl Sequencer {
 
     /// Adds the receipt of a request that starts a copy in the background.
     pub fn record_start(&mut self, identity: Identity, age: Age) -> WriteOutcome {
+        self.receipts.last_changes.note(Reach::Contents, None, age);
         let outcome = WriteOutcome::default();
         self.add_receipt(identity, issue(identity, Ok(&outcome), true, age));
         outcome
@@ -254,7 +261,7 @@ impl Sequencer {
 
     /// Gives the next change its commit stamp: the time of day, but later than every earlier stamp.
     pub fn stamp(&mut self, wall_time: i64) -> i64 {
-        self.updated_at = wall_time.max(self.updated_at.saturating_add(1));
+        self.updated_at = wall_time.max(self.updated_at.max(self.closed_stamp).saturating_add(1));
         self.updated_at
     }
 
@@ -315,6 +322,9 @@ mod tests {
 
     const START: Position = Position { epoch: Epoch(1), slot: Slot(0) };
 
+    const FIRST_ATTEMPT: Identity =
+        Identity::Numbered { request: RequestHash(1), retry_count: 0, may_be_copied: false };
+
     /// A new namespace, whose backlog has room for three deletes.
     struct Fixture {
         sequencer: Sequencer,
@@ -361,7 +371,7 @@ mod tests {
         }
 
         fn delete(&mut self, ids: &[u64]) {
-            self.offer(ids, Identity::Anonymous, || Ok(())).unwrap();
+            self.offer(ids, FIRST_ATTEMPT, || Ok(())).unwrap();
         }
 
         fn close(&mut self) -> Option<Entry> {
@@ -473,7 +483,7 @@ mod tests {
     fn a_batch_that_does_not_fit_is_refused_before_it_is_confirmed() {
         let mut fixture = Fixture::new();
         fixture.delete(&[1, 2]);
-        let refused = fixture.offer(&[3, 4], Identity::Anonymous, || panic!("confirmed too early"));
+        let refused = fixture.offer(&[3, 4], FIRST_ATTEMPT, || panic!("confirmed too early"));
         assert!(matches!(refused, Err(Error::Overloaded { .. })));
         assert_eq!(fixture.close().unwrap().changes.deletes, [id(1), id(2)]);
     }
