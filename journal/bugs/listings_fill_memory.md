@@ -17,7 +17,7 @@ being read.
 
 ## Fix
 
-Every listing, count and selection by prefix reserves its key's request memory. It waits up to five seconds for that,
+Every listing, count and selection by prefix reserves its key's request memory. It waits up to 30 seconds for that,
 and then gets a 429.
 
 Listings and the census read heads through `Bucket::sparing`, under which large objects share 64 MiB for the whole
@@ -26,3 +26,4 @@ process. Its tests were written with it, and were not seen to fail first.
 ## Cost
 
 For a listing, a head of 32 KiB or more takes two to five requests in place of one.
+A burst of listings takes turns on a small node.

@@ -25,7 +25,8 @@ const NAME_BYTES: u64 = 512;
 const COUNTED_AS_NAMES: usize = 100;
 /// No listing is charged more than one part in this many of what a key may hold, so none is too large.
 const LARGEST_ONE_IN: u64 = 2;
-const MAX_WAIT: Duration = Duration::from_secs(5);
+/// Half of the time that the SDKs allow.
+const MAX_WAIT: Duration = Duration::from_secs(30);
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Answers the list call that has this `query` string.
