@@ -20,6 +20,8 @@ pub(crate) struct Intent {
     pub purpose: Purpose,
     /// A change is waiting that the receipts will have to judge.
     pub needs_receipts: bool,
+    /// A change waits through an outage that begins meanwhile, as it would if the namespace were open.
+    pub is_change: bool,
     /// That of the query which started the opening. One that joins it may have come after the head was read.
     pub guess: Option<Guess>,
 }
@@ -69,7 +71,7 @@ impl Intent {
     /// For a change that is attempted as `identity`.
     pub fn to_change(may_claim: bool, creation: Creation, identity: Identity) -> Self {
         let creation = creation.or_for_receipt(identity);
-        Self { creation, needs_receipts: true, ..Self::existing(may_claim) }
+        Self { creation, needs_receipts: true, is_change: true, ..Self::existing(may_claim) }
     }
 
     pub async fn may_create(&self) -> bool {

@@ -39,7 +39,7 @@ use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::routes::{Route, Routes};
 use self::suspects::{Suspects, Verdict};
 use self::zones::Side;
-use crate::admission::Gate;
+use crate::admission::{FanoutTurns, Gate};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::Owner;
@@ -59,6 +59,7 @@ const DEADLY: &str = "two nodes died while they had this request, so it is not s
 pub(crate) struct Router {
     pub(crate) owner: Owner,
     pub(crate) suspects: Suspects,
+    pub(crate) fanout_turns: FanoutTurns,
     /// The process has been told to stop.
     pub(crate) is_stopping: AtomicBool,
     started: Instant,
@@ -84,6 +85,7 @@ impl Router {
             gate: Gate::new(owner.namespaces.context().settings.search_threads),
             owner,
             is_stopping: AtomicBool::new(false),
+            fanout_turns: FanoutTurns::default(),
             routes: Routes::default(),
             peers: Mutex::default(),
         }
