@@ -22,4 +22,4 @@ tenants have all left is also closed to a newcomer with the same or a longer one
 ## Cost
 
 A node with a key file lists that folder at its start, and does not start if it cannot. Renaming a tenant takes
-`allow_overlap`. Entries that were deleted before the upgrade, or before any node could reach the bucket, are not known.
+`inherits`. Entries that were deleted before the upgrade, or before any node could reach the bucket, are not known.

@@ -6,27 +6,32 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Unreachable};
+use freshet_bucket::Bucket;
 use freshet_host::Host;
 use freshet_model::Error;
+use freshet_storage::errors::unreachable;
 use freshet_storage::list::list_all;
 use freshet_storage::paths::PREFIXES;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::keys::{Claim, Keys, Tenant};
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a node looks for new claims, which a restore brings.
+const READ_INTERVAL: Duration = Duration::from_secs(10);
+const SHARED: &str = ".shared";
 const CONCURRENT_WRITES: usize = 8;
 
 impl Claim {
     fn key(&self) -> String {
-        format!("{PREFIXES}{}-{:016x}", self.prefix, self.tenant.0)
+        let terms = if self.is_exclusive { "" } else { SHARED };
+        format!("{PREFIXES}{}-{:016x}{terms}", self.prefix, self.tenant.0)
     }
 
     fn parse(key: &str) -> Option<Self> {
         let (prefix, tenant) = key.strip_prefix(PREFIXES)?.rsplit_once('-')?;
-        let tenant = Tenant(u64::from_str_radix(tenant, 16).ok()?);
-        Some(Self { prefix: prefix.into(), tenant }).filter(|it| it.key() == key)
+        let tenant = Tenant(u64::from_str_radix(tenant.trim_end_matches(SHARED), 16).ok()?);
+        Some(Self { prefix: prefix.into(), tenant, is_exclusive: !key.ends_with(SHARED) })
+            .filter(|it| it.key() == key)
     }
 }
 
@@ -40,45 +45,70 @@ pub struct SavedClaims {
 impl SavedClaims {
     /// Reads the claims, and holds `keys` to them. Call it before any request is served.
     pub async fn apply_to(keys: Keys, bucket: Bucket) -> Result<Self, Error> {
-        let listed = list_all(&bucket, PREFIXES).await?;
-        let saved = listed.iter().filter_map(|it| Claim::parse(&it.key)).collect();
+        let saved = read(&bucket).await?;
         keys.start_from(&saved);
         Ok(Self { keys, bucket, saved })
     }
 
-    /// Saves the claims of each key file that is loaded. Runs for ever.
+    /// Saves the claims of each key file that is loaded, and applies those that others save. Runs for ever.
     pub async fn keep_up(mut self, host: Host) {
         loop {
-            match self.save().await {
-                Ok(()) => self.keys.loaded.notified().await,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot save the tenants' prefixes");
-                    host.sleep(RETRY_INTERVAL).await;
-                }
+            if let Err(error) = self.save().await.and(self.refresh().await) {
+                tracing::warn!(%error, "cannot save or read the tenants' prefixes");
             }
+            let _ = host.timeout(READ_INTERVAL, self.keys.loaded.notified()).await;
         }
     }
 
-    async fn save(&mut self) -> Result<(), Unreachable> {
-        let [present, past, shared] = self.keys.claims();
-        // A present tenant's goes first. A node that found only a past one's would take it for a newcomer.
-        for mut claims in [present, past] {
-            claims.retain(|claim| !self.saved.contains(claim));
-            let bucket = &self.bucket;
-            let put = |claim: Claim| async move {
-                bucket.put(&claim.key(), Bytes::new()).await.map(|()| claim)
-            };
-            let mut puts = stream::iter(claims).map(put).buffer_unordered(CONCURRENT_WRITES);
-            while let Some(claim) = puts.try_next().await? {
-                self.saved.insert(claim);
-            }
+    /// Copies the claims from one bucket to another. It gives the time that nodes there need to apply them.
+    pub async fn copy(from: &Bucket, to: &Bucket) -> Result<Duration, Error> {
+        let claims = Vec::from_iter(read(from).await?);
+        let is_news = !claims.is_empty() && add(to, &claims, &mut read(to).await?).await?;
+        Ok(if is_news { 2 * READ_INTERVAL } else { Duration::ZERO })
+    }
+
+    async fn refresh(&mut self) -> Result<(), Error> {
+        let mut found = read(&self.bucket).await?;
+        if !found.is_subset(&self.saved) {
+            self.keys.learn(&found);
+            self.saved.append(&mut found);
         }
-        for claim in shared {
-            if self.saved.contains(&claim) {
-                self.bucket.delete(&[claim.key()]).await?;
-                self.saved.remove(&claim);
+        Ok(())
+    }
+
+    async fn save(&mut self) -> Result<(), Error> {
+        let [past, present] = self.keys.claims();
+        // A present tenant's goes first. A node that found only a past one's would take it for a newcomer.
+        add(&self.bucket, &present, &mut self.saved).await?;
+        add(&self.bucket, &past, &mut self.saved).await?;
+        for claim in present.into_iter().filter(|it| !it.is_exclusive) {
+            let given_up = Claim { is_exclusive: true, ..claim };
+            if self.saved.contains(&given_up) {
+                self.bucket.delete(&[given_up.key()]).await.map_err(unreachable)?;
+                self.saved.remove(&given_up);
             }
         }
         Ok(())
     }
+}
+
+async fn read(bucket: &Bucket) -> Result<BTreeSet<Claim>, Error> {
+    Ok(list_all(bucket, PREFIXES).await?.iter().filter_map(|it| Claim::parse(&it.key)).collect())
+}
+
+/// Stores those of `claims` that are not among the `saved`, and says whether there were any.
+async fn add(
+    bucket: &Bucket,
+    claims: &[Claim],
+    saved: &mut BTreeSet<Claim>,
+) -> Result<bool, Error> {
+    let new = Vec::from_iter(claims.iter().filter(|it| !saved.contains(it)).cloned());
+    let has_any = !new.is_empty();
+    let put =
+        |claim: Claim| async move { bucket.put(&claim.key(), Bytes::new()).await.map(|()| claim) };
+    let mut puts = stream::iter(new).map(put).buffer_unordered(CONCURRENT_WRITES);
+    while let Some(claim) = puts.try_next().await.map_err(unreachable)? {
+        saved.insert(claim);
+    }
+    Ok(has_any)
 }

@@ -59,6 +59,9 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
             "warning: no note could be saved in {from}, so `--keep` may remove this backup meanwhile"
         );
     }
+    // Nodes must know whose each prefix was before its rows arrive.
+    let claims = freshet_server::SavedClaims::copy(&archive.bucket, bucket).await;
+    tokio::time::sleep(claims.with_context(failure)?).await;
     let results =
         showing("restoring", transfers, job.run(&restorer)).await.with_context(failure)?;
 

@@ -34,11 +34,14 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "prefix")]
     all_namespaces: bool,
     /// Allows a prefix that starts with that of a key of another name, or the reverse. The key with
-    /// the shorter prefix then reaches the other's namespaces. It also hands over those of a tenant that has left.
+    /// the shorter prefix then reaches the other's namespaces.
     // It allows one key for a firm and one for each of its teams. It is off because `acme-` would
     // silently reach `acme-labs-`. Turn it on when that is meant. See journal/bugs/nested_prefixes.md.
     #[arg(long)]
     allow_overlap: bool,
+    /// Hands it the namespaces under its prefixes of this tenant, which has left. May be repeated.
+    #[arg(long, value_name = "NAME")]
+    inherits: Vec<String>,
     /// When it stops working: after a span such as 90d, at the start of a date in UTC, or at a time
     /// such as 2030-01-31T17:00:00Z [default: never].
     #[arg(long, value_name = "WHEN", value_parser = expiry)]
@@ -114,7 +117,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let grant =
         Grant::new(&name, access, scope)?.limited_to(quotas).allowing_overlap(allow_overlap);
-    let grant = grant.until(arguments.expires).forbidding_deletes(arguments.no_delete);
+    let grant = grant
+        .inheriting(arguments.inherits)
+        .until(arguments.expires)
+        .forbidding_deletes(arguments.no_delete);
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
     add_entry(&keys_file, &grant, &key, allow_overlap)
         .with_context(|| format!("cannot add the key to {}", keys_file.display()))?;

@@ -327,3 +327,35 @@ async fn a_key_that_may_not_delete_drops_no_attribute_by_a_copy() {
         assert_eq!(reply.status, status, "{name} {body}");
     }
 }
+
+#[tokio::test]
+async fn a_departed_tenants_prefix_stays_closed_after_a_restore_into_a_new_bucket() {
+    let ((old, new), folder) = (futures::join!(Tenants::start(), Tenants::start()), Folder::new());
+    old.mint("labs --access write --prefix acme-labs-").await;
+    old.create(&["acme-labs-1"]).await;
+    until_true("it is noted", async || !old.cluster.objects("prefixes/").await.unwrap().is_empty())
+        .await;
+    let acme = new.client(0, &new.mint("acme --access write --prefix acme-").await);
+    let archive = folder.0.path().display();
+    crate::tool::tool(&old.cluster, &format!("backup --to {archive}")).await.ok();
+    crate::tool::tool(&new.cluster, &format!("restore --from {archive}")).await.ok();
+    assert_eq!(acme.metadata("acme-labs-1").await.unwrap().status, 403);
+}
+
+#[tokio::test]
+async fn a_prefix_leaves_out_a_copy_of_a_hold_that_has_no_mark() {
+    let tenants = Tenants::start().await;
+    tenants.create(&["matter"]).await;
+    for (method, path, body, status) in [
+        ("POST", "/v2/namespaces/hold", r#"{"branch_from_namespace":"matter"}"#, 200),
+        ("PATCH", "/v1/namespaces/hold/metadata", r#"{"read_only":true}"#, 200),
+        ("POST", "/v2/namespaces/hold-2", r#"{"copy_from_namespace":"hold"}"#, 200),
+        ("POST", "/v2/query", r#"{"prefix":"hold","top_k":1}"#, 404),
+    ] {
+        assert_eq!(
+            send(&tenants.cluster.client(0), method, path, body).await.status,
+            status,
+            "{body}"
+        );
+    }
+}

@@ -43,9 +43,11 @@ pub struct Description {
 
 impl Description {
     pub(crate) fn of(tenure: &Tenure, state: State, purging: &Purging) -> Result<Self, Error> {
-        let (context, State { documents, tail, properties, .. }) = (&tenure.context, state);
+        let (context, State { documents, tail, mut properties, .. }) = (&tenure.context, state);
         let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
         let live = documents.into_live(&tenure.name)?;
+        // A copy is no branch, so only the mark can show it to be a hold.
+        properties.made_as_hold = properties.is_hold(live.updated_at == live.created_at);
         let (life, snapshot) = (Some(live.life()), live.snapshot);
         let mut purge_times = purge_times(&snapshot, purging, ceiling, now);
         if purging.request.is_some() {

@@ -48,6 +48,8 @@ struct Entry {
     all_namespaces: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     allow_overlap: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    inherits: Vec<String>,
     max_connections: Option<NonZeroU32>,
     max_requests_per_second: Option<NonZeroU32>,
     max_namespaces: Option<NonZeroU32>,
@@ -72,7 +74,9 @@ impl Entry {
             quotas if quotas.is_unlimited() => serde_json::to_vec(&rights),
             quotas => serde_json::to_vec(&(rights, quotas)),
         };
-        hex::encode(&digest(&values.expect("they are valid JSON"))[..CHECKSUM_BYTES])
+        let mut values = values.expect("they are valid JSON");
+        values.extend(self.inherits.iter().flat_map(|name| digest(name.as_bytes())));
+        hex::encode(&digest(&values)[..CHECKSUM_BYTES])
     }
 
     fn quotas(&self) -> Quotas {
@@ -106,7 +110,7 @@ impl Entry {
             (None, true) => Scope::AllNamespaces,
             (None, false) => Scope::Unstated,
         };
-        let grant = Grant::new(&self.name, self.access, scope)?;
+        let grant = Grant::new(&self.name, self.access, scope)?.inheriting(self.inherits);
         let grant = grant.until(expires).forbidding_deletes(self.no_delete);
         Ok((digest, grant.limited_to(quotas).allowing_overlap(self.allow_overlap)))
     }
@@ -227,6 +231,7 @@ impl Grant {
             prefixes: has_prefixes.then(|| [&self.prefixes[..], &self.inner_prefixes].concat()),
             all_namespaces,
             allow_overlap: self.allow_overlap,
+            inherits: self.inherits.clone(),
             max_connections: self.quotas.max_connections,
             max_requests_per_second: self.quotas.max_requests_per_second,
             max_namespaces: self.quotas.max_namespaces,

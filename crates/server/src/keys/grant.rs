@@ -72,6 +72,9 @@ pub struct Grant {
     /// Whether its overlaps with other tenants' prefixes are meant.
     #[serde(skip)]
     pub(crate) allow_overlap: bool,
+    /// The names of tenants that have left, whose namespaces it is meant to get.
+    #[serde(skip)]
+    pub(crate) inherits: Vec<String>,
     #[serde(default, skip_serializing_if = "Quotas::is_unlimited")]
     pub(crate) quotas: Quotas,
     /// Whether it may not delete a namespace, a row or an attribute.
@@ -115,7 +118,7 @@ impl Grant {
         let mut inner_prefixes = prefixes.clone();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
         inner_prefixes.retain(|prefix| prefixes.binary_search(prefix).is_err());
-        let tenant = Tenant(first_word(&digest(name.as_bytes())));
+        let tenant = tenant_named(name);
         Ok(Self {
             name: name.into(),
             id: None,
@@ -125,6 +128,7 @@ impl Grant {
             inner_prefixes,
             exceptions: BTreeMap::new(),
             allow_overlap: false,
+            inherits: Vec::new(),
             quotas: Quotas::default(),
             no_delete: false,
             expires: None,
@@ -139,6 +143,11 @@ impl Grant {
     /// The same, saying whether its overlaps with other tenants' prefixes are meant.
     pub fn allowing_overlap(self, allow_overlap: bool) -> Self {
         Self { allow_overlap, ..self }
+    }
+
+    /// The same, as the heir of the tenants with these names.
+    pub fn inheriting(self, inherits: Vec<String>) -> Self {
+        Self { inherits, ..self }
     }
 
     /// The same, until the time at which it `expires`.
@@ -173,6 +182,10 @@ impl Grant {
 /// Whether any name can start with `prefix`. The store may refuse another, which would pass for an outage.
 pub fn may_begin_a_name(prefix: &str) -> bool {
     ["", ".", ".."].contains(&prefix) || Name::new(prefix).is_ok()
+}
+
+pub(super) fn tenant_named(name: &str) -> Tenant {
+    Tenant(first_word(&digest(name.as_bytes())))
 }
 
 /// Each prefix of `text` that is not empty, longest first.

@@ -112,13 +112,21 @@ impl Keys {
     /// Judges the present keys afresh, as if these `claims` had come before them.
     pub(crate) fn start_from(&self, claims: &BTreeSet<Claim>) {
         let mut prefixes = self.prefixes.lock();
-        *prefixes = Prefixes::of(claims);
+        *prefixes = Prefixes::default();
+        prefixes.learn(claims);
         // A process starts only on a sound file.
         self.put_in_force(Table::clone(&self.table.load()), &mut prefixes, true);
     }
 
+    /// Holds the present keys to further `claims`.
+    pub(crate) fn learn(&self, claims: &BTreeSet<Claim>) {
+        let mut prefixes = self.prefixes.lock();
+        prefixes.learn(claims);
+        self.put_in_force(Table::clone(&self.table.load()), &mut prefixes, false);
+    }
+
     /// See [`Prefixes::claims`].
-    pub(crate) fn claims(&self) -> [Vec<Claim>; 3] {
+    pub(crate) fn claims(&self) -> [Vec<Claim>; 2] {
         self.prefixes.lock().claims()
     }
 

@@ -11,13 +11,15 @@ use freshet_governor::Tenant;
 use jiff::Timestamp;
 
 use super::file;
-use super::grant::{Access, Grant, KeyError, beginnings, may_begin_a_name};
+use super::grant::{Access, Grant, KeyError, beginnings, may_begin_a_name, tenant_named};
 
-/// A tenant has had a prefix, and has not said that it shares it.
+/// A tenant has had a prefix.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Claim {
     pub prefix: String,
     pub tenant: Tenant,
+    /// Whether it has not allowed overlaps.
+    pub is_exclusive: bool,
 }
 
 /// The prefixes of some grants, each with the tenants that have had it.
@@ -33,10 +35,13 @@ struct Terms {
 }
 
 impl Prefixes {
-    pub fn of(claims: &BTreeSet<Claim>) -> Self {
-        let mut prefixes = Self::default();
-        claims.iter().for_each(|it| prefixes.terms(&it.prefix, it.tenant).is_exclusive = true);
-        prefixes
+    /// Takes in those `claims` that are news.
+    pub fn learn(&mut self, claims: &BTreeSet<Claim>) {
+        let is_known =
+            |it: &Claim| self.0.get(&it.prefix).is_some_and(|all| all.contains_key(&it.tenant));
+        for claim in Vec::from_iter(claims.iter().filter(|it| !is_known(it))) {
+            self.terms(&claim.prefix, claim.tenant).is_exclusive |= claim.is_exclusive;
+        }
     }
 
     fn terms(&mut self, prefix: &str, tenant: Tenant) -> &mut Terms {
@@ -45,14 +50,13 @@ impl Prefixes {
 
     /// Takes in the `grants` of a key file. Only one that `is_sound` can loosen a tenant's terms.
     pub fn update(&mut self, grants: &[&Grant], is_sound: bool) {
-        let has_key = |grant: &Grant| grant.access != Access::None;
         let all = grants.iter().flat_map(|grant| grant.all_prefixes().map(move |it| (*grant, it)));
         let mut given =
             Vec::from_iter(all.filter(|(_, it)| !it.is_empty() && may_begin_a_name(it)));
         self.0.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.is_present = false);
         for (grant, prefix) in &given {
             if let Some(terms) = self.0.get_mut(*prefix).and_then(|it| it.get_mut(&grant.tenant)) {
-                terms.is_present |= has_key(grant);
+                terms.is_present |= grant.is_valid();
             }
         }
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
@@ -62,20 +66,19 @@ impl Prefixes {
         for (grant, prefix) in given {
             let terms = self.terms(prefix, grant.tenant);
             terms.is_exclusive |= !grant.allow_overlap;
-            terms.is_present |= has_key(grant);
+            terms.is_present |= grant.is_valid();
         }
     }
 
     /// Whether `prefix` is new to the tenant of `grant`, and its names are those of a tenant that has left.
-    fn would_inherit(&self, grant: &Grant, prefix: &String) -> bool {
-        let holders = || beginnings(prefix).find_map(|it| self.0.get(it));
-        !grant.allow_overlap
-            && grant.prefixes.binary_search(prefix).is_ok()
-            && holders().is_some_and(|holders| {
-                !holders.contains_key(&grant.tenant)
-                    && holders.values().all(|it| !it.is_present)
-                    && holders.values().any(|it| it.is_exclusive)
-            })
+    fn would_inherit(&self, grant: &Grant, prefix: &str) -> bool {
+        let mut around = beginnings(prefix).filter_map(|it| self.0.get(it));
+        let Some(last) = around.next() else { return false };
+        let was_shared_with_it = last.values().all(|it| !it.is_exclusive)
+            && around.any(|it| it.contains_key(&grant.tenant));
+        let admits =
+            |(tenant, terms): (_, &Terms)| terms.is_present || grant.is_or_inherits(tenant);
+        !(grant.allow_overlap || was_shared_with_it || last.iter().any(admits))
     }
 
     /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`. Only its own
@@ -85,48 +88,54 @@ impl Prefixes {
         for short in outer.prefixes.iter().filter(|it| !it.is_empty() && !outer.allow_overlap) {
             if self.would_inherit(outer, short) {
                 let (key, prefix) = (&outer.name, short);
-                tracing::warn!(
-                    key,
-                    prefix,
-                    "a prefix was another tenant's, and takes `allow_overlap`"
-                );
+                tracing::warn!(key, prefix, "a prefix was another tenant's, and takes `inherits`");
                 exceptions.insert(short.clone(), false);
             }
             let later = self.0.range::<String, _>((Bound::Excluded(short), Bound::Unbounded));
             for (long, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
                 let is_own = outer.inner_prefixes.contains(long);
-                if is_own
-                    || holders.iter().any(|(it, terms)| *it != outer.tenant && terms.is_exclusive)
-                {
-                    exceptions.insert(long.clone(), is_own && !exceptions.contains_key(short));
+                let closes = |(tenant, terms): (_, &Terms)| {
+                    let is_rival = terms.is_present && tenant != &outer.tenant;
+                    terms.is_exclusive && (is_rival || !outer.is_or_inherits(tenant))
+                };
+                if is_own || holders.iter().any(closes) {
+                    exceptions.insert(long.clone(), is_own && !self.would_inherit(outer, long));
                 }
             }
         }
         exceptions
     }
 
-    /// The claims of the present tenants, those of the past ones, and those that have been given up for sharing.
-    pub fn claims(&self) -> [Vec<Claim>; 3] {
-        let [mut present, mut past, mut shared] = [const { Vec::new() }; 3];
+    /// The claims of the past tenants, and those of the present ones.
+    pub fn claims(&self) -> [Vec<Claim>; 2] {
+        let mut claims = [Vec::new(), Vec::new()];
         for (prefix, holders) in &self.0 {
-            for (tenant, terms) in holders {
-                let kind = match terms {
-                    Terms { is_exclusive: false, .. } => &mut shared,
-                    Terms { is_present: true, .. } => &mut present,
-                    Terms { is_present: false, .. } => &mut past,
-                };
-                kind.push(Claim { prefix: prefix.clone(), tenant: *tenant });
+            for (&tenant, &Terms { is_exclusive, is_present }) in holders {
+                claims[usize::from(is_present)].push(Claim {
+                    prefix: prefix.clone(),
+                    tenant,
+                    is_exclusive,
+                });
             }
         }
-        [present, past, shared]
+        claims
     }
 }
 
 impl Grant {
+    fn is_valid(&self) -> bool {
+        self.access != Access::None && !self.has_expired(|| Timestamp::now().as_millisecond())
+    }
+
+    fn is_or_inherits(&self, tenant: &Tenant) -> bool {
+        self.tenant == *tenant || self.inherits.iter().any(|name| tenant_named(name) == *tenant)
+    }
+
     /// Fails if one of its prefixes lies within one of another tenant's in `key_file`, or around one,
     /// or would pass to its tenant from another whose key is revoked or has expired.
     pub fn check_apart_from(&self, key_file: &str) -> Result<(), KeyError> {
-        let all = Vec::from_iter(file::parse(key_file).into_iter().flatten().map(|it| it.1));
+        let mut all = Vec::from_iter(file::parse(key_file).into_iter().flatten().map(|it| it.1));
+        all.retain(|it| it.is_valid() || !self.inherits.contains(&it.name));
         let mut others = all.iter().filter(|it| it.name != self.name);
         let overlap = others.find_map(|other| other.around(self).or_else(|| self.around(other)));
         overlap.or_else(|| self.inherited_from(&all)).map_or(Ok(()), Err)
@@ -144,12 +153,11 @@ impl Grant {
     }
 
     fn inherited_from(&self, others: &[Self]) -> Option<KeyError> {
-        let now = || Timestamp::now().as_millisecond();
         self.prefixes.iter().filter(|it| !it.is_empty()).find_map(|prefix| {
             let holders = || others.iter().filter(|it| it.prefixes.contains(prefix));
-            let last = &holders().find(|it| it.access == Access::None || it.has_expired(now))?.name;
+            let last = &holders().find(|it| !it.is_valid())?.name;
             let message =
-                format!("the prefix `{prefix}` belongs to the revoked or expired key `{last}`");
+                format!("the prefix `{prefix}` belongs to the revoked or expired key `{last}` (see --inherits)");
             holders().all(|it| it.name != self.name).then_some(KeyError(message))
         })
     }

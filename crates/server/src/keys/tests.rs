@@ -298,3 +298,23 @@ fn an_expired_tenants_prefix_is_refused_to_another_tenant() {
     assert!(writer("new").check_apart_from(&until(jiff::Timestamp::UNIX_EPOCH)).is_err());
     assert!(writer("new").check_apart_from(&until(jiff::Timestamp::MAX)).is_ok());
 }
+
+#[test]
+fn a_departed_tenants_names_go_only_to_its_heir_who_gets_no_others() {
+    let writer = |name, all: &[&str]| Grant::new(name, Access::Write, prefixes(all)).unwrap();
+    let reach = |old: &Grant, kept: &str, new: Grant| {
+        let keys = Keys::new(None, None).unwrap();
+        let labs = writer("labs", &["a-b-c-"]).entry_for("labs");
+        assert!(keys.load(&(old.entry_for("old") + &labs)).is_empty());
+        assert!(keys.load(&(new.entry_for("new") + &labs + kept)).is_empty());
+        let new = grant(&keys, "Bearer new").unwrap();
+        ["a-b-1", "a-b-c-1"].map(|name| new.covers(&Name::new(name).unwrap()))
+    };
+    let (old, new) = (writer("old", &["a-b-"]), || writer("new", &["a-b-"]));
+    assert_eq!(reach(&old, "", new().inheriting(vec!["old".into()])), [true, false]);
+    assert_eq!(reach(&old, "", new().inheriting(vec!["labs".into()])), [false; 2]);
+    assert_eq!(reach(&old, "", writer("new", &["a-", "a-b-"])), [false; 2]);
+    assert_eq!(reach(&old.clone().allowing_overlap(true), "", new()), [false; 2]);
+    let expired = old.clone().until(Some(jiff::Timestamp::UNIX_EPOCH)).entry_for("old");
+    assert_eq!(reach(&old, &expired, new()), [false; 2]);
+}
