@@ -8,6 +8,7 @@
 use freshet_model::Name;
 
 use crate::image::File;
+use crate::pieces::Pieces;
 
 pub(crate) const CATALOGS: &str = "catalogs/";
 pub(crate) const DATA: &str = "data/";
@@ -26,9 +27,6 @@ const MAX_FILE_NAME_BYTES: usize = 255;
 
 /// Tells one upload of a file from another. Earlier builds stored a file whole, and with none.
 pub(crate) type CopyId = Option<u64>;
-
-/// The key and the size of each piece of an object, in order.
-pub(crate) type Pieces = Vec<(String, u64)>;
 
 /// A namespace's folder as earlier builds spelled it. That is [`folder`] for all but a few names.
 pub(crate) fn plain_folder(name: &Name) -> String {

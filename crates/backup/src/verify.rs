@@ -10,8 +10,9 @@ use crate::archive::Archive;
 use crate::catalog::Line;
 use crate::image::{File, Image, LogEntry, check_segment, decode_entry};
 use crate::inventory::Folder;
-use crate::layout::{self, Pieces};
+use crate::layout;
 use crate::passes::{self, CONCURRENT_OBJECTS};
+use crate::pieces::Pieces;
 use crate::transfer::{Original, Transfers};
 
 /// For each of a catalog's `lines`, its objects that are missing or corrupt, with the reasons. An error means that
@@ -64,10 +65,10 @@ pub(crate) fn stored_segment(
     folder: &Folder,
     image: &Image,
     info: &SegmentInfo,
-) -> Original<impl Fn(&str, &[u8]) -> Result<(), Error> + use<>> {
+) -> Original<impl Fn(&Pieces, &[u8]) -> Result<(), Error> + use<>> {
     let copies = copies(folder, &image.name, image.segment_file(info), info.bytes);
     let expected = info.clone();
-    let check = move |key: &str, body: &[u8]| check_segment(key, &expected, body);
+    let check = move |pieces: &Pieces, body: &[u8]| check_segment(pieces, &expected, body);
     Original { bucket: archive.bucket.clone(), copies, bytes: info.bytes, check }
 }
 
@@ -78,11 +79,12 @@ pub(crate) fn stored_entry<T>(
     image: &Image,
     entry: LogEntry,
     keep: fn(freshet_storage::log::Entry) -> T,
-) -> Original<impl Fn(&str, &[u8]) -> Result<T, Error> + use<T>> {
+) -> Original<impl Fn(&Pieces, &[u8]) -> Result<T, Error> + use<T>> {
     let copies = copies(folder, &image.name, image.entry_file(&entry), entry.bytes);
     let name = image.name.clone();
-    let check =
-        move |key: &str, body: &[u8]| decode_entry(key, (&name, entry.position), body).map(keep);
+    let check = move |pieces: &Pieces, body: &[u8]| {
+        decode_entry(pieces, (&name, entry.position), body).map(keep)
+    };
     Original { bucket: archive.bucket.clone(), copies, bytes: entry.bytes, check }
 }
 

@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 
 use crate::digest::{Expected, Signer};
 use crate::encryption::{self, KeyRefusal, Rejection};
+use crate::store_clock::StoreClock;
 use crate::{foreign_keys, uncommitted};
 
 /// How much of a foreign reply is quoted in the error.
@@ -154,7 +155,11 @@ impl HttpService for CheckedClient {
         }
         let may_be_typed = has_extension(request.uri().path());
         let secrets = SECRET_HEADERS.map(|name| request.headers().get(name).cloned());
+        let reading = request.extensions().get().map(StoreClock::begin_reading);
         let mut response = self.client.execute(request).await?;
+        if let Some(finish) = reading.filter(|_| response.status().is_success()) {
+            finish(response.headers());
+        }
         if response.status().as_u16() >= 400 {
             response = Box::pin(read_error(response, &secrets)).await?;
         }

@@ -58,6 +58,7 @@ const MAX_CLOCK_LEAD_MS: i64 = 5_000;
 /// The only way to add to a namespace's log.
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
+    pub(super) collector: Arc<Collector>,
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
@@ -81,6 +82,7 @@ impl Writer {
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);
         let writer = Self {
             tenure: tenure.clone(),
+            collector: collector.clone(),
             queue,
             lookups: Lookups::default(),
             group_commit: group_commit.clone(),
@@ -387,9 +389,6 @@ impl Writer {
         call: &Call,
         identity: Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
-        if identity == Identity::Anonymous {
-            return Ok(None);
-        }
         let verdict = self.pause(call.deadline).await?.group_commit.judge(identity).await;
         // Writes go on during the proof. Without it, receipts that a successor has collected would
         // pass for damage.
