@@ -5,8 +5,10 @@ mod files;
 mod ndjson;
 mod npy;
 mod parquet;
+mod partition;
 mod record;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,9 +18,10 @@ use serde_json::value::to_raw_value;
 
 use self::files::{File, Format};
 pub use self::npy::Npy;
+use self::partition::Partition;
 pub(crate) use self::record::{
     Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Record, Records, SCHEMA_KEY,
-    Source, vector_declaration,
+    Source, is_vector, is_vector_type, vector_declaration,
 };
 use self::record::{
     Reader, check_columns, check_is_plain_file, encode_vector, reading, repeated_column,
@@ -81,6 +84,21 @@ impl Input {
         Ok(source)
     }
 
+    /// The distinct texts of one column. There are none unless the files are CSV.
+    pub fn values_in_csv(&self, column: &str) -> Result<BTreeSet<String>> {
+        let (files, format) = match &self.attributes {
+            Some(path) => files::find(std::slice::from_ref(path), None)?,
+            None => files::find(&self.paths, self.format)?,
+        };
+        let mut values = BTreeSet::new();
+        for File { path, partition } in files.iter().filter(|_| format == Format::Csv) {
+            let own = csv::values(path, &self.dialect, column).with_context(|| reading(path))?;
+            values.extend(partition.text(column).filter(|_| own.is_empty()));
+            values.extend(own);
+        }
+        Ok(values)
+    }
+
     /// The rows of one file after another. Only one is open at a time.
     fn open_tables(
         &self,
@@ -92,14 +110,14 @@ impl Input {
         let (files, format) = files::find(paths, format)?;
         let Reader { implied, open } = self.survey(&files, format, declared)?;
         let (dropped, bar) = (self.drop_column.clone(), bar.clone());
-        let records = files.into_iter().flat_map(move |File { path, partition }| {
+        let records = files.into_iter().flat_map(move |File { path, mut partition }| {
             bar.set_position(0);
             let records =
                 open(&path, &bar).unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
             let dropped = dropped.clone();
             records.map(move |record| {
                 record
-                    .and_then(|it| complete(it, &partition, &dropped))
+                    .and_then(|it| complete(it, &mut partition, &dropped))
                     .with_context(|| reading(&path))
             })
         });
@@ -109,7 +127,7 @@ impl Input {
     fn survey(&self, files: &[File], format: Format, declared: &Declared) -> Result<Reader> {
         let paths = Vec::from_iter(files.iter().map(|file| &*file.path));
         let mut dropped = self.drop_column.clone();
-        dropped.retain(|name| files.iter().all(|file| !file.partition.contains_key(name)));
+        dropped.retain(|name| files.iter().all(|file| !file.partition.has(name)));
         ensure!(
             format == Format::Csv || self.dialect == csv::Dialect::default(),
             "--delimiter, --quotes, --null and --trim go only with CSV"
@@ -189,18 +207,19 @@ pub(crate) fn open_export(path: &Path) -> Result<Records> {
 }
 
 /// Gives a row the values of its file's `partition`. Takes what is `dropped` out of a row or a schema line.
-fn complete(mut record: Record, partition: &Record, dropped: &[String]) -> Result<Record> {
+fn complete(mut record: Record, partition: &mut Partition, dropped: &[String]) -> Result<Record> {
     if let Some(schema) = record.get_mut(SCHEMA_KEY) {
         let mut kept: Declarations =
             serde_json::from_str(schema.get()).context("in a schema line")?;
+        // Every export starts so, including those of releases that wrote no mark.
+        if kept.get("id").is_some_and(|id| id.is_object()) {
+            partition.keep_only_inner();
+        }
         kept.retain(|name, _| !dropped.contains(name));
         *schema = to_raw_value(&kept)?;
         return Ok(record);
     }
-    for (name, value) in partition {
-        // Some writers keep the column in the files too, where it has its proper type.
-        record.entry(name.clone()).or_insert_with(|| value.clone());
-    }
+    partition.give(&mut record, dropped)?;
     record.retain(|name, _| !dropped.contains(name));
     Ok(record)
 }
