@@ -42,6 +42,8 @@ struct Known {
     can_write: bool,
     /// Since when its canary alone has failed.
     in_doubt_since: Option<Instant>,
+    /// Whether that has lasted for [`MAX_TIME_IN_DOUBT`].
+    has_failed: bool,
 }
 
 /// A namespace under a key.
@@ -110,7 +112,13 @@ impl CustomerKeys {
                 && (known.can_write || !writes)
         };
         let is_known = self.known.lock().get(key).is_some_and(is_vouched_for);
-        let tried = if is_known { Ok(()) } else { Box::pin(self.try_key(key, writes)).await };
+        // Its retries would outlast a request. The periodic check notices when it is back.
+        let has_failed = self.known.lock().get(key).is_some_and(|it| it.has_failed);
+        let tried = match (is_known, has_failed) {
+            (true, _) => Ok(()),
+            (false, true) => Err(failing_key()),
+            (false, false) => Box::pin(self.try_key(key, writes)).await,
+        };
         // A client can make up any number of keys to write under, which must not all be watched.
         if tried.is_ok() || !writes {
             self.note(name, encryption);
@@ -127,12 +135,12 @@ impl CustomerKeys {
                 let mut all = self.known.lock();
                 let known = all.entry(key.clone()).or_default();
                 (known.accepted_at, known.can_write) = (Some(sent), known.can_write || writes);
-                known.in_doubt_since = None;
+                (known.in_doubt_since, known.has_failed) = (None, false);
             }
             Err(Error::KeyRefused(_)) => self.note_refusal(key),
             Err(_) if !writes && self.is_long_in_doubt(key, sent).await => {
                 self.note_refusal(key);
-                return Err(Error::KeyRefused("the store keeps failing to read under it".into()));
+                return Err(failing_key());
             }
             Err(_) => {}
         }
@@ -145,7 +153,8 @@ impl CustomerKeys {
         self.known.lock().get_mut(key).is_some_and(|known| {
             let earlier = known.in_doubt_since.filter(|_| is_alone);
             known.in_doubt_since = earlier.or(is_alone.then_some(sent));
-            earlier.is_some_and(|since| self.host.now() >= since + MAX_TIME_IN_DOUBT)
+            known.has_failed = earlier.is_some_and(|it| self.host.now() >= it + MAX_TIME_IN_DOUBT);
+            known.has_failed
         })
     }
 
@@ -169,4 +178,8 @@ impl CustomerKeys {
         let names = |known: &Known| known.namespaces.keys().cloned().collect();
         all.iter().map(|(key, known)| (key.clone(), names(known))).collect()
     }
+}
+
+fn failing_key() -> Error {
+    Error::KeyRefused("the store keeps failing to read under it".into())
 }
