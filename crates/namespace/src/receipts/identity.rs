@@ -88,6 +88,15 @@ impl Identity {
         !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, .. })
     }
 
+    /// If its count is above 0, the hashes under which an earlier attempt's receipt could have been filed.
+    pub(crate) fn hashes_if_resend(self) -> Vec<RequestHash> {
+        match self {
+            Self::Keyed { key, retry_count: Some(1..), .. } => vec![key, alias(key)],
+            Self::Numbered { request, retry_count: 1.., .. } => vec![request],
+            _ => Vec::new(),
+        }
+    }
+
     /// Whether its key or its count says so.
     pub fn shows_resend(self) -> bool {
         self.may_be_resend() && !matches!(self, Self::Anonymous { .. })

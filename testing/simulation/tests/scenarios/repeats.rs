@@ -81,3 +81,33 @@ fn a_plain_repeat_that_undoes_nothing_is_answered() {
         },
     );
 }
+
+/// Whether a resend that is an hour late brings a deleted row back.
+async fn is_undone_much_later(client: &Client, meanwhile: Meanwhile) -> bool {
+    let write = upsert(client, [1, 2], 0);
+    apply(client, &write, 0).await;
+    apply(client, &remove(1), 0).await;
+    sleep(ms(3_600_000)).await;
+    meanwhile.happen(client).await;
+    send(client, &write, 1).await;
+    apply(client, &upsert(client, [3], 0), 1).await;
+    ids(client).await != Some(vec![2, 3])
+}
+
+#[test]
+fn a_resend_is_recognised_an_hour_after_its_namespace_was_released() {
+    let adjust = |plan: &mut Plan| plan.settings.idle_release = ms(5_000);
+    tell(adjust, async |client| assert!(!is_undone_much_later(client, Meanwhile::Nothing).await));
+}
+
+#[test]
+#[should_panic(expected = "known bug upload_outlasts_receipts")]
+fn a_resend_is_recognised_an_hour_later_by_another_node() {
+    tell(
+        |_| {},
+        async |client| {
+            let is_undone = is_undone_much_later(client, Meanwhile::Takeover).await;
+            assert!(!is_undone, "known bug upload_outlasts_receipts");
+        },
+    );
+}

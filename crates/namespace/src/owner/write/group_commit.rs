@@ -188,7 +188,12 @@ impl GroupCommit {
     }
 
     /// Brings the charge for the receipts up to date. None may be forgotten, so it cannot be refused.
-    fn charge_receipts(&self) {
+    pub fn charge_receipts(&mut self) {
+        let Tenure { context, name, clock, .. } = &*self.tenure;
+        let now = context.host.now();
+        for (hash, expiry, effect) in std::mem::take(&mut self.sequencer.receipts.unnoted) {
+            context.expired_receipts.remember(name, hash, (clock.time_of(expiry), effect), now);
+        }
         let (bytes, charged) = (self.sequencer.receipts.bytes(), self.receipt_memory.bytes());
         if bytes > charged {
             self.receipt_memory.force(bytes - charged);
@@ -228,7 +233,10 @@ impl GroupCommit {
         if !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;
         }
-        Ok(verdict)
+        let Tenure { context, name, .. } = &*self.tenure;
+        let find = |hash| context.expired_receipts.effect_of(name, hash, context.host.now());
+        let earlier = identity.hashes_if_resend().into_iter().find_map(find);
+        Ok(earlier.filter(|_| verdict == Verdict::Apply).map_or(verdict, Verdict::Ambiguous))
     }
 
     /// Refuses an attempt that may have been given up for another, which left no receipt that we have.
@@ -369,6 +377,7 @@ impl GroupCommit {
         backlog.set_tenant(submission.share.tenant);
         let time = (now, tenure.clock.age_at(now));
         let answer = self.sequencer.admit(candidate, &mut backlog, time, confirm);
+        drop(backlog);
         if id_bytes > 0 {
             self.charge_receipts();
         }

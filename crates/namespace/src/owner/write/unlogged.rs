@@ -342,5 +342,7 @@ async fn swap(
     for receipt in issued {
         sequencer.receipts.remember(receipt);
     }
+    drop(saved);
+    paused.group_commit.charge_receipts();
     Ok(())
 }
