@@ -376,7 +376,6 @@ fn a_late_attempt_with_neither_header_does_not_bring_a_row_back() {
 
 /// The asynchronous Python SDK waits for an upload for as long as its connection lasts.
 #[test]
-#[should_panic(expected = "known bug upload_outlasts_receipts")]
 fn a_resend_undoes_nothing_however_long_its_call_was_stuck() {
     tell(
         |_| {},
@@ -386,7 +385,7 @@ fn a_resend_undoes_nothing_however_long_its_call_was_stuck() {
             apply(client, &remove(1), 0).await;
             sleep(ms(400_000)).await;
             send(client, &write, 2).await;
-            assert_eq!(ids(client).await, Some(vec![2]), "known bug upload_outlasts_receipts");
+            assert_eq!(ids(client).await, Some(vec![2]));
         },
     );
 }
