@@ -125,7 +125,7 @@ def test_a_copy_needs_a_source_and_an_empty_destination(namespace):
     source.try_write(copy_from_namespace=source.name).refused(400)
     namespace.try_write(copy_from_namespace=source.name, deletes=[1]).refused()
     namespace.write(upsert_rows=[{"id": 1}])
-    namespace.try_write(copy_from_namespace=source.name).refused(400)
+    send("POST", namespace.v2, {"copy_from_namespace": source.name}, {"Idempotency-Key": "too soon"}).refused(400)
     assert namespace.ids() == [1]
     namespace.write(deletes=[1])
     send("POST", namespace.v2, {"copy_from_namespace": source.name}, {"Idempotency-Key": "again"}).ok()

@@ -251,7 +251,7 @@ fn a_purge_ends_the_loan_of_a_hold_that_was_removed_by_hand_but_not_of_one_that_
             rig.append("held", 0..1).await;
             assert_eq!(rig.delete("held").await, 200);
             rig.restart_node().await;
-            let copies = rig.world.hold_uploads(NODE);
+            let copies = rig.world.hold_segments(NODE);
             let hold = json!({"branch_from_namespace": NAME, "read_only": true});
             assert_eq!(rig.call("POST", "/v2/namespaces/held", hold, None).await.0, 200);
             rig.kill_all();
