@@ -20,6 +20,7 @@ Nor does the age of a connection help, since a proxy or a delayed handshake open
 
 Such a change now leaves a receipt like any other. A repeat within five minutes gets a 409, which names `Idempotency-Key`, if it would change something and what it acts on has changed since its last answer.
 A repeat that changes nothing is answered, and an answer that rows remain leaves no receipt. A new owner takes everything to have changed.
+The repeat of a refused change is applied if it would undo nothing, once its connection has passed a probe.
 
 An attempt that was never resent is a first write, whose client was told nothing. `--require-idempotency-key` refuses those too. What a deletion can lose is [a bug of its own](deletion_forgets_receipts.md).
 The parts of the window that are the server's own are closed separately: a [slow body](slow_upload_outlasts_key.md), an unseen hang-up and a frozen router.
@@ -32,3 +33,5 @@ a PUT even if nothing changes, and a head even for a name that does not exist.
 ## What failed
 
 The first fix [probed the connection](../deferrals-and-probes.md) of a repeat. That passes for a proxy's connection, and for a live client's resend.
+
+A draft applied a repeat again if nothing else had changed. Seed 16 showed a batch whose second run deleted the rows that its first had patched.

@@ -28,8 +28,8 @@ use super::descriptions;
 use super::identity::{Identity, KeyOrigin, Reach};
 use super::table::ReceiptTable;
 
-/// An anonymous request has no count, so its receipts have 0 in that place. They have this if it changed
-/// nothing, but a duplicate could already undo something.
+/// An anonymous request has no count, so its receipts have 0 in that place. They have this if
+/// a duplicate could already undo something.
 const OUTDATED: u8 = 1;
 
 /// What a client is finally told.
@@ -212,8 +212,10 @@ pub(crate) fn issue(
         Identity::Anonymous { .. } if answer.as_ref().is_ok_and(|it| it.rows_remaining) => {
             return None;
         }
-        Identity::Anonymous { request, .. } => {
-            Kind::Numbered { request, retry_count: 0, effect: None }
+        Identity::Anonymous { request, reach } => {
+            // A second run of a batch can undo its first, as when it deletes by what it patches.
+            let retry_count = if reach == Reach::Contents && answer.is_ok() { OUTDATED } else { 0 };
+            Kind::Numbered { request, retry_count, effect: None }
         }
         Identity::Keyed { key, request, .. } => {
             // The description has a receipt of its own.

@@ -111,3 +111,18 @@ fn a_resend_is_recognised_an_hour_later_by_another_node() {
         },
     );
 }
+
+#[test]
+fn a_plain_repeat_does_not_delete_what_its_first_run_patched() {
+    tell(
+        |_| {},
+        async |client| {
+            apply_plain(client, &upsert(client, [1], 1)).await;
+            let batch =
+                Batch { score: 3, delete_where: Some(3), patch_where: Some(1), ..Batch::default() };
+            let write = Operation::Write(batch);
+            apply_plain(client, &write).await;
+            assert_eq!(send_plain(client, &write).await, REPEATED);
+        },
+    );
+}

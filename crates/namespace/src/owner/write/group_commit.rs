@@ -239,11 +239,23 @@ impl GroupCommit {
         Ok(earlier.filter(|_| verdict == Verdict::Apply).map_or(verdict, Verdict::Ambiguous))
     }
 
-    /// Refuses an attempt that may have been given up for another, which left no receipt that we have.
-    pub fn check_presence(&self, presence: Option<Presence>) -> Result<(), Error> {
+    /// Refuses an attempt that may have been given up for another, which left no receipt that we have, or had
+    /// neither a key nor a count.
+    pub fn check_presence(
+        &self,
+        presence: Option<Presence>,
+        identity: Identity,
+    ) -> Result<(), Error> {
         let Tenure { context, clock, .. } = &*self.tenure;
         let Some(presence) = presence else { return Ok(()) };
-        let answered = self.sequencer.receipts.end_of_gap().map(|it| clock.time_of(it));
+        let receipts = &self.sequencer.receipts;
+        let repeated = match identity {
+            Identity::Anonymous { request, .. } => {
+                receipts.dated(request, self.tenure.age()).map(|(_, (issued, _))| issued).max()
+            }
+            _ => None,
+        };
+        let answered = receipts.end_of_gap().max(repeated).map(|it| clock.time_of(it));
         let is_recent =
             |it: &Instant| context.host.now() < *it + context.settings.idempotency_window;
         answered.filter(is_recent).map_or(Ok(()), |answered| presence.check_after(answered))
@@ -265,8 +277,9 @@ impl GroupCommit {
         let unchanged = match &submission.content {
             Content::Unchanged(answer, _) => answer.clone(),
             Content::Start => {
-                let started =
-                    verdict.check_applies().and_then(|()| self.check_presence(submission.presence));
+                let started = verdict
+                    .check_applies()
+                    .and_then(|()| self.check_presence(submission.presence, submission.identity));
                 return Some(started.map(|()| {
                     self.sequencer.record_start(submission.identity, self.tenure.age())
                 }));
@@ -359,7 +372,7 @@ impl GroupCommit {
 
     /// Nothing waits here, so the client is still there when its batch gets its place.
     fn admit(&mut self, candidate: Candidate, submission: &Submission, reply: &Reply) -> Answer {
-        self.check_presence(submission.presence)?;
+        self.check_presence(submission.presence, submission.identity)?;
         let (tenure, context) = (&self.tenure, &self.tenure.context);
         let confirm = || {
             context.cluster.last_pause().check_change_held_since(submission.arrived)?;

@@ -203,7 +203,7 @@ impl Writer {
         let verdict = paused.group_commit.judge_with(salvage, identity).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
-                paused.group_commit.check_presence(call.presence)?;
+                paused.group_commit.check_presence(call.presence, identity)?;
                 let description = describe.await?;
                 return self
                     .apply(call, identity, salvage.lost.clone(), paused, description, change)
