@@ -140,8 +140,9 @@ impl Client {
         let first = Call::of(namespace, &operation).into_request(None);
         let resend = self.try_once(self.any_node(), namespace, operation, CALM_PATIENCE).await;
         if matches!(resend, Attempt::Answered(_)) {
-            // As behind a proxy.
-            self.hold_back(first, Socket::Open);
+            // As behind a proxy. But a repeat of a refused change is applied if its client is there.
+            let is_done = matches!(resend, Attempt::Answered(Answer::Affected(_) | Answer::Yes));
+            self.hold_back(first, if is_done { Socket::Open } else { Socket::Closed });
         }
     }
 
