@@ -148,6 +148,10 @@ impl Session {
         if let Some(count) = request.retry_count() {
             client = client.with_header("x-stainless-retry-count", &count.to_string());
         }
+        // A ledger is deleted again and again on purpose.
+        if *request == Request::Drop {
+            client = client.confirming_repeats();
+        }
         let (method, path, body) = request.render(namespace);
         let is_change = request.identity().is_some()
             || matches!(request, Request::Drop | Request::Copy(_) | Request::Story(_));
