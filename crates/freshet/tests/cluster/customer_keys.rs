@@ -385,3 +385,18 @@ async fn no_value_of_a_refused_first_write_is_stored_without_its_key() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_key_that_is_known_to_fail_is_not_tried_again_for_each_request() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await;
+    let canary = cluster.objects("canaries/").await.unwrap().pop_first().unwrap().0;
+    let key_contains = canary.rsplit('/').next().unwrap().into();
+    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let is_shut = async || gauge(&client, "freshet_revoked_namespaces_total").await > Some(0.0);
+    until_true("it is shut", is_shut).await;
+    let first_write = json!({"upsert_rows": [{"id": 1}], "encryption": under("key-1")});
+    assert_eq!(client.write("new", &first_write).await.unwrap().status, 424);
+}
