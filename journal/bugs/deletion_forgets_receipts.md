@@ -4,7 +4,7 @@
 - **Harm:** wrong answer
 - **Workaround:** Delete it again.
 - **Test:** `a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up`; `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`, `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If the receipt of a write is lost or damaged, or too large for the node, and the namespace is deleted within five minutes, a late first attempt at that write creates it again if a proxy has kept its connection open. Nothing tells it from the first write of the new load. `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted` is expected to fail.
+- **Left:** If the receipt of a write is lost or damaged, too large for the node, or in a log whose key is revoked, and the namespace is deleted within five minutes, a late first attempt at that write creates it again if a proxy has kept its connection open. So does a resend with neither a key nor a count. Nothing tells either from the first write of the new load. `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted` is expected to fail.
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - **Harm:** lost data
 - **Workaround:** Send an `Idempotency-Key`.
 - **Test:** `test_a_deletion_through_urllib3_spares_the_next_namespace` in `tests/clients/resends/test_copied_deletions.py`; `a_transports_copy_of_a_resent_deletion_takes_no_later_namespace` in `testing/simulation/tests/scenarios/deferrals.rs`
-- **Left:** A deletion that is not deferred, and that `Urllib3Transport` or a proxy sends twice, can delete a namespace which was created again meanwhile. That concerns the synchronous Python SDK 1.21, the SDKs for other languages than Python and TypeScript, and clusters without `format-5`. An `Idempotency-Key` closes it. `test_an_old_sdks_deletion_through_urllib3_spares_the_next_namespace` is expected to fail.
+- **Left:** A deletion that is not deferred, and that `Urllib3Transport` or a proxy sends twice, can delete a namespace which was created again meanwhile. That concerns the synchronous Python SDK 1.21, the SDKs for other languages than Python and TypeScript, and clusters without `format-5`. So can any other change of an SDK but TypeScript's undo a later one, if a proxy sends it twice. An `Idempotency-Key` closes both. `test_an_old_sdks_deletion_through_urllib3_spares_the_next_namespace` is expected to fail.
 
 ## How it showed
 
