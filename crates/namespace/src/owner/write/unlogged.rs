@@ -53,7 +53,7 @@ impl Writer {
     /// A [gap](Receipt::gap) takes their place.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         Box::pin(deletion::prepare(&self.tenure, call.deadline)).await?;
-        let (lost, mut unloaded_receipts) = self.survey_receipts(call).await?;
+        let (lost, mut unloaded_receipts) = self.survey_receipts(call, true).await?;
         let salvage = Salvage::new(&lost, &unloaded_receipts);
         unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
         let allowed = |state: &State| match state.documents {
@@ -90,13 +90,17 @@ impl Writer {
         }
     }
 
-    /// The objects of receipts that are lost, and the receipts of a log that is not loaded.
+    /// The objects of receipts that are lost, if the change `passes_gaps`, and the receipts of a log that is not loaded.
     async fn survey_receipts(
         &self,
         call: &Call,
+        passes_gaps: bool,
     ) -> Result<(Vec<ReceiptsInfo>, Vec<Receipt>), Error> {
         let unloaded = Box::pin(find_unloaded_receipts(&self.tenure));
-        let found = Box::pin(futures::future::try_join(find_lost_receipts(&self.tenure), unloaded));
+        let lost = async {
+            if passes_gaps { find_lost_receipts(&self.tenure).await } else { Ok(Vec::new()) }
+        };
+        let found = Box::pin(futures::future::try_join(lost, unloaded));
         // A damaged namespace is soon released, and its receipts age only while it has an owner.
         tokio::select! {
             biased;
@@ -155,8 +159,8 @@ impl Writer {
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
         let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
-            let (lost, unloaded) = self.survey_receipts(call).await?;
-            salvage = Salvage::new(if identity.may_fall_in_gap() { &[] } else { &lost }, &unloaded);
+            let (lost, unloaded) = self.survey_receipts(call, !identity.may_fall_in_gap()).await?;
+            salvage = Salvage::new(&lost, &unloaded);
         }
         self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
     }
@@ -199,7 +203,7 @@ impl Writer {
         let verdict = paused.group_commit.judge_with(salvage, identity).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
-                paused.group_commit.check_presence(call.presence)?;
+                paused.group_commit.check_presence(call.presence, identity)?;
                 let description = describe.await?;
                 return self
                     .apply(call, identity, salvage.lost.clone(), paused, description, change)
@@ -363,5 +367,7 @@ async fn swap(
             .await
             .map_err(|_| unsettled())?;
     }
+    drop(saved);
+    paused.group_commit.charge_receipts();
     Ok(())
 }
