@@ -28,6 +28,9 @@ pub(super) struct Past {
     sights: Vec<Sight>,
     /// Whether a purge has been sent.
     may_be_purged: bool,
+    /// How many have had no answer, and when the last of the others had its own.
+    open_purges: usize,
+    purge_answered: Option<Moment>,
     /// When the last one to be acknowledged was sent.
     purged: Option<Moment>,
 }
@@ -116,7 +119,7 @@ impl Workload {
         }
         match client.perform(namespace, Operation::Undelete).await {
             Answer::Yes => metrics::counter!("deletions undone").increment(1),
-            Answer::Absent if was_deleted && self.must_keep(namespace, began) => {
+            Answer::Absent if was_deleted && self.must_undelete(namespace, began) => {
                 panic!("`{namespace}` was deleted at {began:?}, and cannot be brought back")
             }
             _ => {}
@@ -126,23 +129,40 @@ impl Workload {
 
     pub(super) async fn purge(&self, namespace: &str) {
         let (client, began) = (&self.client, self.client.moment());
-        self.with_past(namespace, |past| past.may_be_purged = true);
+        self.with_past(namespace, |past| {
+            past.may_be_purged = true;
+            past.open_purges += 1;
+        });
         let (node, purge) = (self.choose_node(namespace), Operation::Purge);
         // One of unknown outcome is not recorded, since undoing may always come too late.
         if client.attempt(node, namespace, &purge, None, CALM_PATIENCE).await
             == Attempt::Answered(Answer::Yes)
         {
             client.record(namespace, purge, began, Some(Answer::Yes));
-            self.with_past(namespace, |past| past.purged = past.purged.max(Some(began)));
+            self.with_past(namespace, |past| {
+                past.purged = past.purged.max(Some(began));
+                past.open_purges -= 1;
+                past.purge_answered = Some(client.moment());
+            });
         }
     }
 
     /// Whether the namespace is bound to have every state that it has had `since` then.
     fn must_keep(&self, namespace: &str, since: Moment) -> bool {
+        self.is_within_retention(since) && !self.with_past(namespace, |past| past.may_be_purged)
+    }
+
+    /// Whether a deletion that was sent then is bound to be kept. No earlier purge is an excuse.
+    fn must_undelete(&self, namespace: &str, sent: Moment) -> bool {
+        let are_earlier =
+            |past: &mut Past| past.open_purges == 0 && past.purge_answered < Some(sent);
+        self.is_within_retention(sent) && self.with_past(namespace, are_earlier)
+    }
+
+    fn is_within_retention(&self, since: Moment) -> bool {
         let (plan, now) = (self.plan(), self.client.fleet.world.now());
         plan.settings.retention.is_some_and(|retention| now < since.time + retention)
             && !plan.faults.iter().any(|fault| matches!(fault, Fault::WallClockJump))
-            && !self.with_past(namespace, |past| past.may_be_purged)
     }
 
     fn with_past<T>(&self, namespace: &str, look: impl FnOnce(&mut Past) -> T) -> T {
