@@ -16,9 +16,11 @@ use crate::customer_keys::{CustomerKeys, KEY_CHECK_INTERVAL};
 use crate::fold_budget::FoldBudget;
 use crate::holds::Holds;
 use crate::inline_budget::InlineBudget;
+use crate::load_turns::LoadTurns;
 use crate::pins::Pins;
 use crate::put_budget::PutBudget;
 use crate::recall::Budget;
+use crate::receipts::expired::ExpiredReceipts;
 use crate::receipts::inherited::InheritedReceipts;
 use crate::receipts::presence::ClockReading;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
@@ -32,6 +34,8 @@ pub(crate) const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);
 
+/// Expired receipts may take one part in this many of what a key may have for receipts.
+const EXPIRED_RECEIPTS_ONE_IN: u64 = 8;
 /// Folds are put off only while the backlogs have less than one part in this many of their memory.
 const LATE_TAILS_ONE_IN: u64 = 8;
 
@@ -49,6 +53,8 @@ pub struct Context {
     pub settings: Settings,
     /// The memory of requests and of backlogs.
     pub memory: Governor,
+    /// For claims.
+    pub load_turns: LoadTurns,
     /// The customers' keys of what is open or cached.
     pub keys: CustomerKeys,
     /// The segments that queries are still reading.
@@ -68,6 +74,7 @@ pub struct Context {
     /// For parsing and binding writes where they arrive.
     pub inline_writes: InlineBudget,
     pub(crate) put_budget: PutBudget,
+    pub(crate) expired_receipts: ExpiredReceipts,
     pub(crate) inherited_receipts: InheritedReceipts,
 }
 
@@ -83,12 +90,16 @@ impl Context {
         // Followers on other nodes rely on the roster's grace period.
         let grace = settings.grace.max(cluster.view().roster.grace);
         let settings = Settings { grace, ..settings };
+        let load_turns = LoadTurns::within(settings.backlog_memory_bytes);
         let memory = Governor::new(settings.request_memory_bytes, settings.backlog_memory_bytes);
         let pins = Pins::new(cache.memory_bytes(), settings.read_memory_bytes);
         let id_pins = Pins::within(settings.request_memory_bytes / 4, settings.read_memory_bytes);
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),
+            expired_receipts: ExpiredReceipts::new(
+                memory.largest_bytes(Pool::Receipts) / EXPIRED_RECEIPTS_ONE_IN,
+            ),
             started: host.now(),
             put_budget: PutBudget::new(settings.log_put_budget),
             // Each audit of the cache notes again what is still there.
@@ -104,6 +115,7 @@ impl Context {
             cluster,
             settings,
             memory,
+            load_turns,
             holds: Holds::default(),
             spreads: Spreads::default(),
             pins,

@@ -98,6 +98,8 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         address: server.url(),
         role: Role::Node,
         weight: 1,
+        is_router: false,
+        has_rejoined: false,
         features: Default::default(),
         memory_bytes: None,
         lease: None,

@@ -18,6 +18,8 @@ use crate::{Store, StoreError};
 
 /// With so many more pairs of requests, failures at random pass for a refusal less than once in 5,000 times.
 const PAIRS: usize = 6;
+/// A store also withholds an object that a lifecycle rule has archived.
+const ARCHIVED: [&str; 3] = ["InvalidObjectState", "BlobArchived", "BlobBeingRehydrated"];
 
 impl CloudStore {
     /// What it means that a GET of `key` has ended with `error`.
@@ -93,6 +95,7 @@ impl CloudStore {
 /// outcome nothing else depends on.
 fn suspect(key: &str, error: &Error) -> Option<Rejection> {
     find_rejection(error).filter(|rejection| match rejection.status {
+        _ if ARCHIVED.contains(&rejection.code.as_str()) => false,
         StatusCode::INTERNAL_SERVER_ERROR => key.starts_with(CANARIES),
         StatusCode::NOT_IMPLEMENTED => true,
         StatusCode::NOT_FOUND if matches!(error, Error::NotFound { .. }) => false,

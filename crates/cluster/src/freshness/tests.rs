@@ -271,3 +271,53 @@ fn sponsors_are_spread_so_that_one_at_most_shares_the_nodes_zone_or_machine() {
         }
     }
 }
+
+#[test]
+fn a_router_in_a_third_zone_is_taken_before_a_second_sponsor_in_the_nodes_own() {
+    let mut roster = roster_with_feature(5);
+    for (member, zone) in roster.members.iter_mut().zip(["a", "a", "a", "b", "c"]) {
+        member.zone = Some(zone.into());
+    }
+    let is_taken = |roster: &Roster| choose(roster, &roster.members[0], 3).contains(&founder(4));
+    roster.members[4].weight = 0;
+    assert!(!is_taken(&roster), "it is stopping or sick");
+    roster.members[4].is_router = true;
+    assert!(is_taken(&roster));
+}
+
+#[test]
+fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
+    let mut node = Process::new(0, 3, roster_with_feature(3));
+    let choice = node.propose();
+    node.land(&choice);
+    node.land(&[evict(2, 0)]);
+    let choice = node.propose();
+    let mut back = node.view.roster.members[1].clone();
+    (back.name, back.features) = ("back".into(), [FORMAT_5.name.into()].into());
+    back.incarnation = Incarnation { admitted: node.view.roster.version, token: 7 };
+    node.land(&[choice, vec![Change::Admit(back)]].concat());
+    assert_eq!(node.view.roster.members.len(), 3);
+    let choice = node.propose();
+    assert!(!choice.is_empty());
+    node.land(&choice);
+    let sponsors = &node.view.roster.sponsorship(node.name).unwrap().sponsors;
+    assert!(sponsors.iter().any(|it| it.token == 7), "{sponsors:?}");
+}
+
+#[test]
+fn while_death_is_presumed_a_quorum_on_the_nodes_own_machine_proves_nothing() {
+    for (on_machine, is_presumed, is_proved) in
+        [(3, true, false), (2, true, true), (3, false, true)]
+    {
+        let mut roster = roster_with_feature(4);
+        roster.members[..on_machine].iter_mut().for_each(|it| it.machine = Some("one".into()));
+        let mut node = Process::new(0, 3, roster);
+        node.freshness = node.freshness.presuming_death(is_presumed);
+        let choice = node.propose();
+        node.land(&choice);
+        node.raise_floor();
+        let (ticket, calls) = node.ask();
+        node.hear_yes(&calls);
+        assert_eq!((node.covers(ticket), ticket.needs_bucket()), (is_proved, !is_proved));
+    }
+}

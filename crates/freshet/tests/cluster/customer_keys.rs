@@ -312,6 +312,10 @@ async fn a_revoked_key_does_not_make_a_poll_say_that_a_finished_copy_has_failed(
     copy.upsert(&cluster.client(0).with_header("idempotency-key", "write"), 0..1, 2).await;
     copy.until_indexed(&client).await;
     revoke(&cluster, &["key-1"]).await;
+    for node in cluster.nodes() {
+        node.kill().await;
+        node.start().await.unwrap();
+    }
     until_true("the key is refused", async || status_of_query(&client, "copy").await == 424).await;
     until_true("the poll ends", async || poll(1).await["status"] == "finished").await;
     assert_eq!(poll(1).await["result"]["success"]["rows_affected"], 500);
@@ -384,4 +388,19 @@ async fn no_value_of_a_refused_first_write_is_stored_without_its_key() {
             object.status == 200 && !String::from_utf8_lossy(&object.body).contains("confidential")
         );
     }
+}
+
+#[tokio::test]
+async fn a_key_that_is_known_to_fail_is_not_tried_again_for_each_request() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await;
+    let canary = cluster.objects("canaries/").await.unwrap().pop_first().unwrap().0;
+    let key_contains = canary.rsplit('/').next().unwrap().into();
+    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let is_shut = async || gauge(&client, "freshet_revoked_namespaces_total").await > Some(0.0);
+    until_true("it is shut", is_shut).await;
+    let first_write = json!({"upsert_rows": [{"id": 1}], "encryption": under("key-1")});
+    assert_eq!(client.write("new", &first_write).await.unwrap().status, 424);
 }

@@ -17,9 +17,10 @@ mod unclaimed;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing};
-use freshet_host::Instant;
+use freshet_host::{Instant, Share};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{
@@ -34,9 +35,8 @@ use freshet_storage::lineage::current_head::{
 };
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
 use freshet_storage::lineage::newer_objects::check_none_is_newer;
-use freshet_storage::list::list_all;
+use freshet_storage::list::list_abridged;
 use freshet_storage::log::Room;
-use freshet_storage::paths;
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::Shared;
@@ -56,6 +56,8 @@ use crate::transfer::prepared::Prepared;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
+/// Between a change's attempts to open its namespace in an outage.
+const OUTAGE_PAUSE: Duration = Duration::from_millis(500);
 
 type Opened = Result<Arc<Owned>, Failure>;
 
@@ -226,8 +228,12 @@ impl Registry {
             return Ok(owned);
         }
         // The opening has a task of its own, which goes on through an outage.
-        let opening = self.wait_until_open(name, intent);
-        let opened = Box::pin(self.context.cluster.wait_for_bucket(deadline, opening)).await;
+        let Context { host, cluster, .. } = &*self.context;
+        let opened = if intent.is_change && !cluster.is_in_outage() {
+            Box::pin(host.until(deadline, self.open_despite_outage(name, intent))).await.ok()
+        } else {
+            Box::pin(cluster.wait_for_bucket(deadline, self.wait_until_open(name, intent))).await
+        };
         opened.unwrap_or_else(|| Err(unavailable("the namespace is still opening").into()))
     }
 
@@ -239,6 +245,18 @@ impl Registry {
             Held::Owned(_) => return None,
         };
         preview.await.ok()
+    }
+
+    /// The caller's deadline bounds the attempts.
+    async fn open_despite_outage(self: &Arc<Self>, name: &Name, intent: Intent) -> Opened {
+        let Context { host, cluster, .. } = &*self.context;
+        loop {
+            match self.wait_until_open(name, intent.clone()).await {
+                Err(Failure::Error(Error::Unavailable(_))) if cluster.is_in_outage() => {}
+                opened => return opened,
+            }
+            host.sleep(OUTAGE_PAUSE).await;
+        }
     }
 
     async fn wait_until_open(self: &Arc<Self>, name: &Name, mut intent: Intent) -> Opened {
@@ -306,7 +324,12 @@ impl Registry {
         held.insert(name.clone(), Held::Opening(opening.clone()));
         drop(held);
         // In its own task, so that no client's hang-up abandons a claim.
-        self.context.host.detach(self.clone().hold(name.clone(), intent, show, sender));
+        self.context.host.detach(self.clone().hold(
+            name.clone(),
+            (intent, Share::current()),
+            show,
+            sender,
+        ));
         Ok((Held::Opening(opening), true))
     }
 
@@ -314,12 +337,13 @@ impl Registry {
     async fn hold(
         self: Arc<Self>,
         name: Name,
-        intent: Arc<Mutex<Intent>>,
+        (intent, share): (Arc<Mutex<Intent>>, Share),
         preview: oneshot::Sender<Replica>,
         sender: oneshot::Sender<Opened>,
     ) {
-        let opening = std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, intent, preview)))
-            .catch_unwind();
+        // Its reads wait in the line of the key that began it, and not in that of the node's own work.
+        let opening = share.scope(Box::pin(self.acquire(&name, intent, preview)));
+        let opening = std::panic::AssertUnwindSafe(opening).catch_unwind();
         let opened = opening.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
         if let Some(follower) = self.follower(&name).filter(|_| opened.is_err()) {
             // The claim may have listed an older head's segments. While the follower has the namespace
@@ -478,7 +502,7 @@ impl Registry {
     /// Holds a head whose floor is lost against the namespace's objects instead.
     async fn check_without_floor(&self, name: &Name, head: &Head) -> Result<(), Error> {
         let Context { host, bucket, .. } = &*self.context;
-        let listed = list_all(bucket, &paths::prefix(name)).await?;
+        let listed = list_abridged(bucket, name).await?.listed;
         let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
         let room = &Room::new(host, &self.context.memory);
         let checked =
@@ -498,6 +522,7 @@ impl Registry {
         replica.usage().note_request();
         let floor = FirstFloor::read(&self.context, name, saved.head.epoch);
         let owner = Owner::start(replica, saved, floor, Some(end_of_log));
+        owner.check_inherited_keys();
         Some(Arc::new(Owned::new(owner, Some(inheritance))))
     }
 

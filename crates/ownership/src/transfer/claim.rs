@@ -145,10 +145,14 @@ pub(crate) async fn take(
         head.begin_mirroring();
     }
     // A follower has opened the namespace already, and we have outlived any attempt of our own.
-    let is_untried = held.is_none() && found.owner != Some(me);
+    let was_follower = held.is_some();
+    let is_untried = !was_follower && found.owner != Some(me);
     let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
+    // Before the swap, so that waiting leaves no epoch behind.
+    let turns =
+        context.load_turns.take(head.epoch.0.saturating_sub(found.position.epoch.0).max(1)).await;
     let floor = FirstFloor::read(context, name, head.epoch);
     let mut memory = found.has_open_log().then(|| context.memory.begin_load());
     let loaded = match time_aside {
@@ -173,6 +177,7 @@ pub(crate) async fn take(
             proof.map_err(unavailable).and(loaded)
         }
     };
+    drop(turns);
     if let Err(Error::Damaged(_)) = loaded {
         Box::pin(check_not_overtaken(context, name, &head)).await?;
     }
@@ -185,6 +190,9 @@ pub(crate) async fn take(
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
     let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, floor, None);
     drop(memory);
+    if was_follower {
+        owner.check_inherited_keys();
+    }
     owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     owner.record_opening().await.map_err(|_| no_longer_owner())?;
     Ok(owner)

@@ -5,9 +5,11 @@
 //! rows that have won. The coordinator [merges](merging) what they return as it comes.
 //!
 //! A part's first step is routed like any query, so it waits out a change of owner. If a later one finds its
-//! snapshot gone, the whole [run] begins again. Any other failure of a part fails the query.
+//! snapshot gone, the whole [run] begins again. A step that gets a 429 is sent again, with fewer beside it.
+//! Any other failure of a part fails the query.
 
 mod merging;
+mod narrowing;
 mod run;
 
 use std::sync::Arc;
@@ -99,13 +101,18 @@ async fn answer(
         let memory = owner.namespaces.memory().reserve(Pool::Requests, grant.tenant);
         Arc::new(memory.beside(parsed.request_bytes()))
     };
-    let (began, mut runs) = (host.now(), 1..=MAX_RUNS);
+    let (began, mut runs, mut crowded) = (host.now(), 1..=MAX_RUNS, 0);
     let (outcome, memory) = loop {
         runs.next().ok_or_else(|| Error::Unavailable("the query kept losing its nodes".into()))?;
         let memory = reserve();
-        match Run::new(router, &plan, memory.clone()).answer().await {
+        match Run::new(router, &plan, memory.clone(), crowded).answer().await {
             Ok(outcome) => break (outcome, memory),
             Err(Setback::Refused(reply)) => return Err(reply),
+            Err(Setback::Crowded(error)) if runs.is_empty() => return Err(error.into()),
+            Err(Setback::Crowded(_)) => {
+                crowded += 1;
+                plan.stages.lock().restart();
+            }
             Err(Setback::Lost) => {
                 metrics::counter!("freshet_fanout_restarts_total").increment(1);
                 plan.stages.lock().restart();

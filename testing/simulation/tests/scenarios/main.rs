@@ -37,6 +37,7 @@ mod marooned;
 mod lookups;
 mod moves;
 mod other_stores;
+mod overloads;
 mod parts;
 mod past;
 mod pools;

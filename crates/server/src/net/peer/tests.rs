@@ -89,6 +89,8 @@ impl Fixture {
             address,
             role: Role::Node,
             weight: 1,
+            is_router: false,
+            has_rejoined: false,
             zone: None,
             machine: None,
             place: None,
