@@ -13,7 +13,7 @@ import subprocess
 import threading
 import time
 import uuid
-from contextlib import closing, contextmanager, nullcontext
+from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -58,10 +58,7 @@ class Relay(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
         request = (self.command, self.path, dict(self.headers), body)
         self.server.requests.append(request)
-        # A write from JavaScript takes effect with its second request.
-        is_deferred = self.server.meanwhile and self.headers["x-stainless-lang"] == "js" and not any(
-            name.lower() == "idempotency-key" for name in self.server.requests[0][2])
-        if len(self.server.requests) == (2 if is_deferred else 1):
+        if len(self.server.requests) == 1:
             if self.server.meanwhile:
                 assert send(NODES[0]["url"], *request)[0] == 200
                 self.server.meanwhile()
@@ -153,7 +150,7 @@ def test_a_row_deleted_after_the_resend_stays_deleted(proxy, name, write):
 def test_a_row_deleted_after_a_lost_reply_stays_deleted(proxy, name, write):
     url = NODES[1]["url"]
     proxy.meanwhile = lambda: through(url, name).write(deletes=[1])
-    with pytest.raises(InternalServerError) if write is write_with_python else nullcontext():
+    with pytest.raises((InternalServerError, subprocess.CalledProcessError)):
         write(proxy.url, name)
     assert ids(url, name) == [2]
     # The SDK was told to stop, and the application may write the same rows again on purpose.

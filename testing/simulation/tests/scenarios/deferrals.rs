@@ -32,7 +32,7 @@ pub(super) fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Bu
 }
 
 async fn post(client: &Client, body: &Value, retry_count: u16) -> Response<Bytes> {
-    send(client, 0, from_sdk(Request::post(PATH), "python", retry_count), body).await
+    send(client, 0, from_sdk(Request::post(PATH), "js", retry_count), body).await
 }
 
 async fn delete(client: &Client, language: &str, retry_count: u16) -> Response<Bytes> {
@@ -230,7 +230,7 @@ fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace(
 fn a_copy_that_was_deferred_while_it_ran_is_finished_though_its_source_was_deleted() {
     tell(adjust, async |client| {
         let (copy, stall) = Stalled::begin(client, None).await;
-        let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "python", 0);
+        let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
         let body = json!({"copy_from_namespace": NAME});
         let deletion = async {
             sleep(ms(3_000)).await;
