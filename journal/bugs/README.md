@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
+There are 518: 17 open, 24 partly fixed, 476 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -13,14 +13,19 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [kill_loses_record_of_deletion](kill_loses_record_of_deletion.md) | partly fixed | lost data | A kill lost the record of an acknowledged deletion |
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
+| [runtime_copies_a_write](runtime_copies_a_write.md) | open | lost data | Some JavaScript runtimes send an SDK's write twice, and both are applied |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
+| [import_misreads](import_misreads.md) | partly fixed | wrong answer | An import misread durations, pandas' default JSON and an emptied namespace |
+| [match_across_fragments_has_no_highlight](match_across_fragments_has_no_highlight.md) | open | wrong answer | A match that spans fragments gets no highlight |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
+| [readings_stop_silently](readings_stop_silently.md) | open | wrong answer | Under `legal`, spaced initials are not found after very many others |
+| [spread_pages_follow_the_cache](spread_pages_follow_the_cache.md) | open | wrong answer | Pages of a spread namespace repeat a row when a holder stops |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
-| [upload_outlasts_receipts](upload_outlasts_receipts.md) | open | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
+| [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
@@ -31,6 +36,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
+| [crop_counts_spellings](crop_counts_spellings.md) | open | broken promise | `max_chars` takes the spellings of one word for different matches |
 | [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | open | broken promise | Deleted rows still fill a quota, and are billed |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
@@ -43,6 +49,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
 | [verify_names_a_sound_piece](verify_names_a_sound_piece.md) | partly fixed | broken promise | `verify --backup` named a sound object in place of the damaged one |
+| [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
 | [backup_takes_damaged_log_for_whole](backup_takes_damaged_log_for_whole.md) | fixed | lost data | A backup took a damaged log for a whole one |
@@ -64,6 +71,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
+| [failed_import_claims_any_namespace](failed_import_claims_any_namespace.md) | fixed | lost data | After a run that wrote nothing, `import --all` overwrote a live namespace |
 | [failed_restore_pins_old_backup](failed_restore_pins_old_backup.md) | fixed | lost data | A restore that had failed made a later one bring back an old backup |
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
@@ -94,10 +102,12 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
 | [ordering_against_null_takes_every_row](ordering_against_null_takes_every_row.md) | fixed | lost data | A delete from infinity on took every row |
+| [parquet_list_becomes_a_second_vector](parquet_list_becomes_a_second_vector.md) | fixed | lost data | A Parquet list became a second vector, and was rounded |
 | [paused_backup_reports_a_damaged_backup](paused_backup_reports_a_damaged_backup.md) | fixed | lost data | A command that had lost the archive's lock could still harm it |
 | [peer_stays_in_doubt](peer_stays_in_doubt.md) | fixed | lost data | After an ordinary outage a sound node stayed in doubt for ever, so it caught no copy |
 | [purge_ends_undelete](purge_ends_undelete.md) | fixed | lost data | A deletion during a purge could not be undone |
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
+| [quoted_cell_becomes_null](quoted_cell_becomes_null.md) | fixed | lost data | A quoted empty string in CSV became null |
 | [removal_by_hand_destroys_hold](removal_by_hand_destroys_hold.md) | fixed | lost data | The manual's removal by hand destroyed a legal hold |
 | [replaced_node_drops_usage](replaced_node_drops_usage.md) | fixed | lost data | A replaced node dropped its usage |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
@@ -108,7 +118,6 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
 | [revoked_key_forgets_resends](revoked_key_forgets_resends.md) | fixed | lost data | A revoked key hid receipts, so duplicates destroyed a hold and brought rows back |
 | [rotation_splits_a_record](rotation_splits_a_record.md) | fixed | lost data | A full disk left an audit record in halves |
-| [runtime_copies_a_write](runtime_copies_a_write.md) | fixed | lost data | Some JavaScript runtimes sent an SDK's write twice, and both were applied |
 | [schema_first](schema_first.md) | fixed | lost data | A first write of only a schema was acknowledged and thrown away |
 | [second_delete_ends_undelete](second_delete_ends_undelete.md) | fixed | lost data | A second deletion of a deleted namespace ended its time to undelete |
 | [second_npy_overwrites_the_first](second_npy_overwrites_the_first.md) | fixed | lost data | A second `.npy` file replaced the rows of the first |
@@ -123,6 +132,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [started_copy_has_no_snapshot](started_copy_has_no_snapshot.md) | fixed | lost data | Deleting the source just after `start_copy_from` left neither namespace |
 | [stopped_export_passes_for_whole](stopped_export_passes_for_whole.md) | fixed | lost data | An export that was interrupted imported as if it were whole |
 | [successor_keeps_no_past](successor_keeps_no_past.md) | fixed | lost data | After a deletion during a purge, the next namespace of that name kept no past |
+| [tsv_quotes_still_swallow_rows](tsv_quotes_still_swallow_rows.md) | fixed | lost data | Quotation marks made one row of several, in three more kinds of file |
 | [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
@@ -195,6 +205,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [paging](paging.md) | fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
 | [partial_delete_lets_patch_save_rows](partial_delete_lets_patch_save_rows.md) | fixed | wrong answer | A patch kept rows from a partial delete in the same write |
 | [partial_patch_never_ends](partial_patch_never_ends.md) | fixed | wrong answer | A partial patch by filter took the same rows for ever |
+| [partition_is_judged_by_spelling](partition_is_judged_by_spelling.md) | fixed | wrong answer | An import missed a partition or a Delta table, depending on how its path was spelt |
 | [partly_composed_word_is_missed](partly_composed_word_is_missed.md) | fixed | wrong answer | A word was missed if only some of its accents were composed |
 | [percentile_takes_next_rank](percentile_takes_next_rank.md) | fixed | wrong answer | `ApproxPercentile` gave the next value for some shares |
 | [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
@@ -221,6 +232,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [small_promises](small_promises.md) | fixed | wrong answer | A fusion ignored `top_k`, the legal tokenizer missed spellings of initials, and a schema at its limits was refused |
 | [stale_hint](stale_hint.md) | fixed | wrong answer | A low effort outlived the queries and the rows that it was learned from |
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
+| [stale_on_wrong_evidence](stale_on_wrong_evidence.md) | fixed | wrong answer | With `--presume-dead-after`, one suspended machine served deleted rows |
 | [stamp_across_namespaces_is_too_late](stamp_across_namespaces_is_too_late.md) | fixed | wrong answer | A branch as of a query across namespaces had rows that the query never saw |
 | [stamp_goes_back](stamp_goes_back.md) | fixed | wrong answer | A query gave a stamp from before acknowledged writes |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
@@ -252,9 +264,11 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |
 | [narrowed_key_still_deletes](narrowed_key_still_deletes.md) | fixed | security | A DELETE with a late body escaped `no_delete` |
 | [nested_prefixes](nested_prefixes.md) | fixed | security | One tenant's prefix silently covered another's |
+| [prefix_opens_after_restore](prefix_opens_after_restore.md) | fixed | security | A restore opened a departed tenant's prefix |
 | [prefix_opens_at_restart](prefix_opens_at_restart.md) | fixed | security | A restart let `acme-` read `acme-labs-` |
 | [prefix_search_reads_holds](prefix_search_reads_holds.md) | fixed | security | A search by prefix showed the rows of legal holds |
 | [refusal_is_stored_without_key](refusal_is_stored_without_key.md) | fixed | security | A refused first write's value was stored without the customer's key |
+| [rename_opens_inner_tenant](rename_opens_inner_tenant.md) | fixed | security | Handing a prefix over opened other tenants, and some passed unasked |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
 | [revocation_is_missed](revocation_is_missed.md) | fixed | security | A revocation in other words was taken for an outage |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
@@ -342,6 +356,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | fixed | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [foreign_floor_merged](foreign_floor_merged.md) | fixed | lost service | An owner merged another cluster's floor into its own, and its sound log then looked too short |
 | [further_vectors_read_many_times](further_vectors_read_many_times.md) | fixed | lost service | A cold search of a further vector read its segments many times over |
+| [given_up_openings_never_end](given_up_openings_never_end.md) | fixed | lost service | After an outage, small nodes read logs without end |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
 | [import_window_overestimated](import_window_overestimated.md) | fixed | lost service | An import that took its link for faster than it was gave up |
@@ -349,6 +364,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [indexers_evict_all_nodes](indexers_evict_all_nodes.md) | fixed | lost service | Indexers that could not reach the nodes evicted them all, again and again |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |
 | [jitter_cuts_reads_off](jitter_cuts_reads_off.md) | fixed | lost service | A bucket whose delay varied was taken for a narrow link |
+| [joint_schemas_fill_memory](joint_schemas_fill_memory.md) | fixed | lost service | Queries across many schemas outgrew a node's memory |
 | [key_takes_impossible_prefix](key_takes_impossible_prefix.md) | fixed | lost service | `freshet key` made a key that reached nothing |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [keywords_scored_every_row](keywords_scored_every_row.md) | fixed | lost service | A keyword query scored every row until it had found enough |
@@ -374,9 +390,15 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [narrow_link_backs_up_nothing](narrow_link_backs_up_nothing.md) | fixed | lost service | Over a narrow link a backup stored nothing, or lost its lock |
 | [newer_backup_derails_resumed_restore](newer_backup_derails_resumed_restore.md) | fixed | lost service | A killed restore could not be finished once another backup had run |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
+| [one_key_takes_every_connection](one_key_takes_every_connection.md) | fixed | lost service | One key's uploads stalled another's new connections |
+| [one_row_per_title_times_out](one_row_per_title_times_out.md) | fixed | lost service | A limit for each value of a text timed out |
+| [openings_stop_other_tenants](openings_stop_other_tenants.md) | fixed | lost service | One tenant's queries of missing names held up another's writes |
+| [outage_fails_first_write](outage_fails_first_write.md) | fixed | lost service | A first write got a 503 in a short outage |
+| [overloaded_fanouts_all_fail](overloaded_fanouts_all_fail.md) | fixed | lost service | Queries across namespaces all failed in an overload, and some on an idle node |
 | [overtime_misjudged](overtime_misjudged.md) | fixed | lost service | A long query was cut off if it went through a third node, and one that stood still got its 503 late |
 | [padded_requests_uncharged](padded_requests_uncharged.md) | fixed | lost service | A long request other than a query or a write was charged for its length alone |
 | [page_with_a_body_is_damage](page_with_a_body_is_damage.md) | fixed | lost service | A proxy's page that has the form of an object made a sound namespace answer 500 for a while |
+| [parquet_decimal_ids_are_refused](parquet_decimal_ids_are_refused.md) | fixed | lost service | Ordinary Parquet files were refused |
 | [partial_write_too_large](partial_write_too_large.md) | fixed | lost service | A partial delete by filter got a 413 however often it was sent |
 | [phrase_of_stop_words](phrase_of_stop_words.md) | fixed | lost service | A legal phrase of stop words whose letters could be one name made the query panic |
 | [pings_hide_black_hole](pings_hide_black_hole.md) | fixed | lost service | A node that can exchange only small packets with its peers keeps its namespaces |
@@ -392,11 +414,13 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
 | [refused_witness_evicts_node](refused_witness_evicts_node.md) | fixed | lost service | A node that refused two peers was evicted again and again, though another reached it |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
+| [reopened_spread_becomes_one_segment](reopened_spread_becomes_one_segment.md) | fixed | lost service | An idle spread namespace was merged into one segment |
 | [repeated_pauses_starve_queries](repeated_pauses_starve_queries.md) | fixed | lost service | A node that was paused again and again answered no query |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
 | [revoked_key_keeps_connections](revoked_key_keeps_connections.md) | fixed | lost service | A revoked key's clients kept its tenant's connections |
 | [roster_reads_keep_store_saturated](roster_reads_keep_store_saturated.md) | fixed | lost service | Reads of the roster kept a slow store saturated |
+| [router_zone_is_no_sponsor](router_zone_is_no_sponsor.md) | fixed | lost service | A zone of routers gave no sponsor |
 | [seal_before_repair](seal_before_repair.md) | fixed | lost service | The loss of an unacknowledged entry's only key, amid a takeover, made its namespace answer 500 |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
 | [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |
@@ -410,12 +434,15 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [sponsors_across_a_split](sponsors_across_a_split.md) | fixed | lost service | The two nodes that won a split kept taking sponsors that they could not reach |
+| [stand_in_gives_up_on_long_log](stand_in_gives_up_on_long_log.md) | fixed | lost service | While an owner was unfenced, even queries of old rows were refused |
 | [store_error_not_logged](store_error_not_logged.md) | fixed | lost service | A job that the store made fail logged nothing of the store's error |
 | [stray_head](stray_head.md) | fixed | lost service | A stranger's object among the heads was listed as a damaged namespace |
+| [sweeps_fill_memory](sweeps_fill_memory.md) | fixed | lost service | Sweeps held every key of a folder in memory |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
+| [two_losses_after_a_restart](two_losses_after_a_restart.md) | fixed | lost service | Two losses just after a restart needed an operator |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
@@ -439,6 +466,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [expired_layout_on_follower](expired_layout_on_follower.md) | fixed | broken promise | A node that both held a segment and followed its namespace kept purged rows on its cache disk |
 | [export_beside_a_dropped_vector](export_beside_a_dropped_vector.md) | fixed | broken promise | An export succeeded across the drop of a vector, and could not be imported |
 | [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
+| [export_forgets_the_metric](export_forgets_the_metric.md) | fixed | broken promise | A namespace with no vector left lost its metric in a move |
 | [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
 | [failed_export_is_unmarked](failed_export_is_unmarked.md) | fixed | broken promise | An export that never reached a node left a file that an import accepted |
@@ -451,6 +479,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [import_metric_drops_recall_target](import_metric_drops_recall_target.md) | fixed | broken promise | `--metric` made an import discard a recall target |
 | [large_catalog_is_not_fenced](large_catalog_is_not_fenced.md) | fixed | broken promise | In a folder, a command that had lost its lock still rewrote a large catalog |
 | [large_deletions_time_out](large_deletions_time_out.md) | fixed | broken promise | On Azure and Google, a deletion of many objects could time out every time |
+| [late_embedding_becomes_a_list](late_embedding_becomes_a_list.md) | fixed | broken promise | An embedding that the first row lacked became a plain list |
 | [late_loan_outlives_purge](late_loan_outlives_purge.md) | fixed | broken promise | A purge was done while a new hold read the purged segment |
 | [late_purge_after_a_storm](late_purge_after_a_storm.md) | fixed | broken promise | On crowded nodes, a purge waited for visits to namespaces that had nothing to purge |
 | [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |
@@ -485,6 +514,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [second_proof](second_proof.md) | fixed | broken promise | A query that was restarted waited for a second proof, and most queries with highlights were restarted |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
+| [split_import_gives_clashing_types](split_import_gives_clashing_types.md) | fixed | broken promise | One column got different types in the namespaces of one import |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
 | [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
@@ -493,6 +523,7 @@ There are 487: 13 open, 22 partly fixed, 451 fixed, 1 refuted.
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |
 | [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |
+| [warm_owner_leaves_lost_key](warm_owner_leaves_lost_key.md) | fixed | broken promise | A follower that became the owner did not put a log entry's lost key back |
 | [writes_use_up_the_rosters_key](writes_use_up_the_rosters_key.md) | fixed | broken promise | A few writes on each of many nodes used up the reads that a store allows for the roster's key |
 | [zero_vectors_lower_recall](zero_vectors_lower_recall.md) | fixed | broken promise | Recall fell below 0.9 when most of a segment's vectors were zero |
 <!-- end of bugs -->

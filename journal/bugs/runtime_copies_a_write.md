@@ -1,8 +1,9 @@
-# Some JavaScript runtimes sent an SDK's write twice, and both were applied
+# Some JavaScript runtimes send an SDK's write twice, and both are applied
 
-- **Status:** fixed
+- **Status:** open
 - **Harm:** lost data
-- **Test:** `a_write_that_a_javascript_runtime_sends_twice_takes_effect_once_and_can_be_made_again` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Workaround:** Send an `Idempotency-Key`.
+- **Test:** `a_write_that_a_javascript_runtime_sends_twice_takes_effect_once` in `testing/simulation/tests/scenarios/deferrals.rs`
 
 ## How it showed
 
@@ -12,12 +13,19 @@ An independent tester of the clients broke one connection of the TypeScript SDK 
 
 These runtimes send a request again when a reused connection breaks, so both copies have one count. An equal count was taken for a new call.
 
-## Fix
+## What failed
 
-Bun calls itself Node, so every first attempt from JavaScript with no key is [deferred](../../docs/api/errors.md#deferred-changes), and only the copy whose address is fetched takes effect. An attempt that cannot be deferred is refused if its count was answered already, unless it changes nothing.
-Copies of other SDKs' requests are [a bug of their own](transport_copies_deletion.md).
+Bun calls itself Node, so `e3a0855d` deferred every first attempt from JavaScript, and refused one that could not be deferred if its count had been answered. Both scripts then passed.
+An independent tester of resends found that this broke plain use of the TypeScript SDK, so it was undone.
 
-## Cost
+| Find | What happened |
+|---|---|
+| `ts_refill_is_refused` | A node holds only 256 bodies. A refill got a final 503 for 344 of 600 concurrent writes, and for any batch of 30 MB |
+| `ts_bulk_load_loses_bodies` | With a full backlog, 46 to 81 of 200 calls failed. The SDK's fetch ignores the call's `maxRetries` |
+| `upgrade_breaks_sdk_calls` | In a rolling upgrade, 2,596 of 4,157 repeated changes failed |
+| `late_runtime_copy_is_applied` | A copy that could not be held was applied all the same |
+| `ts_copy_gets_deleted_source`, `ts_copy_denies_its_source` | A deferred new call to copy passed for the resend of an abandoned one |
 
-Such a change takes a second round trip, and counts twice against a rate if it is over 1 KiB. Its body is then held by one node, and if that dies during the call, the SDK raises an error where it used to resend.
-A TypeScript SDK too old to fetch addresses needs a key to write a value back within five minutes. An `Idempotency-Key` avoids all of these costs.
+## What is left to try
+
+Defer only changes that fit in their address, which need no held body. Or go by the version that Bun and Deno report.

@@ -44,7 +44,7 @@ impl Changes<'_> {
         let can_defer = self.can_defer_refusal(authorized, head, body_bytes);
         match authorized.change() {
             // The fetch is counted instead.
-            Some(change) if can_defer && is_always_deferred(change, &head.headers) => Ok(()),
+            Some(change) if can_defer && is_always_deferred(change) => Ok(()),
             Some(_)
                 if !can_defer
                     && identity::is_first_without_key(&head.headers)
@@ -98,9 +98,9 @@ impl Changes<'_> {
             if let Err(refusal) = Box::pin(deferrals.take_up(&mut request, token)).await {
                 return refusal;
             }
-        } else if is_always_deferred(operation, headers)
+        } else if is_always_deferred(operation)
             && deferrals.is_allowed(headers)
-            && let Some(accepted) = self.defer(&request, head, Resend::Overtaken)
+            && let Some(accepted) = deferrals.defer(&request, head, Resend::Safe)
         {
             return accepted;
         }
@@ -139,14 +139,10 @@ impl Changes<'_> {
         let resend = match reply.resend {
             Resend::Unstated => return reply,
             _ if reply.is_final || !self.deferrals.is_allowed(&head.headers) => return reply,
+            // A node that is about to stop must hold no body.
+            _ if self.router.is_stopping.load(Relaxed) => Resend::Safe,
             resend => resend,
         };
-        self.defer(request, head, resend).unwrap_or(reply)
-    }
-
-    fn defer(self, request: &Request, head: &Head, resend: Resend) -> Option<Reply> {
-        // A node that is about to stop must hold no body.
-        let resend = if self.router.is_stopping.load(Relaxed) { Resend::Safe } else { resend };
-        self.deferrals.defer(request, head, resend)
+        self.deferrals.defer(request, head, resend).unwrap_or(reply)
     }
 }

@@ -65,17 +65,10 @@ pub(crate) fn fetches_answers(headers: &HeaderMap) -> bool {
 /// HTTP allows that for any DELETE, but a deletion that is taken so cannot be told from an earlier one
 /// of the same count. So it is assumed only of the asynchronous Python SDK, whose transport does it,
 /// and where a deletion `is_rare`: a resend whose first attempt would have been deferred.
-///
-/// Some JavaScript runtimes do it to every request whose connection breaks, and do not say which runtime they are.
 pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap, is_rare: bool) -> bool {
     operation == Operation::Delete
         && (headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
             || is_rare)
-        || is_javascript(headers)
-}
-
-pub(crate) fn is_javascript(headers: &HeaderMap) -> bool {
-    headers.get(LANGUAGE).is_some_and(|value| value == "js")
 }
 
 /// Whether the client appends a relative address to its base URL, and not to that of its request.

@@ -7,9 +7,8 @@
 //! Fetching the token applies the change under that key. An attempt that was abandoned, or that a
 //! transport has sent again, has nobody to fetch its token.
 //!
-//! That costs a round trip, so only four kinds of first attempt are deferred:
+//! That costs a round trip, so only three kinds of first attempt are deferred:
 //! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
-//! - any change from JavaScript, some of whose runtimes send every kind of request twice;
 //! - the start of a copy in the background, whose resend must get a token for the very same copy;
 //! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
 //!
@@ -170,9 +169,8 @@ impl Deferrals {
 }
 
 /// Whether a change that may be deferred always is.
-pub(crate) fn is_always_deferred(operation: Operation, headers: &HeaderMap) -> bool {
-    identity::is_javascript(headers)
-        || matches!(operation, Operation::Delete | Operation::StartCopy)
+pub(crate) fn is_always_deferred(operation: Operation) -> bool {
+    matches!(operation, Operation::Delete | Operation::StartCopy)
 }
 
 /// What the fetch of a token says of the change's `reply`. A failure keeps its status, so that the SDK
