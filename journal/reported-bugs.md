@@ -1,22 +1,23 @@
 # Bugs that have been reported, and have no file yet
 
-Independent testers reproduced each of these on real processes at `f7ab0146`. None has a test in this repository that is
-expected to fail. A bug leaves this page when it gets its file in [bugs](bugs/README.md). The worst are in bold.
-
-## Crashes, hangs and lost service
+Independent testers reproduced each of these on real processes. None has a test in this repository that is expected to
+fail. A bug leaves this page when it gets its file in [bugs](bugs/README.md). The worst are in bold.
 
 | Bug | What happens |
 |---|---|
-| `cache_folder_has_other_files` | A node writes two files that the manual does not name. |
-
-## Further finds
-
-| Bug | What happens |
-|---|---|
+| **`revoked_rows_still_come_back`** | After a deletion under a revoked key, a late attempt with no key can bring a row back under the default key. |
+| `prefix_still_reads_some_holds` | A hold that is lifted and locked again is searched by prefix, unless it is an unwritten branch. |
+| `future_as_of_hides_later_writes` | After an `as_of` a few seconds ahead, a hold as of the present lacks an acknowledged write. |
+| `failing_key_never_gives_424` | If the store words a key's refusal as a 503, rows stop, but queries and the deletion get a 503. |
 | `change_of_model_uses_up_schema` | The recipe for a change of model can use up all 4,096 attributes. |
 | `across_refuses_both_metrics` | Across namespaces, an unrelated vector makes either `distance_metric` a 400. |
 
-They come from independent testers of the core, of clients and of the operator's tools, whose reports follow. The causes are by reading.
+The first and third come from an independent tester of resends, the second and fourth from one of access, and the last
+two from one of clients.
+
+## Reports
+
+The causes are by reading.
 
 ### across_refuses_both_metrics
 

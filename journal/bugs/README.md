@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 518: 17 open, 24 partly fixed, 476 fixed, 1 refuted.
+There are 519: 17 open, 24 partly fixed, 477 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -455,6 +455,7 @@ There are 518: 17 open, 24 partly fixed, 476 fixed, 1 refuted.
 | [backlogs_shut_other_keys_out](backlogs_shut_other_keys_out.md) | fixed | broken promise | One key's overfull backlogs shut every other key out of writing |
 | [backup_misses_spare](backup_misses_spare.md) | fixed | broken promise | A backup called a namespace damaged, though a spare key still held its entry |
 | [blocks_and_rows_never_fit](blocks_and_rows_never_fit.md) | fixed | broken promise | A query whose blocks and rows could never fit together got a 429 |
+| [cache_folder_has_other_files](cache_folder_has_other_files.md) | fixed | broken promise | A node wrote two files that the manual did not name |
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
