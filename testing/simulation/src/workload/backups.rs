@@ -57,16 +57,19 @@ impl Workload {
         let (first_began, mut had_doubt) = (client.moment(), false);
         // So impatient at first that attempts are abandoned at every step of a copy.
         let mut patience = dice.span(ms(1_000));
-        let (first_life, mut last_in_life) = (self.life_of(source), first_began);
-        let is_in_life = || first_life.is_some() && self.life_of(source) == first_life;
+        let (mut first_life, mut last_in_life) = (None, first_began);
+        let is_in = |life: Option<_>| life.is_some() && self.life_of(source) == life;
         for retry_count in 0..=MAX_RETRY_COUNT {
             let (node, began) = (client.any_node(), client.moment());
-            if is_in_life() {
+            first_life = first_life.or(self.life_of(source));
+            if is_in(first_life) {
                 last_in_life = began;
             }
             match client.send_numbered(node, backup, copy, retry_count, patience).await {
                 Attempt::Answered(Answer::Yes)
-                    if retry_count > 0 && self.plan().deletes_namespaces() && !is_in_life() =>
+                    if retry_count > 0
+                        && self.plan().deletes_namespaces()
+                        && !is_in(first_life) =>
                 {
                     return (Answer::Yes, last_in_life);
                 }
