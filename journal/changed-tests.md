@@ -258,3 +258,38 @@ No promise in [the list](../testing/promises.md) was reworded or removed when th
 | `b37a663f` draw again when the fuzzer cannot use a schema that it has negated | The generator's error about a `not` discards that draw | As strict about answers, since no request was sent. It assumes that our description has no `not`, and would hide the same error about one |
 | `19cc9b32`, `30e9b892` refresh `caught.toml` | The seeds that a hunt tries first | As strict. No planted bug was dropped. The review did not run the new seeds |
 | `30e9b892` Read an entry's spare key when bringing back a past state (not marked) | A story in `backups.rs` shares its setup with a new one about undeleting | Stricter. The old one keeps its steps, three cases and assertion. The fix reads correctly, but `read_unloaded_receipts` **still misses the spare key,** and treats such an entry's receipts as lost |
+| `3b287cd7`, `278c345f` give a time a unit, and the chart's large number to another flag | The flags that the tests pass | As strict |
+| `bbe7ff1f`, `aae32b42`, `f932c7cf`, `9b41ef5f`, `37e5c5a7` | See each commit | As strict |
+| `d68f7db6` an unknown call about a namespace | A 400 for a 404 | As strict |
+| `33408ee8` add `format-7` | The seeds' upgrade turns two formats on together | As strict, but no seed goes from `format-6` alone |
+| `2130be37` hold only a backup that succeeds to a state of the cluster | The seeds passed over a whole backup if one line was unsettled | Looser. They now restore it, as the checker proposed |
+| `41219799` the fault run confirms that it deletes a ledger again on purpose | A deletion that gets the new 409 is sent again with count 0, as one exchange | As strict. The checker is unchanged, and ledgers are deleted as often as before |
+| `af481b75` an earlier purge no longer excuses a deletion that cannot be undone | Only a purge that is unanswered, or was answered after the deletion was sent, excuses a 404 | Stricter. A refused purge still counts as unanswered for ever |
+| `1d1ffbf6` excuse no stamp that goes back | A reply beside entries in doubt may lack its stamp, where it could have an older one | Stricter about stamps, and follows rule 4 of issue 54 |
+| `908d1527` let the seeds' resent copy be of the life that its call began with | A copy is dated by its last attempt in the call's first life | Stricter for a deleted source. **Looser** if the source had no life in its head when the call began: every resend is then dated by the first attempt. Take the first life that any attempt sees |
+| `66d41610` restore a backup in the seeds though a namespace is unsettled | Such backups are restored, where they were dropped. Only the unsettled namespace's instant is not judged | Stricter |
+| `5b846c3f` a repeat with neither header is refused, and leaves a receipt (the seeds) | Late twins keep their connection, and are sent to new names too. The 409 counts as a refusal | Stricter about duplicates. The seeds do not judge whether a 409 was needed |
+| `5b846c3f` (the scenarios) | A 503 became a 409, helpers answer that with a key, and stalls hold only segments. The test that such writes leave no receipt is gone, and `plain_resend` must pass | Follows rules 1 and 3 of issue 53. **Looser** in one place: the 6 s limit on a write that changes nothing in an outage is now tried only with a count. Try one with no header too |
+| `e096cba7` the late twin of a refused change has hung up, as it used to | Only the twin of a change that succeeded keeps its connection | As strict as at `daf2fb88`, but **looser** than `5b846c3f`. A refused change's twin behind a proxy is now applied, and nothing sends one. It needs a test that is expected to fail |
+| `cc6629a8` probe connections in a gap, where that is still needed | The probes' tests stage a gap, and keep their checks. A frozen router's attempt may get a 409 or a 503. A comment that a last delete leaves no receipt is gone | The assertions are as strict: both statuses are definite refusals. **Probably looser**: that delete now leaves a receipt, which can itself bring the sweep that `check_purge_of_a_last_row` waits for. Hunt `release-forgets-purge`, and stage it if it survives |
+| `bf5ebd55` Plant the application of a repeat where repeats are now judged (not marked) | `apply-abandoned-attempt` and the renamed `successor-applies-repeats` now skip the 409 | **Looser**: connections are still probed, and no planted bug drops the probe. Plant the old one again under its own name |
+| `c70ee9c5` catch two rare planted bugs by staged scenarios | Two bugs leave the hunt. Each has a scenario that must pass without it and fail with it | As strict, and no longer by chance. The review did not run them |
+| `bfa67d03`, `60737bc8` the simulated store tells the time, and sponsors have one more setting (not marked) | The world only | As strict. No check changed |
+| `251da259` hold back segments without receipts | An obstruction can name a part of a key | As strict. Whole keys match as before |
+| `079289a0`, `5b61d7a1` stall only segments, and give a repeated copy a key | Receipts pass a stall. Two repeated copies in a conformance test have keys | As strict. The copies are still stalled, and the answers are the same |
+| `dd597073`, `d830f98f`, `5ad7bd31` JavaScript's first attempts were deferred, and are not again | The stories and `test_late_attempts.py` are as at `daf2fb88`. The withdrawn fix's test became the known bug `runtime_copies_a_write` | As strict as at `daf2fb88` |
+| `4255f83a` a resend that was stuck for long is no longer expected to be applied | A test that was expected to fail must pass | Stricter. What is left of the bug has its own test |
+| `7412fd91` delete the source during the deferred copy's call | The deletion comes 3 s into the call, and not before it | Follows rule 6 of issue 53, with the same checks |
+| `78ba187a` a deletion is refused while its purge has no indexer | The deletion gets a 429, and the row must be gone before the undeletion | Stricter, and follows rule 1 of issue 54 |
+| `5f4ca86e`, `98100986` a load after a repair says that it is no resend, and receipts without ids are outside the key | Loads send count 0. `deletion_forgets_receipts` must pass. `assert_under` passes over receipts of under 500 bytes with no key. A lift under a revoked key may get a 500 | Follows rule 1 of issue 53, and the hold's state is still checked. **Looser** than it needs to be: a receipt with a few ids outside the key would pass. Look for a marked id in the receipts that are passed over |
+| `14ab7b75` the clients of tests and benchmarks confirm a repeat on purpose | They answer the new 409, and only that, with count 0 | Follows rule 3 of issue 53. They would hide a needless 409, which `a_plain_repeat_that_undoes_nothing_is_answered` looks for |
+| `a659ffd4` restart the nodes before the poll under a revoked key | The receipts are no longer in memory | Stricter |
+| `17d154be` share its steps with one that shows what verify cannot tell | The same steps and check, and a new test of a known bug | As strict |
+| `fa163b1f` back a restored cluster up once before its deletion counts | One more backup, and so one more removed | Follows rule 1 of issue 55, and as strict |
+| `43c56601` purge the damaged past that a repair by deletion leaves | `verify` must fail until a purge. The old checks follow | Follows rules 1 and 6 of issue 54, and as strict |
+| `67cfb5d8` record a hold and a restored namespace in the buckets of each format | Two more namespaces | Stricter |
+| `e1102637`, `823f3720` a fusion refuses two values of one name | A 400 is required, and then the old check is made | Follows rule 2 of issue 57, and as strict |
+| `070b7f18` a query cuts a time as a row does, again, and `ce9df586` (not marked) | Two tests of exact comparison give way to a scenario of writes that depend on the cut | The behaviour was withdrawn, and the new one is pinned exactly. That queries cut a time is an exception to rule 2 of issue 57: see [times_are_cut](bugs/times_are_cut.md) |
+| `d29ea2ee`, `6b7aa439` expect the last line of an export, and `--into-existing` | The count of rows is checked too | Stricter |
+| `1281a338`, `5d3612bc` stage a follower in doubt, a slow clock and a returning sponsor (not marked) | The staging of three tests | As strict or stricter |
+| `17a967ce` Move the tests of filters on words (not marked) | Every line of the tests moved unchanged | As strict |

@@ -6,14 +6,15 @@ fail. A bug leaves this page when it gets its file in [bugs](bugs/README.md). Th
 | Bug | What happens |
 |---|---|
 | **`revoked_rows_still_come_back`** | After a deletion under a revoked key, a late attempt with no key can bring a row back under the default key. |
+| **`refused_twin_is_applied`** | Behind a proxy, the late twin of a refused change with neither header can be applied, as after a hold is lifted. |
 | `prefix_still_reads_some_holds` | A hold that is lifted and locked again is searched by prefix, unless it is an unwritten branch. |
 | `future_as_of_hides_later_writes` | After an `as_of` a few seconds ahead, a hold as of the present lacks an acknowledged write. |
 | `failing_key_never_gives_424` | If the store words a key's refusal as a 503, rows stop, but queries and the deletion get a 503. |
 | `change_of_model_uses_up_schema` | The recipe for a change of model can use up all 4,096 attributes. |
 | `across_refuses_both_metrics` | Across namespaces, an unrelated vector makes either `distance_metric` a 400. |
 
-The first and third come from an independent tester of resends, the second and fourth from one of access, and the last
-two from one of clients.
+`prefix_still_reads_some_holds` and `failing_key_never_gives_424` come from an independent tester of access, the last two
+from one of clients, and the others from one of resends.
 
 ## Reports
 

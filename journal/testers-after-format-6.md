@@ -35,3 +35,36 @@ and 720002, and probably 720005 and 720006, the checker did not know a new messa
 
 Leads that nobody followed: `23:59:60Z` counts as before `23:59:59.5`; an SDK may send `Eq NaN` as null in a delete; a write
 ignores its query string; `erase --prefix acme-` takes `acme-labs-`; a restore into a cluster without `format-7`.
+
+## Attempts to break the later fixes
+
+| Tester of | Finds | What held |
+|---|---|---|
+| Access, memory and values | Seven: one came from a fix, and six were holes in fixes | 600 groups' means. 500 writes with finer times. 32 backups through 18 faults. Five kinds of late vector. Six ways to give an admin key |
+| Resends and copies, at `0b10399b` | Eight: six came from fixes. One [fix was undone](bugs/runtime_copies_a_write.md) | 45 ways to disturb a copy's source. 46 holds as of a time, through two failovers. Plain repeats after a release and a kill |
+
+The newer checker passed no run at `0b10399b`, and was not run on later code.
+
+| Seed | Profile | Result |
+|---|---|---|
+| 730001, 730002 | | void, since the checker did not set `FRESHET_ADMIN_KEY` |
+| 730003 | `churn`, with revocations and known resends | cut short. B6 held. `upload_outlasts_receipts` and `transport_copies_deletion` showed. BK1, BK6 and BK10 failed: `restore --at` seems to have used an older backup once `--keep` had removed the wanted one |
+| 730004 | `followed`, with revocations | nothing was lost. 266 keyed changes with no count were refused after a deletion under a revoked key |
+
+Both also failed K25, X4 and X8, and 730003 failed X6, N11 and W8. The samples that were read fit two intended changes: a fetch has its call's request id, and a prefix leaves holds out.
+
+## What the fixes cost the headline
+
+`freshet bench headline` with default settings, in alternating runs on 32 cores of an AMD EPYC whose host had other tenants. Times are in ms, and 20,000 queries a second were offered.
+`823f3720` has most of the fixes, but not the later ones to sponsors, the floor, overloads and expired receipts. Each bug's file has its own cost.
+
+| Run | Build | Answered/s | Queries missed | p50 | p99 | Hot writes' p99 | Hot writes missed | Node cores |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `f7ab0146` | 19,569 | 25,181 | 13.6 | missed | 1,196 | 0 | 21.0 |
+| | `823f3720` | 19,549 | 27,732 | 8.8 | missed | 2,163 | 1 | 20.1 |
+| 2 | `f7ab0146` | 19,545 | 26,515 | 12.2 | missed | 1,245 | 0 | 19.1 |
+| | `823f3720` | 20,002 | 0 | 3.5 | 33 | 287 | 2 | 16.5 |
+| 3 | `f7ab0146` | 20,002 | 46 | 5.3 | 139 | 893 | 0 | 17.7 |
+| | `823f3720` | 19,655 | 20,985 | 4.0 | missed | 1,081 | 0 | 17.2 |
+
+The noise is larger than any difference in queries. Why the newer build missed three writes is not known.
