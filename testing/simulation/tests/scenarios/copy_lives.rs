@@ -1,8 +1,10 @@
 //! Which life of its source a copy without a key gets, and as of which instant.
 
+use freshet_governor::{Pool, Tenant};
 use serde_json::{Value, json};
 
 use super::copies::{KEY, Stalled, adjust, choose_destination, copy, with_mark};
+use super::deferrals::{self, from_sdk, location};
 use super::*;
 
 const DONE: Attempt<Answer> = Attempt::Answered(Answer::Yes);
@@ -143,4 +145,58 @@ fn the_destination_of_an_abandoned_copy_is_listed_as_deleted_and_can_be_purged()
             assert_eq!(stored(), [""; 0]);
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "known bug ts_copy_denies_its_source")]
+fn a_copy_whose_client_hung_up_during_the_swap_does_not_hide_the_next_source_of_that_name() {
+    for hangs_up in [false, true] {
+        tell(adjust, async |client| {
+            let (stalled, stall) = Stalled::begin(client, None).await;
+            drop(stall);
+            let swap = hangs_up.then(|| client.fleet.world.hold_creations(stalled.node));
+            let answer = send(client, &stalled, 1, ms(5_000)).await;
+            assert_eq!(answer, if hangs_up { Attempt::Unknown } else { DONE });
+            sleep(ms(500)).await;
+            drop(swap);
+            sleep(ms(2_000)).await;
+            assert_eq!(stalled.read().await, stalled.rows);
+            client.insist(KEY, &stalled.name, &Operation::Delete).await;
+            reuse_name(client).await;
+            // A new call, whose first attempt was lost.
+            let answer = send(client, &stalled, 1, CALM_PATIENCE).await;
+            let is_denied = answer == Attempt::Answered(Answer::Absent);
+            assert!(!(hangs_up && is_denied), "known bug ts_copy_denies_its_source");
+            assert_eq!((answer, stalled.read().await), (DONE, client.perform(NAME, READ).await));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug ts_copy_gets_deleted_source")]
+fn a_new_call_that_is_deferred_in_place_of_a_429_copies_the_present_namespace() {
+    /// With more requests than this in hand, a node charges even a small one that is forwarded to it.
+    const CROWD: usize = 256;
+    tell(adjust, async |client| {
+        let (stalled, stall) = Stalled::begin(client, None).await;
+        reuse_name(client).await;
+        let door = (stalled.node + 1) % 3;
+        let crowd = join_all((0..=CROWD).map(|_| stalled.attempt(None, ms(2_000))));
+        let new_call = async {
+            sleep(ms(1_000)).await;
+            let memory = client.fleet.node(stalled.node).unwrap().namespaces().memory().clone();
+            let all = memory.reserve(Pool::Requests, Tenant(1));
+            all.force(2 * client.fleet.plan.settings.request_memory_bytes);
+            let request = http::Request::post(format!("/v2/namespaces/{}", stalled.name));
+            let body = json!({"copy_from_namespace": NAME});
+            deferrals::send(client, door, from_sdk(request, "python", 0), &body).await
+        };
+        let fetch = http::Request::get(location(tokio::join!(new_call, crowd).0));
+        sleep(ms(500)).await;
+        drop(stall);
+        assert_eq!(super::keys::send(client, door, fetch, Value::Null).await, 200);
+        let rows = stalled.read().await;
+        assert!(rows != stalled.rows, "known bug ts_copy_gets_deleted_source");
+        assert_eq!(rows, client.perform(NAME, READ).await);
+    });
 }
