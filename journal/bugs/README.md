@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 519: 17 open, 24 partly fixed, 477 fixed, 1 refuted.
+There are 521: 19 open, 24 partly fixed, 477 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -24,6 +24,8 @@ There are 519: 17 open, 24 partly fixed, 477 fixed, 1 refuted.
 | [readings_stop_silently](readings_stop_silently.md) | open | wrong answer | Under `legal`, spaced initials are not found after very many others |
 | [spread_pages_follow_the_cache](spread_pages_follow_the_cache.md) | open | wrong answer | Pages of a spread namespace repeat a row when a holder stops |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
+| [ts_copy_denies_its_source](ts_copy_denies_its_source.md) | open | wrong answer | After a client hangs up during a copy's swap, a later copy can get a 404 for a source that exists |
+| [ts_copy_gets_deleted_source](ts_copy_gets_deleted_source.md) | open | wrong answer | A new copy that is deferred can get the rows of an abandoned copy's deleted source |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
