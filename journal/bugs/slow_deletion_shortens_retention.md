@@ -1,8 +1,9 @@
 # A slow PUT shortened the time to undelete
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment` in `testing/simulation/tests/scenarios/undeletion.rs`, and `a_deleted_state_is_kept_for_its_whole_retention_after_the_deletion_was_saved` in `testing/simulation/tests/scenarios/undo.rs`
+- **Test:** `a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment` and `the_retention_counts_from_the_resend_that_acknowledges_a_deletion` in `testing/simulation/tests/scenarios/undeletion.rs`, and `a_deleted_state_is_kept_for_its_whole_retention_after_the_deletion_was_saved` in `testing/simulation/tests/scenarios/undo.rs`
+- **Left:** If the owner changes after a deletion is saved, and its successor acknowledges a resend, the time to undelete can still count from when the deletion was saved. `the_retention_counts_from_a_successors_acknowledgment_of_a_deletion` is expected to fail.
 
 ## How it showed
 
@@ -22,3 +23,7 @@ had none.
 Every deletion has some slack. One that uses it up, and takes over a second, dates its point anew before it is
 acknowledged, and adds its delay to the period. That costs a slow deletion one or two more swaps. Adding two minutes to
 every period would have broken the deadline for purging.
+
+At first that second was counted for each attempt. A run with sponsors showed a resend that took 0.4 s to acknowledge a
+deletion that was 12 s old. Now the owner counts from the attempt that made the deletion, until some attempt succeeds.
+It keeps that in memory, so a successor does not know it.

@@ -214,3 +214,41 @@ fn a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgmen
         );
     }
 }
+
+/// Gives up on a deletion that is saved but not confirmed, resends it after 12 s, and undeletes 18 s after that.
+async fn undelete_after_resend(client: &Client, replaces_owner: bool) -> Answer {
+    let ((owner, _), key) = (create(client).await, client.unique());
+    client.await_index(NAME).await;
+    sleep(ms(5_000)).await;
+    let delete = || client.perform_under(key, NAME, Operation::Delete);
+    let swap = client.fleet.world.hold_swaps(owner, "floors/tenant");
+    assert!(tokio::time::timeout(ms(700), delete()).await.is_err());
+    sleep(ms(11_300)).await;
+    drop(swap);
+    if replaces_owner {
+        client.fleet.replace_all().await;
+    }
+    assert_eq!(delete().await, Answer::Yes);
+    sleep(ms(18_000)).await;
+    client.perform(NAME, Operation::Undelete).await
+}
+
+#[test]
+fn the_retention_counts_from_the_resend_that_acknowledges_a_deletion() {
+    tell(
+        |plan| plan.settings.retention = Some(ms(20_000)),
+        async |client| assert_eq!(undelete_after_resend(client, false).await, Answer::Yes),
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug slow_deletion_shortens_retention")]
+fn the_retention_counts_from_a_successors_acknowledgment_of_a_deletion() {
+    tell(
+        |plan| plan.settings.retention = Some(ms(20_000)),
+        async |client| {
+            let answer = undelete_after_resend(client, true).await;
+            assert_eq!(answer, Answer::Yes, "known bug slow_deletion_shortens_retention");
+        },
+    );
+}

@@ -12,6 +12,7 @@
 
 use bytes::Bytes;
 use freshet_format::ObjectId;
+use freshet_host::Instant;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::{Deletion, ReceiptsInfo};
@@ -71,10 +72,22 @@ impl Writer {
             loan: None,
             is_polled: false,
         };
-        let change = || Change::Replace(Box::new(nothing));
+        let change = || {
+            *self.deleting_since.lock() = Some(call.arrived);
+            Change::Replace(Box::new(nothing))
+        };
         self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await?;
+        // A quick resend may be what acknowledges a slow deletion.
+        let since = *self.deleting_since.lock();
+        self.renew_if_slow(call, since.map_or(call.arrived, |it| it.min(call.arrived))).await?;
+        self.deleting_since.lock().take_if(|it| Some(*it) == since);
+        Ok(())
+    }
+
+    /// Sees that a deletion which `began` a while ago has its whole retention before it.
+    async fn renew_if_slow(&self, call: &Call, began: Instant) -> Result<(), Failure> {
         let host = &self.tenure.context.host;
-        if host.now() <= call.arrived + deletion::SLOW_DELETION {
+        if host.now() <= began + deletion::SLOW_DELETION {
             return Ok(());
         }
         // The swap has seen to its own delay, but not to that of its confirmation.
