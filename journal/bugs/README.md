@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 521: 19 open, 24 partly fixed, 477 fixed, 1 refuted.
+There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -14,6 +14,7 @@ There are 521: 19 open, 24 partly fixed, 477 fixed, 1 refuted.
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [runtime_copies_a_write](runtime_copies_a_write.md) | open | lost data | Some JavaScript runtimes send an SDK's write twice, and both are applied |
+| [slow_deletion_shortens_retention](slow_deletion_shortens_retention.md) | partly fixed | lost data | A slow PUT shortened the time to undelete |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
@@ -127,7 +128,6 @@ There are 521: 19 open, 24 partly fixed, 477 fixed, 1 refuted.
 | [serves_on_unsafe_store](serves_on_unsafe_store.md) | fixed | lost data | A node served on a store that the doctor calls unsafe |
 | [set_aside_cannot_be_undeleted](set_aside_cannot_be_undeleted.md) | fixed | lost data | A namespace that its node could not load was deleted with no past |
 | [shorter_flag_cuts_earlier_past](shorter_flag_cuts_earlier_past.md) | fixed | lost data | A shorter `--retention` cut a past that was kept under the longer one |
-| [slow_deletion_shortens_retention](slow_deletion_shortens_retention.md) | fixed | lost data | A slow PUT shortened the time to undelete |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [source_forgets_running_copy](source_forgets_running_copy.md) | fixed | lost data | A change of the destination's settings made the source forget a running copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
