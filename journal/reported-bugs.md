@@ -1,6 +1,6 @@
 # Bugs that have been reported, and have no file yet
 
-Independent testers reproduced each of these on real processes. None has a test in this repository that is expected to
+Independent testers reproduced each of these on real processes, but for one that a scenario showed. None has a test in this repository that is expected to
 fail. A bug leaves this page when it gets its file in [bugs](bugs/README.md). The worst are in bold.
 
 | Bug | What happens |
@@ -10,6 +10,7 @@ fail. A bug leaves this page when it gets its file in [bugs](bugs/README.md). Th
 | `prefix_still_reads_some_holds` | A hold that is lifted and locked again is searched by prefix, unless it is an unwritten branch. |
 | `future_as_of_hides_later_writes` | After an `as_of` a few seconds ahead, a hold as of the present lacks an acknowledged write. |
 | `failing_key_never_gives_424` | If the store words a key's refusal as a 503, rows stop, but queries and the deletion get a 503. |
+| `restart_slows_a_query` | With sponsors, a query now and then takes over 90 ms in a rolling restart. |
 | `change_of_model_uses_up_schema` | The recipe for a change of model can use up all 4,096 attributes. |
 | `across_refuses_both_metrics` | Across namespaces, an unrelated vector makes either `distance_metric` a 400. |
 
@@ -37,3 +38,10 @@ The causes are by reading.
 - **Cause:** `infer_all` in `crates/model/src/request/schema_change.rs` refuses only the name `vector`, and `drop_vector` forgets the name. Numbers are never reused. `JointSchema::new` (`request/joint.rs`) clones the first schema and counts its dropped attributes, so by reading the query fails only if that namespace sorts first.
 - **Fix:** keep a dropped vector's name, and refuse it until it is declared again. Count only live attributes in the joint schema. By reading, old writers that declare a nullable vector with each write (W37) use up the 32 vector numbers in about 30 turns.
 - **Runs:** 2 of 2, plain use, about ten minutes each on a busy machine. **Control:** the old vector is named `vector` (exit 0).
+
+### restart_slows_a_query
+
+- **Shown by** `no_query_waits_for_the_bucket_while_every_node_restarts_in_turn` under `FRESHET_SPONSORS=3`, at `6f47f3fe`: seed 2, and no other of 40.
+- **It is hidden, and not fixed.** A needless wake-up in the floor's keeper had shifted the schedule. Without it, all 40 seeds pass.
+- **Cause,** a guess: the node had just two sponsors when one of them stopped, since it waits 4 s before it takes a restarted process as its third.
+- **Fix to try:** take a third at once, in `Wishes::sponsors`. Seed 2 then passed, but that shifts the schedule too, and no other test was run.

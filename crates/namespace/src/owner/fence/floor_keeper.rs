@@ -221,7 +221,11 @@ async fn run(
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);
         let Ok(Some(floor)) = wanted else { return };
         let is_last = wishes.has_changed().is_err();
-        report.send_modify(|it| _ = it.raising_since.get_or_insert(host.now()));
+        // Nobody waits for an attempt to begin.
+        report.send_if_modified(|it| {
+            it.raising_since.get_or_insert(host.now());
+            false
+        });
         let on_gone_back = || report.send_modify(|it| it.has_gone_back = true);
         let is_saved =
             Box::pin(known.raise_watching(bucket, &name, floor, on_gone_back)).await.is_ok();
