@@ -11,7 +11,7 @@ import schemathesis
 from schemathesis.checks import not_a_server_error
 from schemathesis.core.errors import UnsupportedSchema
 from schemathesis.specs.openapi import checks
-from wire import COSINE, KEY, URLS, Namespace
+from wire import COSINE, KEY, URLS, Namespace, send
 
 HEADERS = {"Authorization": f"Bearer {KEY}"}
 CHECKS = [
@@ -51,4 +51,4 @@ def test_no_request_gets_a_server_error_or_an_undescribed_reply(case):
         # A random name is nearly always missing, so the request goes again to one that is not.
         case.path_parameters["namespace"] = existing.name
         if not existing.exists():
-            existing.write(upsert_rows=[ROW], **COSINE)
+            send("POST", existing.v2, {"upsert_rows": [ROW], **COSINE}, {"X-Stainless-Retry-Count": "0"}).ok()
