@@ -293,3 +293,4 @@ No promise in [the list](../testing/promises.md) was reworded or removed when th
 | `d29ea2ee`, `6b7aa439` expect the last line of an export, and `--into-existing` | The count of rows is checked too | Stricter |
 | `1281a338`, `5d3612bc` stage a follower in doubt, a slow clock and a returning sponsor (not marked) | The staging of three tests | As strict or stricter |
 | `17a967ce` Move the tests of filters on words (not marked) | Every line of the tests moved unchanged | As strict |
+| stage three planted bugs; the fuzzer makes its namespace again with a count of 0 | Changes with neither header now leave receipts, so seeds seldom or never caught `release-forgets-purge` and `skipped-write-unproved`. Scenarios now must, and so for `list-ignores-first-entry` | No second reader |

@@ -374,8 +374,7 @@ fn a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep() {
     });
 }
 
-/// Deletes row 7 from a segment that is too large to be merged for any other reason. No write has a key,
-/// so no receipt keeps sweeps coming.
+/// Deletes row 7 from a segment that is too large to be merged for any other reason.
 async fn delete_from_a_large_segment(client: &Client) {
     succeed(client, 0, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
     client.await_index(NAME).await;
@@ -576,4 +575,24 @@ fn the_deadline_holds_however_many_namespaces_a_lost_node_leaves() {
         assert_eq!(traces(client), [""; 0], "it was never purged");
         assert!(!was_late, "known bug purges_take_longer");
     });
+}
+
+#[test]
+fn a_row_is_purged_though_it_falls_due_long_after_the_last_receipt_has_expired() {
+    tell(
+        |plan| plan.settings.purge_within = HOUR,
+        async |client| {
+            let ids = (0..20).chain(BALLAST_ID..BALLAST_ID + 28);
+            client.perform(NAME, upsert(client, ids, 0)).await;
+            client.await_index(NAME).await;
+            client.perform(NAME, remove(7)).await;
+            sleep(HOUR / 3).await;
+            let mut keys = client.fleet.world.storage.plain_contents().into_keys();
+            assert_eq!(keys.find(|key| key.contains("/receipts/")), None);
+            assert!(client.fleet.holders(NAME).is_empty(), "it is not released");
+            assert!(!traces(client).is_empty(), "it is purged already");
+            sleep(purge_deadline(&client.fleet.plan.settings) - HOUR / 3).await;
+            assert_eq!(traces(client), [""; 0], "these outlasted the deadline");
+        },
+    );
 }
