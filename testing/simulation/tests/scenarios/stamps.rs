@@ -39,10 +39,9 @@ fn no_later_write_falls_before_a_time_that_has_been_copied() {
             // As from a client whose clock is ahead of the nodes'.
             let as_of = time_of_day(client) + 4_500;
             let first = rewind(client, as_of).await;
+            let (fleet, owner) = (&client.fleet, client.fleet.holders(NAME)[0]);
+            (0..3).for_each(|node| fleet.computer(node).unwrap().set_wall_error(-60_000));
             if is_moved {
-                let (fleet, owner) = (&client.fleet, client.fleet.holders(NAME)[0]);
-                let others = (0..3).filter(|node| *node != owner);
-                others.for_each(|node| fleet.computer(node).unwrap().set_wall_error(-60_000));
                 fleet.stop(owner).await;
             }
             client.perform(NAME, remove(3)).await;
