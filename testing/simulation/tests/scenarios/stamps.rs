@@ -52,6 +52,16 @@ fn no_later_write_falls_before_a_time_that_has_been_copied() {
 }
 
 #[test]
+fn a_copy_by_a_clock_that_is_ahead_hides_no_later_write_from_a_right_one() {
+    tell(keep_the_past, async |client| {
+        create(client).await;
+        rewind(client, time_of_day(client) + 4_900).await;
+        client.perform(NAME, remove(3)).await;
+        assert_eq!(rewind(client, time_of_day(client)).await, client.perform(NAME, READ).await);
+    });
+}
+
+#[test]
 fn no_copy_is_made_as_of_the_future() {
     tell(keep_the_past, async |client| {
         create(client).await;

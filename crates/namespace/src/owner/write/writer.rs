@@ -52,7 +52,7 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(100);
 /// A receipt leaves the bucket within this time, even if its namespace must wait for sweeps.
 const RECEIPTS_GO_WITHIN: Duration = Duration::from_secs(3600);
 
-/// A client's clock may be this far ahead of the owner's. Commit stamps then run ahead by as much.
+/// A client's clock may be this far ahead of the owner's. A copy as of its present then waits for as long.
 const MAX_CLOCK_LEAD_MS: i64 = 5_000;
 
 /// The only way to add to a namespace's log.
@@ -366,8 +366,14 @@ impl Writer {
         if documents.existing().is_ok_and(|live| live.is_some_and(|it| stamp <= it.updated_at)) {
             return Ok(());
         }
+        let host = &self.tenure.context.host;
+        let now = host.wall_time();
+        // Closing a future time would date later writes in the future, and hide them from a copy as of the present.
+        if let lead_ms @ 0..=MAX_CLOCK_LEAD_MS = stamp.saturating_sub(now) {
+            let passed = host.until(deadline, host.sleep(Duration::from_millis(lead_ms as u64 + 1)));
+            passed.await.map_err(|_| unavailable("the time of `as_of` has yet to come"))?;
+        }
         let sequencer = &mut self.pause(deadline).await?.group_commit.sequencer;
-        let now = self.tenure.context.host.wall_time();
         if stamp > sequencer.updated_at.max(sequencer.closed_stamp).max(now + MAX_CLOCK_LEAD_MS) {
             let now = format_datetime(now);
             refuse!(
