@@ -19,8 +19,7 @@ In a query by prefix, a hold counts as missing. Its owner decides that from the 
 that is made read-only is marked, under `format-7`. An unmarked read-only branch counts too if it has never been
 written, which covers the holds of older builds.
 
-In prefix_still_reads_some_holds, an independent tester of this fix found that a copy of an unmarked hold was searched.
-Such a copy is now marked. A hold that an admin lifts and locks again is still searched, unless it is an unwritten branch.
+It left [some holes](prefix_still_reads_some_holds.md).
 
 ## Cost
 

@@ -1,5 +1,6 @@
 //! What a namespace has besides its schema and its documents, and what a copy makes of that.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub struct Properties {
     /// Whether it was made as a [hold](Self::is_hold), and has not been lifted since. It needs `format-7`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub made_as_hold: bool,
+    /// While its last change has this commit stamp, it has just the rows of a hold. It needs `format-7`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub held_stamp: Option<i64>,
 }
 
 /// Where a branch came from. It is only a record: the two share nothing.
@@ -92,14 +96,41 @@ impl Properties {
         Ok(())
     }
 
-    /// Whether it is a legal hold, which keeps another namespace's past, and is not merely read-only. A read-only
-    /// branch that `is_unwritten` since it was made is one, whichever build made it.
-    pub fn is_hold(&self, is_unwritten: bool) -> bool {
-        self.read_only && (self.made_as_hold || self.branching.is_some() && is_unwritten)
+    /// Whether it is a legal hold, which keeps another namespace's past, and is not merely read-only. `stamps` are
+    /// those of its creation and its last change.
+    pub fn is_hold(&self, stamps: RangeInclusive<i64>) -> bool {
+        self.read_only && self.has_held_rows(stamps)
+    }
+
+    /// Whether locking it would make it a hold. A branch that was never written needs no mark for that.
+    fn has_held_rows(&self, stamps: RangeInclusive<i64>) -> bool {
+        let (created_at, updated_at) = stamps.into_inner();
+        self.made_as_hold
+            || self.held_stamp == Some(updated_at)
+            || self.branching.is_some() && updated_at == created_at
+    }
+
+    /// With a `held_stamp` just if it has held rows. An undeletion or a restore then puts its own stamp there.
+    pub fn marked(&self, stamps: RangeInclusive<i64>) -> Self {
+        let held_stamp = Some(*stamps.end()).filter(|_| self.has_held_rows(stamps));
+        Self { held_stamp, ..self.clone() }
+    }
+
+    /// Without the marks of a hold, unless the cluster `marks_holds`.
+    pub fn storable(self, marks_holds: bool) -> Self {
+        if marks_holds { self } else { Self { made_as_hold: false, held_stamp: None, ..self } }
+    }
+
+    /// Locks or lifts a namespace whose last change has this commit `stamp`.
+    pub fn set_read_only(&mut self, read_only: bool, stamp: i64) {
+        self.read_only = read_only;
+        if !read_only && std::mem::take(&mut self.made_as_hold) {
+            self.held_stamp = Some(stamp);
+        }
     }
 
     /// Those of the copy that `request` makes of a namespace with these.
-    pub fn of_copy(&self, request: &CopyRequest, marks_holds: bool) -> Self {
+    pub fn of_copy(&self, request: &CopyRequest) -> Self {
         if request.kind == CopyKind::Undelete {
             return self.clone();
         }
@@ -110,7 +141,8 @@ impl Properties {
             read_only: request.read_only.unwrap_or(self.read_only),
             branching: (request.kind == CopyKind::Branch).then_some(branching),
             retention: None,
-            made_as_hold: marks_holds && request.read_only.unwrap_or(self.made_as_hold),
+            made_as_hold: request.read_only.unwrap_or(self.made_as_hold),
+            held_stamp: None,
         }
     }
 }

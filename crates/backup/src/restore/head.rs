@@ -86,10 +86,8 @@ pub(super) fn fill(
     // Commit stamps go on from those of the name in this cluster, and from those of the backup.
     let updated_at = now.max(head.stamp().max(restored.contents.updated_at).saturating_add(1));
     let created_at = if life.is_some() { restored.contents.created_at } else { updated_at };
-    // The new stamps no longer show that a branch has never been written.
-    let mut properties = restored.properties.clone();
-    let is_unwritten = restored.contents.updated_at == restored.contents.created_at;
-    properties.made_as_hold = life.is_some() && properties.is_hold(is_unwritten);
+    let stamps = restored.contents.created_at..=restored.contents.updated_at;
+    let properties = restored.properties.marked(stamps).storable(life.is_some());
     head.fill(Filling {
         contents: Contents {
             created_at,

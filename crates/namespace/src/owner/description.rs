@@ -47,7 +47,7 @@ impl Description {
         let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
         let live = documents.into_live(&tenure.name)?;
         // A copy is no branch, so only the mark can show it to be a hold.
-        properties.made_as_hold = properties.is_hold(live.updated_at == live.created_at);
+        properties.made_as_hold = properties.is_hold(live.created_at..=live.updated_at);
         let (life, snapshot) = (Some(live.life()), live.snapshot);
         let mut purge_times = purge_times(&snapshot, purging, ceiling, now);
         if purging.request.is_some() {

@@ -51,8 +51,8 @@ impl Part {
 
     /// Whether its namespace is a legal hold.
     pub fn is_hold(&self) -> Result<bool, Error> {
-        let is_unwritten = self.live.updated_at == self.live.created_at;
-        self.replica.read(|state| state.properties.is_hold(is_unwritten))
+        let stamps = self.live.created_at..=self.live.updated_at;
+        self.replica.read(|state| state.properties.is_hold(stamps))
     }
 
     /// Does `task`, and also gives the share of the blocks that did not come from the bucket. With a

@@ -61,8 +61,9 @@ impl Head {
             point.retained.take_if(|_| is_spent);
         });
         self.size = filling.size.map(|size| SizeHint::new(size, contents.updated_at));
+        let held_stamp = filling.properties.held_stamp.and(Some(contents.updated_at));
         self.contents = Some(contents);
-        self.properties = filling.properties;
+        self.properties = Properties { held_stamp, ..filling.properties };
         self.pinned_replicas = filling.pinned_replicas;
         self.restored_from = filling.restored_from;
         let request = self.purging.request.take();

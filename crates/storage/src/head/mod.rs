@@ -264,10 +264,11 @@ impl Stored for Head {
         let borrows = self.segments().iter().any(|info| info.lender.is_some());
         let kept = self.restore_points.all().iter().map(|point| &*point.past.contents);
         let has_given_life = kept.chain(&self.contents).any(|it| it.given_life.is_some());
+        let is_marked = self.properties.made_as_hold || self.properties.held_stamp.is_some();
         let needs = [
             (CORRECTIONS, self.name.is_some()),
             (FORMAT_6, self.mirroring.is_some() || borrows),
-            (FORMAT_7, has_given_life || self.properties.made_as_hold),
+            (FORMAT_7, has_given_life || is_marked),
         ];
         needs.into_iter().filter_map(|(feature, is_needed)| is_needed.then_some(feature)).collect()
     }
@@ -332,8 +333,9 @@ impl Head {
     pub fn update_metadata(&mut self, update: MetadataUpdate) -> bool {
         let before = self.clone();
         self.pinned_replicas = update.pinned_replicas.unwrap_or(self.pinned_replicas);
-        self.properties.read_only = update.read_only.unwrap_or(self.properties.read_only);
-        self.properties.made_as_hold &= self.properties.read_only;
+        if let Some(read_only) = update.read_only {
+            self.properties.set_read_only(read_only, before.stamp());
+        }
         self.properties.retention = update.retention.unwrap_or(self.properties.retention);
         if self.properties != before.properties {
             self.raise_generation();

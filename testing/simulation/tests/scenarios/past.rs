@@ -118,3 +118,34 @@ fn a_past_of_many_small_writes_can_be_copied_from_a_slow_bucket() {
     });
     told.unwrap();
 }
+
+#[test]
+fn a_lifted_hold_is_one_again_when_it_is_locked_unless_it_was_written() {
+    for (kind, is_written, is_deleted) in [
+        ("copy_from_namespace", false, false),
+        ("copy_from_namespace", false, true),
+        ("branch_from_namespace", false, true),
+        ("copy_from_namespace", true, false),
+        ("branch_from_namespace", true, true),
+    ] {
+        tell(
+            |_| {},
+            async |client| {
+                create(client).await;
+                let hold = json!({kind: NAME, "read_only": true});
+                client.manage("POST", "/v2/namespaces/held".into(), hold).await;
+                let mut changes = vec![Operation::SetReadOnly(false)];
+                changes.extend(is_written.then(|| remove(7)));
+                if is_deleted {
+                    changes.extend([Operation::Delete, Operation::Undelete]);
+                }
+                for change in changes.iter().chain([&Operation::SetReadOnly(true)]) {
+                    client.insist(client.unique(), "held", change).await;
+                }
+                let query = json!({"prefix": "held", "top_k": 1, "ignore_missing": true});
+                let reply = client.manage("POST", "/v2/query".into(), query).await;
+                assert_eq!(reply["rows"] != json!([]), is_written, "{kind}, deleted: {is_deleted}");
+            },
+        );
+    }
+}

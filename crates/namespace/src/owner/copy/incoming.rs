@@ -171,7 +171,7 @@ impl StagedCopy {
             documents: Documents::Live(live),
             outputs,
             unloaded_receipts: Vec::new(),
-            properties: properties.of_copy(request, marks_holds),
+            properties: properties.of_copy(request).storable(marks_holds),
             outcome: outcome(request, size),
             undoes,
             loan: None,

@@ -66,12 +66,13 @@ impl Rewind {
         let positions = Vec::from_iter(past.log.iter());
         let mut entries = stream::iter(positions).map(read).buffered(CONCURRENT_READS);
         let (mut tail, mut schema) = (VecDeque::new(), past.contents.schema.clone());
-        let mut first_write = None;
+        let (mut first_write, mut last_stamp) = (None, past.first_stamp());
         while let Some((entry, stamp, new_schema)) = entries.try_next().await? {
             if stamp > *as_of {
                 break;
             }
             first_write.get_or_insert(stamp);
+            last_stamp = last_stamp.max(stamp);
             schema = new_schema.unwrap_or(schema);
             tail.push_back(entry);
         }
@@ -89,7 +90,7 @@ impl Rewind {
         Ok(Description {
             folds: plan_folds(&schema, &tail, claims, !segments.is_empty()),
             purge_times: segments.iter().map(|info| due(info.object)).collect(),
-            properties: past.properties.clone(),
+            properties: past.properties.marked(past.contents.created_at..=last_stamp),
             size: Size::default(),
             hidden: Checkpoint::default(),
             life: Some(past.contents.life()),

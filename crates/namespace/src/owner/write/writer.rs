@@ -370,7 +370,8 @@ impl Writer {
         let now = host.wall_time();
         // Closing a future time would date later writes in the future, and hide them from a copy as of the present.
         if let lead_ms @ 0..=MAX_CLOCK_LEAD_MS = stamp.saturating_sub(now) {
-            let passed = host.until(deadline, host.sleep(Duration::from_millis(lead_ms as u64 + 1)));
+            let passed =
+                host.until(deadline, host.sleep(Duration::from_millis(lead_ms as u64 + 1)));
             passed.await.map_err(|_| unavailable("the time of `as_of` has yet to come"))?;
         }
         let sequencer = &mut self.pause(deadline).await?.group_commit.sequencer;
