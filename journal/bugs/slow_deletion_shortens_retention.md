@@ -1,9 +1,8 @@
 # A slow PUT shortened the time to undelete
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment` and `the_retention_counts_from_the_resend_that_acknowledges_a_deletion` in `testing/simulation/tests/scenarios/undeletion.rs`, and `a_deleted_state_is_kept_for_its_whole_retention_after_the_deletion_was_saved` in `testing/simulation/tests/scenarios/undo.rs`
-- **Left:** If the owner changes after a deletion is saved, and its successor acknowledges a resend, the time to undelete can still count from when the deletion was saved. `the_retention_counts_from_a_successors_acknowledgment_of_a_deletion` is expected to fail.
+- **Test:** `a_slow_deletion_can_be_undone_for_the_whole_retention_after_its_acknowledgment`, `the_retention_counts_from_a_successors_acknowledgment_of_a_deletion` and `the_retention_counts_from_the_resend_that_acknowledges_a_deletion` in `testing/simulation/tests/scenarios/undeletion.rs`, and `a_deleted_state_is_kept_for_its_whole_retention_after_the_deletion_was_saved` in `testing/simulation/tests/scenarios/undo.rs`
 
 ## How it showed
 
@@ -25,5 +24,10 @@ acknowledged, and adds its delay to the period. That costs a slow deletion one o
 every period would have broken the deadline for purging.
 
 At first that second was counted for each attempt. A run with sponsors showed a resend that took 0.4 s to acknowledge a
-deletion that was 12 s old. Now the owner counts from the attempt that made the deletion, until some attempt succeeds.
-It keeps that in memory, so a successor does not know it.
+deletion that was 12 s old. Counting from the first attempt, in memory, did not help a successor. Now every resend
+checks the point's date before it is acknowledged, since no owner knows whether an earlier answer arrived.
+
+## What no fix can cover
+
+A resend that comes after the whole retention is answered as before, though the past has gone. The node cannot tell a
+lost answer from one that arrived, and in the second case the rows must leave by their deadline.

@@ -13,7 +13,7 @@ use freshet_storage::lineage::newer_objects::has_foreign_entry;
 use freshet_storage::log::{Replay, Room};
 use freshet_storage::position::Position;
 
-use crate::context::{Context, SETTLE_LIMIT};
+use crate::context::Context;
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::head_change::{HeadChange, change_head};
@@ -95,11 +95,13 @@ pub(crate) async fn is_log_foreign(tenure: &Tenure, log: &[Position]) -> bool {
     matches!(host.timeout(LOG_CHECK_LIMIT, found).await, Ok(Ok(true)))
 }
 
-/// Dates the point of a deletion anew, if saving that has used up its slack. The caller holds the head's lock.
+/// Dates the point of a deletion anew, if its slack is used up. The swap for that may be late by as much again,
+/// up to `most_delay`. The caller holds the head's lock.
 pub(crate) async fn renew_point(
     tenure: &Tenure,
     collector: &Collector,
     saved: &mut SavedHead,
+    most_delay: Duration,
 ) -> Result<(), Error> {
     let now = tenure.context.bucket.time_of_day();
     // It may have expired meanwhile.
@@ -114,8 +116,7 @@ pub(crate) async fn renew_point(
     }
     // Once the tenure has ended, the head may be a successor's.
     tenure.replica.read(|_| ())?;
-    // This swap may be as slow.
-    let renewed = Retained { grown_at: now, period: kept.period + used.min(SETTLE_LIMIT), ..kept };
+    let renewed = Retained { grown_at: now, period: kept.period + used.min(most_delay), ..kept };
     let mut head = tenure.revise(saved);
     head.restore_points.edit(|point| {
         if point.id == id {

@@ -10,9 +10,10 @@
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use freshet_format::ObjectId;
-use freshet_host::Instant;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::{Deletion, ReceiptsInfo};
@@ -25,6 +26,7 @@ use super::queue::Target;
 use super::replacement::Replacement;
 use super::writer::Writer;
 use crate::call::Call;
+use crate::context::SETTLE_LIMIT;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::fence::Saved;
@@ -72,30 +74,29 @@ impl Writer {
             loan: None,
             is_polled: false,
         };
+        let mut is_repeat = true;
         let change = || {
-            *self.deleting_since.lock() = Some(call.arrived);
+            is_repeat = false;
             Change::Replace(Box::new(nothing))
         };
         self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await?;
-        // A quick resend may be what acknowledges a slow deletion.
-        let since = *self.deleting_since.lock();
-        self.renew_if_slow(call, since.map_or(call.arrived, |it| it.min(call.arrived))).await?;
-        self.deleting_since.lock().take_if(|it| Some(*it) == since);
+        // The swap has seen to its own delay, but not to that of its confirmation. And the answer to a resend
+        // may be the first that the client gets, whichever owner made the deletion.
+        let taken = self.tenure.context.host.now() - call.arrived;
+        if is_repeat || taken > deletion::SLOW_DELETION {
+            self.renew_point(call, taken).await?;
+        }
         Ok(())
     }
 
-    /// Sees that a deletion which `began` a while ago has its whole retention before it.
-    async fn renew_if_slow(&self, call: &Call, began: Instant) -> Result<(), Failure> {
+    /// Sees that the latest deletion has its whole retention before it. This attempt has `taken` so long.
+    async fn renew_point(&self, call: &Call, taken: Duration) -> Result<(), Failure> {
         let host = &self.tenure.context.host;
-        if host.now() <= began + deletion::SLOW_DELETION {
-            return Ok(());
-        }
-        // The swap has seen to its own delay, but not to that of its confirmation.
         let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
         let (done, finished) = oneshot::channel();
         host.detach(async move {
             let mut saved = tenure.head.lock().await;
-            let _ = done.send(deletion::renew_point(&tenure, &collector, &mut saved).await);
+            let _ = done.send(deletion::renew_point(&tenure, &collector, &mut saved, taken).await);
         });
         match host.until(call.deadline, finished).await {
             Ok(Ok(Ok(()))) => Ok(()),
@@ -376,7 +377,7 @@ async fn swap(
     }
     if is_deletion && !is_repeat {
         // Under the same lock, or the point could be expired first.
-        Box::pin(deletion::renew_point(tenure, collector, &mut saved))
+        Box::pin(deletion::renew_point(tenure, collector, &mut saved, SETTLE_LIMIT))
             .await
             .map_err(|_| unsettled())?;
     }

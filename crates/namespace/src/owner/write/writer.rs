@@ -59,8 +59,6 @@ const MAX_CLOCK_LEAD_MS: i64 = 5_000;
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
     pub(super) collector: Arc<Collector>,
-    /// When the latest deletion first arrived, until some attempt at it succeeds.
-    pub(super) deleting_since: parking_lot::Mutex<Option<Instant>>,
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
@@ -85,7 +83,6 @@ impl Writer {
         let writer = Self {
             tenure: tenure.clone(),
             collector: collector.clone(),
-            deleting_since: None.into(),
             queue,
             lookups: Lookups::default(),
             group_commit: group_commit.clone(),
