@@ -242,13 +242,9 @@ fn the_retention_counts_from_the_resend_that_acknowledges_a_deletion() {
 }
 
 #[test]
-#[should_panic(expected = "known bug slow_deletion_shortens_retention")]
 fn the_retention_counts_from_a_successors_acknowledgment_of_a_deletion() {
     tell(
         |plan| plan.settings.retention = Some(ms(20_000)),
-        async |client| {
-            let answer = undelete_after_resend(client, true).await;
-            assert_eq!(answer, Answer::Yes, "known bug slow_deletion_shortens_retention");
-        },
+        async |client| assert_eq!(undelete_after_resend(client, true).await, Answer::Yes),
     );
 }
