@@ -40,13 +40,38 @@ impl Archive {
 
     /// That of the last backup that was finished by `time`, or with `None` of the latest.
     pub(crate) async fn time_at(&self, time: Option<i64>) -> Result<i64, Error> {
+        let (found, next) = self.last_time_by(time).await?;
+        if let Some(next) = next.filter(|_| time != Some(found)) {
+            self.check_none_was_between(found, next).await?;
+        }
+        Ok(found)
+    }
+
+    /// The same among the backups that are left, and the time of the next.
+    pub(crate) async fn last_time_by(
+        &self,
+        time: Option<i64>,
+    ) -> Result<(i64, Option<i64>), Error> {
         let times = self.times().await?;
         match (times.iter().rfind(|it| time.is_none_or(|time| **it <= time)), times.first()) {
-            (Some(found), _) => Ok(*found),
+            (Some(&found), _) => Ok((found, times.iter().copied().find(|it| *it > found))),
             (None, Some(first)) => {
                 refuse!("no backup is that old: the earliest is of {}", format_datetime(*first))
             }
             (None, None) => refuse!("there is no backup at {}", self.bucket.location()),
+        }
+    }
+
+    /// `--keep` leaves a gap after a backup that it spares for a restore, or when it is interrupted.
+    async fn check_none_was_between(&self, earlier: i64, next: i64) -> Result<(), Error> {
+        match self.catalog(next).await {
+            Ok(catalog) if catalog.follows > Some(earlier) => refuse!(
+                "the backups between {} and {} have been removed. Give one of those two times",
+                format_datetime(earlier),
+                format_datetime(next)
+            ),
+            Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 

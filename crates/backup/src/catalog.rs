@@ -15,6 +15,9 @@ pub struct Catalog {
     pub time: i64,
     /// When it was begun.
     pub began: i64,
+    /// The time of the backup before it, which may have been removed since. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<i64>,
     /// The cluster's bucket.
     pub source: String,
     /// What it holds.

@@ -5,7 +5,8 @@
 //! once had the archive's namespace. A head is never deleted, so a true deletion always leaves that.
 //!
 //! A restore may have been a drill. So it hands a namespace to another cluster only while the copy is still there, and
-//! no backup since has anything newer. Only that cluster's first backup makes its deletions count.
+//! either the original has not been backed up since, or neither has changed. Only that cluster's first backup makes its
+//! deletions count.
 
 use freshet_model::{Error, Name, refuse};
 use freshet_storage::head::Head;
@@ -35,7 +36,11 @@ pub(crate) async fn check(
     };
     let taken = line.carried_from.unwrap_or(previous.time);
     let is_up_to_date = match head.restores.last() {
-        Some(restore) => restore.image == line.image || restore.newest_backup >= taken,
+        Some(restore) => {
+            let is_as_of = |stamp| present.log.is_empty() && present.contents.updated_at == stamp;
+            restore.newest_backup >= taken
+                || restore.image == line.image && restore.stamp.is_none_or(is_as_of)
+        }
         // An earlier build left no mark in a line, and no record of a restore in a head.
         None => line.origin().is_none(),
     };

@@ -99,7 +99,8 @@ pub async fn take(
 
         let (namespaces, failures) = lines(previous, selection, results);
         let time = unused_time(archive).await?;
-        let catalog = Catalog { time, began, source: source.location(), namespaces };
+        let follows = history.times.last().copied();
+        let catalog = Catalog { time, began, follows, source: source.location(), namespaces };
         lock.create(&archive.bucket, &catalog_key(time), envelope::encode(&catalog)).await?;
 
         let is_new = |(name, line): &(&Name, &Line)| {

@@ -22,7 +22,6 @@ pub(super) struct Resumed<'a> {
     pub lines: &'a [(Name, Line)],
     pub selection: &'a Selection,
     pub new_name: Option<&'a Name>,
-    pub has_failed: bool,
 }
 
 impl Resumed<'_> {
@@ -37,10 +36,10 @@ impl Resumed<'_> {
         for time in times.into_iter().filter(|time| self.backup < *time && *time <= newest) {
             let lines = restorer.archive.catalog(time).await?.namespaces.into_iter();
             let lines = lines.filter(|(name, line)| self.differs_from(name, line));
-            changed.extend(lines.map(|(name, line)| (name, (line, time))));
+            changed.extend(lines.map(|(name, _)| (name, time)));
         }
-        let check = |(name, (line, time)): (Name, (Line, i64))| async move {
-            if self.may_be_meant(restorer, &name, &line).await? {
+        let check = |(name, time): (Name, i64)| async move {
+            if self.is_still_to_restore(restorer, &name).await? {
                 refuse!(
                     "a restore from the backup {} is unfinished, but the backup {} has a later state of \
                      '{name}'. Choose one with --at",
@@ -58,20 +57,17 @@ impl Resumed<'_> {
         self.selection.includes(name) && !own.is_ok_and(|at| self.lines[at].1.image == later.image)
     }
 
-    async fn may_be_meant(
+    async fn is_still_to_restore(
         &self,
         restorer: &Restorer<'_>,
         name: &Name,
-        later: &Line,
     ) -> Result<bool, Error> {
         let head = match read_head(restorer.bucket, self.new_name.unwrap_or(name)).await {
             // The restore itself reports that, and goes on with the others.
             Err(Error::Damaged(_)) => return Ok(false),
             found => found?.map(|saved| saved.head),
         };
-        // A namespace that lives on under another name, or in another cluster, changes without any accident.
-        let has_lived_since = head.as_ref().is_some_and(|it| it.origin == later.origin());
-        Ok((self.has_failed || has_lived_since) && head.is_none_or(|it| is_free(&it, self.id)))
+        Ok(head.is_none_or(|it| is_free(&it, self.id)))
     }
 }
 

@@ -44,9 +44,6 @@ struct Record {
     at: Option<i64>,
     /// A run after this time of day is another restore. It is zero once this one has ended.
     until: i64,
-    /// Whether a run has ended with an error, after which its operator may have given it up.
-    #[serde(default)]
-    has_failed: bool,
 }
 
 impl Stored for Record {
@@ -94,9 +91,13 @@ impl Job {
         let key = format!("{RESTORES}{:032x}", digest(&asked).0);
 
         let ((found, tag), now) = (read(bucket, &key).await?, archive.host.wall_time());
-        let chosen = archive.time_at(at).await?;
-        let is_meant = |it: &Record| it.at == at || at.is_some() && it.backup == chosen;
-        let unfinished = found.filter(|it| now < it.until && is_meant(it));
+        let found = found.filter(|it| now < it.until);
+        let chosen = match &found {
+            // The backups after its own may have been removed since.
+            Some(record) if at.is_some() && record.at == at => archive.last_time_by(at).await?.0,
+            _ => archive.time_at(at).await?,
+        };
+        let unfinished = found.filter(|it| it.at == at || at.is_some() && it.backup == chosen);
         let (id, backup) = unfinished
             .as_ref()
             .map_or_else(|| (archive.host.random(), chosen), |it| (it.id, it.backup));
@@ -112,20 +113,19 @@ impl Job {
             })
         };
         let (lines, is_resumed) = (select().await?, unfinished.is_some());
-        if let Some(Record { has_failed, .. }) = unfinished {
+        if is_resumed {
             let resumed = Resumed {
                 backup,
                 lines: &lines,
                 selection: &selection,
                 new_name: new_name.as_ref(),
                 id,
-                has_failed,
             };
             resumed.check_is_not_outdated(restorer, chosen).await?;
         }
         check_rekeys(restorer, &lines).await?;
         let until = now.saturating_add(LIFETIME.as_millis() as i64);
-        let record = Record { id, backup, at, until, has_failed: false };
+        let record = Record { id, backup, at, until };
         let mut job =
             Self { backup, lines, is_resumed, is_announced: false, new_name, key, record };
         job.is_announced = job.announce(restorer).await.is_ok();
@@ -157,11 +157,8 @@ impl Job {
             results = restorer.restore(self.record.id, &self.lines, rename) => results?,
             never = keep_renewing => never,
         };
-        if results.iter().any(|it| matches!(it, Err(Error::Unavailable(_) | Error::KeyRefused(_))))
+        if !results.iter().any(|it| matches!(it, Err(Error::Unavailable(_) | Error::KeyRefused(_))))
         {
-            // If the store refuses this too, the run passes for one that was killed.
-            let _ = self.edit(restorer.bucket, |it| it.has_failed = true).await;
-        } else {
             self.edit(restorer.bucket, |it| it.until = 0).await?;
             if self.is_announced {
                 readers::withdraw(restorer.archive, self.record.id).await;

@@ -87,7 +87,12 @@ impl Restorer<'_> {
         let keys = &TriedKeys::default();
         let newest_backup = self.archive.time_at(None).await?;
         let restore = |name, image| {
-            self.restore_one(Restore { id, image, newest_backup }, keys, name, rename(name))
+            self.restore_one(
+                Restore { id, image, newest_backup, stamp: None },
+                keys,
+                name,
+                rename(name),
+            )
         };
         let results =
             passes::run(self.transfers, lines, |(name, it)| restore(name, it.image)).await;
@@ -152,7 +157,7 @@ impl Restorer<'_> {
                     return Err(unavailable("its upload was purged, or took too long"));
                 }
                 head::fill(head, &restored, id, life, host.wall_time());
-                head.restores.add(record);
+                head.restores.add(Restore { stamp: life.and(Some(head.stamp())), ..record });
                 Ok(())
             };
             (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);

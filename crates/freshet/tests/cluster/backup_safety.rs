@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use freshet_emulator::{Faults, Profile};
+use freshet_model::request::{format_datetime, parse_datetime};
 use serde_json::json;
 
 use crate::backups::{files, start, time_of};
@@ -69,6 +70,24 @@ async fn a_restore_drill_gives_its_cluster_no_say_over_the_backups() {
     tool(&standby, &restore).await.ok();
     futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
     tool(&standby, &scheduled).await.ok();
+}
+
+#[tokio::test]
+async fn a_copy_that_was_written_in_a_drill_does_not_replace_a_namespace_that_outlived_it() {
+    let ((lost, standby), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let archive = folder.0.path().display();
+    lost.indexer(0).terminate().await;
+    let [_, written] = create(&lost, ["untouched", "written"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&lost, &scheduled).await.ok();
+    tool(&standby, &format!("restore --from {archive}")).await.ok();
+    written.clone().delete(&standby.client(0), 0..40).await;
+    tool(&lost, &scheduled).await.ok();
+
+    let ran = tool(&standby, &scheduled).await.failed("written: NOT BACKED UP");
+    assert!(!format!("{ran:?}").contains("untouched"), "{ran:?}");
+    tool(&standby, &format!("restore --from {archive} written --as back")).await.ok();
+    Table { name: "back".into(), ..written }.check(&standby.client(0)).await;
 }
 
 #[tokio::test]
@@ -214,6 +233,55 @@ async fn a_restore_that_failed_does_not_choose_the_backup_for_a_later_accident()
     }
     tool(&cluster, &format!("{restore} cases --at {}", time_of(&later))).await.ok();
     table.check(&client).await;
+}
+
+/// Kills the `restore` as soon as it has chosen its backup.
+async fn cancel(cluster: &Cluster, restore: &str) {
+    let all =
+        Profile { key_contains: "/segments/".into(), unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let has_begun = async || !cluster.objects("restores/").await.unwrap().is_empty();
+    tokio::select! {
+        ran = tool(cluster, restore) => panic!("it ended too soon: {ran:?}"),
+        () = until_true("it has chosen", has_begun) => {}
+    }
+    cluster.set_faults(&Faults::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_that_was_cancelled_does_not_choose_the_backup_for_a_later_one() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    let [mut table] = create(&cluster, ["cases"]).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let restore = format!("restore --from {archive} cases --as back");
+    cancel(&cluster, &restore).await;
+    table.upsert(&cluster.client(0), 50..60, 1).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    tool(&cluster, &restore).await.failed("Choose one with --at");
+}
+
+#[tokio::test]
+async fn a_spared_backup_does_not_stand_in_for_a_later_one_that_was_removed() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    let [table] = create(&cluster, ["cases"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    let first = tool(&cluster, &scheduled).await.ok();
+    let soon_after = format_datetime(parse_datetime(time_of(&first)).unwrap() + 1);
+    let restore = format!("restore --from {archive} cases");
+    let drill = format!("{restore} --as drill --at {soon_after}");
+    cancel(&cluster, &drill).await;
+    table.clone().delete(&cluster.client(0), 0..40).await;
+    let wanted = tool(&cluster, &scheduled).await.ok();
+    tool(&cluster, &scheduled).await.ok();
+
+    for command in [format!("{restore} --as back"), format!("verify --backup {archive}")] {
+        tool(&cluster, &format!("{command} --at {}", time_of(&wanted))).await.failed("removed");
+        tool(&cluster, &format!("{command} --at {}", time_of(&first))).await.ok();
+    }
+    tool(&cluster, &drill).await.ok();
+    Table { name: "drill".into(), ..table }.check(&cluster.client(0)).await;
 }
 
 #[tokio::test]

@@ -21,6 +21,9 @@ pub struct Restore {
     pub image: ObjectId,
     /// The time of the newest backup that it could have chosen.
     pub newest_backup: i64,
+    /// Its commit stamp, which shows whether the copy has been written since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamp: Option<i64>,
 }
 
 impl Restores {
