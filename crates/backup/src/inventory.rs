@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::image::File;
 use crate::layout::{self, CopyId, DATA};
+use crate::pieces::{Pieces, checksum_bytes};
 use crate::placeholder;
 
 /// A listing is split at every so many namespaces, and so many of its parts are read at once.
@@ -41,7 +42,7 @@ impl Folder {
     /// The copies of `file` that have every piece. An image's size in `bytes` need not be known.
     pub fn whole_copies(&self, name: &Name, file: File, bytes: Option<u64>) -> Vec<CopyId> {
         let is_whole = |(copy, sizes): &(&CopyId, &Sizes)| match bytes {
-            Some(bytes) => **sizes == Sizes::from_iter(layout::pieces(name, file, **copy, bytes)),
+            Some(bytes) => has_all(sizes, &layout::pieces(name, file, **copy, bytes)),
             None => sizes.values().all(|size| *size != placeholder::BYTES),
         };
         self.files.get(&file).into_iter().flatten().filter(is_whole).map(|(it, _)| *it).collect()
@@ -54,6 +55,13 @@ impl Folder {
         let unlisted = layout::may_be_unlisted(name).then_some(None);
         if whole.is_empty() { [any].into_iter().chain(unlisted).collect() } else { whole }
     }
+}
+
+fn has_all(sizes: &Sizes, pieces: &Pieces) -> bool {
+    let has = |(key, bytes): &(String, u64)| {
+        sizes.get(key).is_some_and(|it| [*bytes, bytes + checksum_bytes(pieces)].contains(it))
+    };
+    sizes.len() == pieces.len() && pieces.iter().all(has)
 }
 
 fn add(inventory: &mut Inventory, Listed { key, bytes }: Listed) {

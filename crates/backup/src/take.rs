@@ -31,7 +31,7 @@ use crate::inventory::{self, Inventory, list_in_ranges};
 use crate::layout::{self, CATALOGS, catalog_key, parse_catalog_key};
 use crate::lock::{Lock, locked};
 use crate::passes::{self, CONCURRENT_OBJECTS};
-use crate::pieces::Pieces;
+use crate::pieces::{Pieces, checksum_bytes, with_checksum};
 use crate::prune::{Pruned, prune, take_over};
 use crate::rekeying::{Rekey, TriedKeys, UnmatchedKeys, rekey};
 use crate::transfer::{Original, Transfers};
@@ -306,9 +306,12 @@ pub(crate) async fn store(
     pieces: Pieces,
     mut body: Bytes,
 ) -> Result<(), Error> {
-    let mut puts = Vec::new();
+    let (mut puts, has_checksums) = (Vec::new(), checksum_bytes(&pieces) > 0);
     for (key, bytes) in &pieces {
-        puts.push(lock.create(&to, key, body.split_to(*bytes as usize)));
+        let (lock, to, piece) = (&lock, &to, body.split_to(*bytes as usize));
+        puts.push(async move {
+            lock.create(to, key, if has_checksums { with_checksum(&piece) } else { piece }).await
+        });
     }
     stream::iter(puts).buffer_unordered(CONCURRENT_PIECES).try_collect().await
 }

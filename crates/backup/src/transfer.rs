@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::pacing::Pacer;
-use crate::pieces::Pieces;
+use crate::pieces::{Pieces, checksum_bytes, is_sound};
 
 /// Memory is shared out in units of this, and every object takes at least one.
 const UNIT_BYTES: u64 = 1 << 20;
@@ -72,8 +72,10 @@ async fn download(pacer: &Pacer, bucket: &Bucket, pieces: &Pieces) -> Result<Byt
     for (key, bytes) in pieces {
         reads.extend((0..*bytes).step_by(PART_BYTES as usize).map(move |start| async move {
             let end = (start + PART_BYTES).min(*bytes);
-            let part = pacer.get(bucket, key, start..end).await?.ok_or_else(|| missing(key))?;
-            if part.len() as u64 == end - start {
+            let more = if end == *bytes { checksum_bytes(pieces) } else { 0 };
+            let part =
+                pacer.get(bucket, key, start..end + more).await?.ok_or_else(|| missing(key))?;
+            if part.len() as u64 >= end - start {
                 Ok(part)
             } else {
                 Err(damaged(key, "it is cut short"))
@@ -81,9 +83,19 @@ async fn download(pacer: &Pacer, bucket: &Bucket, pieces: &Pieces) -> Result<Byt
         }));
     }
     let mut parts = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
-    let mut body = Vec::with_capacity(pieces.iter().map(|(_, bytes)| *bytes as usize).sum());
-    while let Some(part) = parts.try_next().await? {
-        body.extend_from_slice(&part);
+    let size: u64 = pieces.iter().map(|(_, bytes)| bytes).sum();
+    let mut body = Vec::with_capacity((size + checksum_bytes(pieces)) as usize);
+    for (key, bytes) in pieces {
+        let piece = body.len()..body.len() + *bytes as usize;
+        while body.len() < piece.end
+            && let Some(part) = parts.try_next().await?
+        {
+            body.extend_from_slice(&part);
+        }
+        if !is_sound(&body[piece.clone()], &body[piece.end..]) {
+            return Err(damaged(key, "checksum mismatch"));
+        }
+        body.truncate(piece.end);
     }
     Ok(body.into())
 }
