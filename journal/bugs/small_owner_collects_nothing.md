@@ -1,9 +1,8 @@
 # Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_end_of_an_entry_shows_its_own_claim_and_no_other` in `crates/storage/src/log/entry.rs`; `a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node` in `testing/simulation/tests/scenarios/damage/deleting.rs`
-- **Left:** If an earlier owner's last entry is indexed but not yet collected, is too large for the present owner's memory, and is also another cluster's or damaged at its end, deleted rows stay in the bucket past their deadline. They leave once a larger node owns the namespace, or it has been claimed 32 more times. `a_deletion_collects_an_entry_that_is_both_damaged_and_too_large` is expected to fail.
+- **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_end_of_an_entry_shows_its_own_claim_and_no_other` in `crates/storage/src/log/entry.rs`; `a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node` and `a_deletion_collects_an_entry_that_is_both_damaged_and_too_large` in `testing/simulation/tests/scenarios/damage/deleting.rs`
 
 ## How it showed
 
@@ -16,11 +15,11 @@ An owner holds the last entry of each earlier epoch against its head before it c
 ## Fix
 
 The check needs only the entry's claim, which is stored last. Of an entry of over 64 KiB it first reads the last 16 bytes. If they have the head's claim, the whole entry could not have spoken against the head, whether it is sound or damaged.
-Otherwise it is read whole, as before, so a head is still ruled out only by an entry whose checksum holds. The format is unchanged.
+Otherwise the checksums of both its keys are tested a megabyte at a time. Only a sound entry that lacks the claim is read whole, so a head is still ruled out only by an entry whose checksum holds. The format is unchanged.
 
 ## Cost
 
-One more small read where the end does not show the claim. A node that cannot hold such an entry still collects no orphan in that namespace. That takes an entry that is damaged or foreign, or a compressed one in which the claim's random bytes happen to repeat earlier ones.
+More reads where the end does not show the claim. A sound entry of another claim that nothing excuses stops collection, as it must on any node.
 
 ## Attempts to break it
 
@@ -28,4 +27,4 @@ The first test fails on a build without the fix. In the first case the entry is 
 
 Someone else read the check of the last bytes, and found no way to pass another claim's entry but a match of its random stamp. In the simulation, with the default settings, they cut one byte from an entry of 5 MiB and gave its next owner 4 MiB to spare.
 While the name stayed in use, the entry was still there an hour after the deletion, which breaks the promise of deletion. With the name unused it left after 33 minutes, because each sweep claims the namespace again, and a head forgets all but 32 claims.
-With either trouble alone it left in 65 s. No fix was tried. Only the whole entry's checksum tells a damaged entry from one that rules the head out, so a fix would have to check it in pieces.
+With either trouble alone it left in 65 s. That led to the check in pieces.

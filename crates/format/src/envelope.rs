@@ -43,6 +43,25 @@ pub fn checksum(bytes: &[u8]) -> Option<u32> {
     bytes.last_chunk::<CHECKSUM_BYTES>().copied().map(u32::from_le_bytes)
 }
 
+/// Tests the checksum of a stored form that is too large to hold.
+#[derive(Default)]
+pub struct PiecewiseCheck(crc32fast::Hasher);
+
+impl PiecewiseCheck {
+    /// The CRC-32 of any bytes that end in their own.
+    const RESIDUE: u32 = 0x2144_df1c;
+
+    /// Takes the next bytes.
+    pub fn add(&mut self, piece: &[u8]) {
+        self.0.update(piece);
+    }
+
+    /// Whether all the bytes together end in their checksum.
+    pub fn holds(self) -> bool {
+        self.0.finalize() == Self::RESIDUE
+    }
+}
+
 /// As [`encode`], with `padding(size)` more bytes. An object's size shows in a listing, so
 /// padding lets a listing tell something about the object without reading it.
 pub fn encode_padded<T: Stored>(value: &T, padding: impl FnOnce(usize) -> usize) -> Bytes {

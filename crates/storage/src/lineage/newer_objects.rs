@@ -28,7 +28,7 @@ use crate::head::old_entries::OldEntries;
 use crate::head::{Deletion, Head, SavedHead};
 use crate::lineage::floor::{Floor, SavedFloor};
 use crate::log::{
-    Entry, Record, Room, SEAL_BYTES, Slots, ends_with_claim, read_record, read_record_within,
+    Entry, Record, Room, SEAL_BYTES, Slots, may_be_of_other_claim, read_record, read_record_within,
 };
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position, Slot};
@@ -191,7 +191,7 @@ async fn judge_entries(
         // A larger node may have written more than this one can hold, which must not stop collection.
         if let Some(stamp) = head.claims.stamp_of(position.epoch)
             && bytes > SMALL_ENTRY_BYTES
-            && ends_with_claim(bucket, name, (position, bytes), stamp).await?
+            && !may_be_of_other_claim(bucket, name, (position, bytes), stamp).await?
         {
             return Ok(false);
         }
@@ -199,13 +199,15 @@ async fn judge_entries(
     };
     for epoch in entries.chunk_by(|(earlier, _), (later, _)| earlier.epoch == later.epoch) {
         let (first, last @ (position, _)) = (epoch[0], epoch[epoch.len() - 1]);
-        if !is_foreign(last).await? || was_deleted_here(bucket, head, position).await? {
+        // One that cannot be read matters only if nothing would excuse it.
+        let is_last_foreign = is_foreign(last).await;
+        if is_last_foreign == Ok(false) || was_deleted_here(bucket, head, position).await? {
             continue;
         }
         // Without a floor, the head is as likely to be foreign as the entry.
         let is_explained = head.stored.is_some() && head.has_filled(position);
         if !is_explained || first == last || is_foreign(first).await? {
-            return Ok(Some(Part::Log(position)));
+            return is_last_foreign.map(|_| Some(Part::Log(position)));
         }
     }
     Ok(None)

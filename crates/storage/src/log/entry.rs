@@ -4,9 +4,9 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Unreachable};
 use freshet_cluster::Roster;
-use freshet_format::envelope::{self, Stored};
+use freshet_format::envelope::{self, PiecewiseCheck, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, encoding, packed};
 use freshet_model::{Changes, Error, Name, Schema};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::errors::{damaged, unreachable};
 use crate::features;
 use crate::head::claims::{Claims, Stamp};
 use crate::head::old_entries::OldEntries;
-use crate::paths::Part;
+use crate::paths::{Part, Side};
 use crate::position::{Position, Slot};
 use crate::receipts::Receipt;
 
@@ -222,19 +222,45 @@ fn encode_entry(entry: &impl Stored) -> Bytes {
     envelope::encode_padded(entry, |bytes| (SEAL_BYTES as usize + 1).saturating_sub(bytes))
 }
 
-/// Whether the last bytes of the slot's object, which was listed with `bytes`, show that no other claim than
-/// `stamp` wrote it. It may still be damaged. If they do not, only the whole object can tell.
-pub(crate) async fn ends_with_claim(
+/// False if the slot, whose entry has so many `bytes`, is shown to hold no sound entry but that of the claim with
+/// this `stamp`. It takes little memory, however large the entry is.
+pub(crate) async fn may_be_of_other_claim(
     bucket: &Bucket,
     name: &Name,
     (position, bytes): (Position, u64),
     stamp: Stamp,
 ) -> Result<bool, Error> {
     let (key, range) = (Part::Log(position).key(name), bytes.saturating_sub(END_BYTES)..bytes);
-    match bucket.get_range(&key, range).await.map_err(unreachable) {
-        Err(Error::KeyRefused(_)) => Ok(false),
-        end => Ok(end?.is_some_and(|end| shows_claim(&end, stamp))),
+    let look = async {
+        if bucket.get_range(&key, range).await?.is_some_and(|end| shows_claim(&end, stamp)) {
+            return Ok(false);
+        }
+        let mut ends = Vec::new();
+        for side in Side::BOTH {
+            ends.extend(end_if_sound(bucket, &side.key(name, position)).await?);
+        }
+        Ok(!ends.is_empty() && !ends.iter().any(|end| shows_claim(end, stamp)))
+    };
+    match look.await.map_err(unreachable) {
+        Err(Error::KeyRefused(_)) => Ok(true),
+        found => found,
     }
+}
+
+/// The last bytes under `key`, if its checksum holds.
+async fn end_if_sound(bucket: &Bucket, key: &str) -> Result<Option<Bytes>, Unreachable> {
+    const PIECE_BYTES: u64 = 1 << 20;
+    let (mut check, mut start) = (PiecewiseCheck::default(), 0);
+    // The reads overlap, so that the last has the whole end.
+    while let Some(piece) = bucket.get_range(key, start..start + PIECE_BYTES + END_BYTES).await? {
+        if (piece.len() as u64) < PIECE_BYTES + END_BYTES {
+            check.add(&piece);
+            return Ok(check.holds().then_some(piece));
+        }
+        check.add(&piece[..PIECE_BYTES as usize]);
+        start += PIECE_BYTES;
+    }
+    Ok(None)
 }
 
 /// A plain entry has one checksum after its claim. A compressed one has two, and LZ4 leaves those last bytes

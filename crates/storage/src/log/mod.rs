@@ -14,7 +14,7 @@ mod replay;
 mod room;
 mod slot;
 
-pub(crate) use entry::ends_with_claim;
+pub(crate) use entry::may_be_of_other_claim;
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES};
 pub use listed::ListedSlot;
 pub use onward::{Onward, Peeked, peek_onward, read_onward};
