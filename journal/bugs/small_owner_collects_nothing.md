@@ -19,7 +19,7 @@ Otherwise the checksums of both its keys are tested a megabyte at a time. Only a
 
 ## Cost
 
-More reads where the end does not show the claim. A sound entry of another claim that nothing excuses stops collection, as it must on any node.
+More reads where the end does not show the claim. Another cluster's sound entry may rule the head out, so a node that cannot hold it still collects nothing until the namespace is deleted.
 
 ## Attempts to break it
 

@@ -4,7 +4,7 @@
 //! hedge overtook. If the object is deleted before that attempt lands, the object comes back.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -13,17 +13,29 @@ use crate::StoreError;
 
 /// A flag that is raised when a PUT ends without the bucket's answer. Clones share the flag.
 #[derive(Clone, Debug, Default)]
-pub struct Doubt(Arc<AtomicBool>);
+pub struct Doubt(Arc<Flag>);
+
+#[derive(Debug, Default)]
+struct Flag {
+    is_raised: AtomicBool,
+    times_raised: AtomicU64,
+}
 
 impl Doubt {
     /// Raises the flag.
     pub fn raise(&self) {
-        self.0.store(true, Ordering::SeqCst);
+        self.0.times_raised.fetch_add(1, Ordering::SeqCst);
+        self.0.is_raised.store(true, Ordering::SeqCst);
+    }
+
+    /// How often it has been raised.
+    pub fn times_raised(&self) -> u64 {
+        self.0.times_raised.load(Ordering::SeqCst)
     }
 
     /// Lowers the flag, and says whether it was raised.
     pub fn take(&self) -> bool {
-        self.0.swap(false, Ordering::SeqCst)
+        self.0.is_raised.swap(false, Ordering::SeqCst)
     }
 
     /// Raises the flag if `put` fails or is dropped.

@@ -51,7 +51,9 @@ const MIN_TIME_SPARED: Duration = Duration::from_secs(20);
 pub struct Collector {
     pub(super) tenure: Arc<Tenure>,
     /// Raised when the bucket may hold, or may yet get, an object that the ledger does not know of.
-    doubt: Doubt,
+    pub(super) doubt: Doubt,
+    /// The slots of our epoch in which such a PUT may land, and until when.
+    pub(super) doubted_slots: Mutex<BTreeMap<Position, Instant>>,
     ledger: Mutex<Ledger>,
     /// Held while the marker is written or given up.
     marking: AsyncMutex<()>,
@@ -146,9 +148,10 @@ impl Drop for Output {
 impl Collector {
     /// Starts the task that deletes garbage. It outlives the tenure, until none is left.
     pub(crate) fn start(tenure: Arc<Tenure>) -> Arc<Self> {
-        let (doubt, ledger, marking, changed) = Default::default();
+        let (doubt, doubted_slots, ledger, marking, changed) = Default::default();
         let history = History::new(tenure.clone());
-        let collector = Arc::new(Self { tenure, doubt, ledger, marking, changed, history });
+        let collector =
+            Arc::new(Self { tenure, doubt, doubted_slots, ledger, marking, changed, history });
         collector.tenure.context.host.detach(run(collector.clone()));
         collector
     }

@@ -13,6 +13,7 @@
 
 mod collector;
 mod history;
+mod late_entries;
 mod orphans;
 
 pub use collector::{Collector, Output};

@@ -128,6 +128,12 @@ impl Collector {
 
     /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.
     pub(crate) async fn collect_all(&self) -> Result<(), Error> {
+        let indexed_before = self.tenure.head.lock().await.head.position;
+        self.outlast_garbage().await?;
+        self.seal_doubted_slots(indexed_before).await
+    }
+
+    async fn outlast_garbage(&self) -> Result<(), Error> {
         let Tenure { context, name, .. } = &*self.tenure;
         let ended = context.host.timeout(context.settings.collect_within(), self.outlast_work());
         ended.await.map_err(|_| unavailable("a copy still needs some deleted rows"))?;

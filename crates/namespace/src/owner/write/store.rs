@@ -41,13 +41,13 @@ pub(super) async fn store(
         // If we die with only the entry stored, it was never acknowledged, and the census finds it.
         let puts =
             Box::pin(put_mirrored(tenure, collector, (previous, position), (body, encryption)));
-        let ((), is_checked) = futures::try_join!(marker, puts)?;
+        let ((), is_checked) = futures::try_join!(marker, collector.watch_slot(position, puts))?;
         Saved::Mirrored { previous, is_checked }
     } else {
         marker.await?;
         let (key, first) = (Side::Primary.key(&tenure.name, position), FirstAttempt::default());
         let put = |bucket| put(&tenure.context, bucket, key, body, &first);
-        Box::pin(collector.put_watched(encryption, put)).await?;
+        collector.watch_slot(position, Box::pin(collector.put_watched(encryption, put))).await?;
         Saved::Change
     };
     tenure.floor.note_stored(position).await;
