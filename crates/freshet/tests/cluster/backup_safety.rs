@@ -144,9 +144,8 @@ async fn verify_names_the_damaged_piece_of_a_large_file() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug verify_names_a_sound_piece")]
 async fn verify_names_only_the_damaged_piece_of_a_block_that_spans_two() {
-    assert_eq!(pieces_named_after_damage_at(0).await, 1, "known bug verify_names_a_sound_piece");
+    assert_eq!(pieces_named_after_damage_at(0).await, 1);
 }
 
 #[tokio::test]

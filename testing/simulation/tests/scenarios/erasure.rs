@@ -82,7 +82,6 @@ fn a_purge_waits_for_a_loan_that_is_made_after_it_began() {
 }
 
 #[test]
-#[should_panic(expected = "known bug purge_done_before_late_put")]
 fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
     tell(
         |_| {},
@@ -99,7 +98,7 @@ fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
             await_purge(client, NAME).await;
             for _ in 0..40 {
                 let holding = super::undo::holding_row_7(client);
-                assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
+                assert_eq!(holding, [""; 0]);
                 sleep(ms(500)).await;
             }
         },

@@ -151,9 +151,8 @@ fn a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node
 }
 
 #[test]
-#[should_panic(expected = "known bug small_owner_collects_nothing")]
 fn a_deletion_collects_an_entry_that_is_both_damaged_and_too_large() {
-    assert!(is_large_entry_collected(true, 4 << 20), "known bug small_owner_collects_nothing");
+    assert!(is_large_entry_collected(true, 4 << 20));
 }
 
 #[test]
