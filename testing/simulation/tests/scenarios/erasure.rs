@@ -104,3 +104,28 @@ fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug purge_done_before_late_put")]
+fn no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            let fold = client.fleet.world.hold_uploads(INDEXER);
+            succeed(client, 0, upsert(client, 0..20, 0)).await;
+            storage.set_weather(Weather { late_landing: 0.5, ..Weather::fair(20..=40) });
+            drop(fold);
+            client.await_index(NAME).await;
+            storage.set_weather(Weather::fair(20..=40));
+            succeed(client, 0, remove(7)).await;
+            succeed(client, 0, Operation::Purge).await;
+            await_purge(client, NAME).await;
+            for _ in 0..40 {
+                let holding = with_mark(client, "namespaces/tenant/segments/", b"/0007");
+                assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
+                sleep(ms(500)).await;
+            }
+        },
+    );
+}

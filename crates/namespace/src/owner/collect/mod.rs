@@ -1,4 +1,4 @@
-//! Collection: deleting what no head can need again. Seals and heads are never deleted.
+//! Collection: deleting what no head can need again. Heads, and the seals that end epochs, are never deleted.
 //!
 //! An owner knows what it replaced, and deletes that after a grace period without listing anything.
 //! While it has such garbage, or a tail to index, or deleted rows to purge, it keeps a *marker* in the
