@@ -21,9 +21,7 @@ all of the first are rejected and all of the second served, the key is refused. 
 listed, and the bucket must have a canary, so that a bucket without customers' keys is never misjudged. Apart from that,
 a key whose canary alone fails in any way for 30 s counts as refused.
 
-In failing_key_never_gives_424, an independent tester of this fix found that each opening tried such a key again, and so
-ended in a 503. The verdict is now remembered, but that tester's case still fails: its namespace, whose reads all get
-a 503 from the store, serves no rows, but gets a 503 and cannot be deleted.
+It missed [a refusal that is worded as a 503](failing_key_never_gives_424.md).
 The codes for an archived object are no longer taken for a refusal.
 
 ## Cost

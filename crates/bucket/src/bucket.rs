@@ -2,6 +2,7 @@
 //!
 //! Every call ends in bounded time. Conditional writes are in [`crate::settle`].
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,6 +99,7 @@ pub struct Bucket {
     relays: Arc<Semaphore>,
     pub(crate) doubt: Doubt,
     pub(crate) recent_swaps: Arc<Mutex<RecentSwaps>>,
+    pub(crate) refused_prefixes: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Bucket {
@@ -128,6 +130,7 @@ impl Bucket {
             relays: Arc::new(Semaphore::new(MAX_RELAYED_COPIES)),
             doubt: Doubt::default(),
             recent_swaps,
+            refused_prefixes: Arc::default(),
         }
     }
 
@@ -239,6 +242,7 @@ impl Bucket {
         key: &str,
         progress: &Progress,
     ) -> Result<Option<Object>, Unreachable> {
+        self.check_not_withheld(key).await?;
         let Some(run) = &self.run else {
             let attempt = || self.store.get_watched(key, None, progress);
             return self.call(&self.kinds.get, progress, attempt).await;
@@ -296,7 +300,7 @@ impl Bucket {
         self.once(self.store.put(key, body, when)).await
     }
 
-    async fn once<T>(
+    pub(crate) async fn once<T>(
         &self,
         request: BoxFuture<'_, Result<T, StoreError>>,
     ) -> Result<T, Unreachable> {
@@ -312,6 +316,7 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
+        self.check_not_withheld(key).await?;
         self.get_parts((&self.kinds.range, PART_BYTES), None, key, range).await
     }
 

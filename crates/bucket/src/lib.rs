@@ -32,6 +32,7 @@ mod trial;
 mod uncommitted;
 mod upload_note;
 mod window;
+mod withheld;
 
 pub use attempts::Unreachable;
 pub use bucket::{Bucket, LARGE_PUT_BYTES, PART_BYTES};

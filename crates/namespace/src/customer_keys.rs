@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Unreachable};
 use freshet_host::{Host, Instant};
 use freshet_model::{CustomerKey, Encryption, Error, Name};
-use freshet_storage::canary;
+use freshet_storage::{canary, paths};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -114,16 +114,17 @@ impl CustomerKeys {
         let is_known = self.known.lock().get(key).is_some_and(is_vouched_for);
         // Its retries would outlast a request. The periodic check notices when it is back.
         let has_failed = self.known.lock().get(key).is_some_and(|it| it.has_failed);
-        let tried = match (is_known, has_failed) {
-            (true, _) => Ok(()),
-            (false, true) => Err(failing_key()),
-            (false, false) => Box::pin(self.try_key(key, writes)).await,
-        };
         // A client can make up any number of keys to write under, which must not all be watched.
-        if tried.is_ok() || !writes {
+        if !writes {
             self.note(name, encryption);
         }
-        tried
+        match (is_known, has_failed) {
+            (true, _) => {}
+            (false, true) => return Err(failing_key()),
+            (false, false) => Box::pin(self.try_key(key, writes)).await?,
+        }
+        self.note(name, encryption);
+        Ok(())
     }
 
     /// Asks the store now.
@@ -150,12 +151,18 @@ impl CustomerKeys {
     /// Notes that a read of the canary, begun at `sent`, has failed.
     async fn is_long_in_doubt(&self, key: &CustomerKey, sent: Instant) -> bool {
         let is_alone = canary::is_store_answering(&self.bucket).await;
-        self.known.lock().get_mut(key).is_some_and(|known| {
-            let earlier = known.in_doubt_since.filter(|_| is_alone);
-            known.in_doubt_since = earlier.or(is_alone.then_some(sent));
-            known.has_failed = earlier.is_some_and(|it| self.host.now() >= it + MAX_TIME_IN_DOUBT);
-            known.has_failed
-        })
+        let mut all = self.known.lock();
+        let Some(known) = all.get_mut(key) else { return false };
+        let earlier = known.in_doubt_since.filter(|_| is_alone);
+        known.in_doubt_since = earlier.or(is_alone.then_some(sent));
+        known.has_failed = earlier.is_some_and(|it| self.host.now() >= it + MAX_TIME_IN_DOUBT);
+        self.tell_bucket(&all);
+        all[key].has_failed
+    }
+
+    fn tell_bucket(&self, all: &BTreeMap<Arc<CustomerKey>, Known>) {
+        let failed = all.values().filter(|it| it.has_failed).flat_map(|it| it.namespaces.keys());
+        self.bucket.expect_refusals(failed.map(paths::prefix));
     }
 
     /// Makes the next check ask the store.
@@ -175,11 +182,12 @@ impl CustomerKeys {
             known.namespaces.retain(|_, held| now < held.noted_at + self.memory);
             !known.namespaces.is_empty()
         });
+        self.tell_bucket(&all);
         let names = |known: &Known| known.namespaces.keys().cloned().collect();
         all.iter().map(|(key, known)| (key.clone(), names(known))).collect()
     }
 }
 
 fn failing_key() -> Error {
-    Error::KeyRefused("the store keeps failing to read under it".into())
+    Error::KeyRefused(Unreachable::under_failing_key().reason)
 }

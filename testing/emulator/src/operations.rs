@@ -290,6 +290,9 @@ fn check_key(shared: &Shared, key_name: &String) -> S3Result<()> {
     if shared.faults.borrow().quirks.contains(&crate::Quirk::DeniesKeysPlainly) {
         return Err(S3Error::new(S3ErrorCode::AccessDenied));
     }
+    if shared.faults.borrow().quirks.contains(&crate::Quirk::FailsUnderKeys) {
+        return Err(S3Error::new(S3ErrorCode::ServiceUnavailable));
+    }
     let code = S3ErrorCode::Custom("KMS.DisabledException".into());
     let mut error = S3Error::with_message(code, format!("{key_name} is disabled."));
     error.set_status_code(http::StatusCode::BAD_REQUEST);

@@ -27,6 +27,8 @@ pub enum Quirk {
     ClaimsVersions,
     /// A revoked key gets a bare `AccessDenied`, which does not mention a key.
     DeniesKeysPlainly,
+    /// A revoked key gets a 503.
+    FailsUnderKeys,
 }
 
 impl Quirk {

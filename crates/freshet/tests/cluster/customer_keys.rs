@@ -372,6 +372,24 @@ async fn rows_are_not_served_for_long_under_a_key_whose_canary_alone_keeps_faili
 }
 
 #[tokio::test]
+async fn a_namespace_whose_key_the_store_refuses_with_a_503_gets_a_424_and_can_be_deleted() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    cluster.indexer(0).terminate().await;
+    for name in ["kept", "doomed"] {
+        create(&client, name, "key-1").await;
+    }
+    let (quirks, revoked_keys) = (vec![Quirk::FailsUnderKeys], vec!["key-1".into()]);
+    cluster.set_faults(&Faults { quirks, revoked_keys, ..Faults::default() }).await.unwrap();
+    until_true("it is shut", async || status_of_query(&client, "kept").await != 200).await;
+    assert_eq!(status_of_query(&client, "kept").await, 424);
+    client.send("DELETE", "/v2/namespaces/doomed", "").await.unwrap().ok().unwrap();
+    revoke(&cluster, &[]).await;
+    until_true("it is back", async || status_of_query(&client, "kept").await == 200).await;
+    assert_eq!(status_of_query(&client, "doomed").await, 404);
+}
+
+#[tokio::test]
 async fn no_value_of_a_refused_first_write_is_stored_without_its_key() {
     let cluster = start(1).await;
     let client = cluster.client(0).with_header("idempotency-key", "batch-1");
