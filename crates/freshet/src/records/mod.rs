@@ -47,6 +47,7 @@ impl Source {
     }
 
     /// Passes `take` the time and the text of each object in `folder` whose time is in `period`, oldest first.
+    /// A damaged object fails it, but only after all the others.
     fn read(
         &self,
         folder: &str,
@@ -58,6 +59,7 @@ impl Source {
             // A mistyped prefix would otherwise look like a cluster that nobody has used.
             read_roster(bucket).await.with_context(|| format!("reading {}", self.bucket))?;
             let mut after = paths::records(folder, (period.start - 1).max(0), u64::MAX);
+            let mut damaged = 0;
             loop {
                 let page = bucket.list(folder, Some(&after), PAGE_KEYS).await?;
                 let dated =
@@ -70,17 +72,22 @@ impl Source {
                     // A lifecycle rule may have removed it meanwhile.
                     let Some(object) = object? else { continue };
                     let mut text = String::new();
-                    let inflated = GzDecoder::new(&object.body[..]).read_to_string(&mut text);
-                    inflated.with_context(|| format!("{key} is damaged"))?;
+                    if let Err(error) = GzDecoder::new(&object.body[..]).read_to_string(&mut text) {
+                        eprintln!("{key} is damaged: {error}");
+                        damaged += 1;
+                        continue;
+                    }
                     take(time, &text).with_context(|| format!("reading {key}"))?;
                 }
                 match page.get(PAGE_KEYS - 1) {
                     Some(last) if dated.clone().all(|(time, _)| time < period.end) => {
                         after.clone_from(&last.key);
                     }
-                    _ => return Ok(()),
+                    _ => break,
                 }
             }
+            ensure!(damaged == 0, "the records of {damaged} damaged objects are missing");
+            Ok(())
         })
     }
 }

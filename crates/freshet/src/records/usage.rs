@@ -92,7 +92,7 @@ struct Row {
 pub fn run(Arguments { source, by, json }: Arguments) -> Result<()> {
     let (period, mut sums) = (source.period()?, BTreeMap::<Vec<_>, UsageTotals>::new());
     let hours = period.start - period.start % HOUR_MS..period.end;
-    source.read(paths::USAGE, hours, |hour, lines| {
+    let reading = source.read(paths::USAGE, hours, |hour, lines| {
         let hour = Timestamp::from_millisecond(hour)?;
         for line in lines.lines() {
             let line: UsageLine = serde_json::from_str(line)?;
@@ -100,8 +100,10 @@ pub fn run(Arguments { source, by, json }: Arguments) -> Result<()> {
             sums.entry(group).or_default().add(line.totals);
         }
         Ok(())
-    })?;
-    if sums.is_empty() {
+    });
+    if sums.is_empty() && reading.is_err() {
+        return reading;
+    } else if sums.is_empty() {
         eprintln!("Nothing was counted in that time. Nodes save their counts once a minute.");
     }
     let (fields, mut columns): (Vec<_>, Vec<_>) = by.iter().map(|it| it.field_and_column()).unzip();
@@ -115,5 +117,6 @@ pub fn run(Arguments { source, by, json }: Arguments) -> Result<()> {
         let rows = report.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
         report = table(&columns, &Vec::from_iter(&rows));
     }
-    Ok(std::io::stdout().write_all(report.as_bytes())?)
+    std::io::stdout().write_all(report.as_bytes())?;
+    reading
 }

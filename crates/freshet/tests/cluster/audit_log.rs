@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use freshet_emulator::{Faults, Profile};
 use freshet_local::Client;
 use serde_json::{Value, json};
 
@@ -302,13 +303,45 @@ async fn a_node_whose_successor_started_first_saves_its_usage() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug kill_loses_record_of_deletion")]
-async fn no_deletion_is_acknowledged_while_its_record_cannot_be_written() {
+async fn a_kill_loses_no_record_of_a_deletion_that_was_acknowledged_while_the_log_failed() {
     let folder = Folder::new();
     let file = folder.0.path().join("audit.jsonl");
-    let cluster = Cluster::start(1, &[&format!("--audit-log={}", file.display())]).await;
+    let flags = [&*format!("--audit-log={}", file.display()), "--audit=rows"];
+    let cluster = Cluster::start(1, &flags).await;
     post(&cluster.client(0), CASE, ROWS).await;
+    once_logged(&file, json!({"rows_upserted": 2})).await;
     std::fs::remove_file(&file).and_then(|()| std::fs::create_dir(&file)).unwrap();
-    let status = send(&cluster.client(0), "DELETE", CASE, "").await.status;
-    assert_ne!(status, 200, "known bug kill_loses_record_of_deletion");
+    post(&cluster.client(0), CASE, r#"{"deletes":["y"]}"#).await;
+    send(&cluster.client(0), "DELETE", CASE, "").await.ok().unwrap();
+    cluster.node(0).kill().await;
+    let log = records(&tool(&cluster, "audit --from 1h").await.ok().stdout);
+    for fields in [json!({"rows_deleted": 1, "ids": null}), json!({"operation": "delete"})] {
+        assert_eq!(having(&log, fields).len(), 1, "{log:#?}");
+    }
+}
+
+#[tokio::test]
+async fn no_deletion_is_acknowledged_while_its_record_cannot_be_written() {
+    let cluster = Cluster::start(1, &["--audit-log=bucket"]).await;
+    post(&cluster.client(0), CASE, ROWS).await;
+    let all =
+        Profile { key_contains: "audit/".into(), unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let client = cluster.client(0).with_header("idempotency-key", "deletion-1");
+    assert_eq!(client.send("DELETE", CASE, "").await.unwrap().status, 503);
+    cluster.set_faults(&Faults::default()).await.unwrap();
+    send(&client, "DELETE", CASE, "").await.ok().unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_object_of_the_log_hides_no_other_and_fails_the_command() {
+    let cluster = Cluster::start(1, &["--audit-log=bucket"]).await;
+    post(&cluster.client(0), CASE, ROWS).await;
+    post(&cluster.client(0), CASE, r#"{"deletes":["y"]}"#).await;
+    send(&cluster.client(0), "DELETE", CASE, "").await.ok().unwrap();
+    let first = cluster.objects("audit/").await.unwrap().pop_first().unwrap().0;
+    let path = format!("/_control/objects/{first}");
+    cluster.control().send("PUT", &path, "no gzip").await.unwrap().ok().unwrap();
+    let run = tool(&cluster, "audit --from 1h").await.failed(first.rsplit('/').next().unwrap());
+    assert_eq!(having(&records(&run.stdout), json!({"operation": "delete"})).len(), 1);
 }

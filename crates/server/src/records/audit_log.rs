@@ -1,9 +1,11 @@
 //! The audit log's queue. No request waits long for the log, so when that falls behind, records are dropped.
-//! The least important go first, and the log says how many are missing.
+//! The least important go first, and the log says how many are missing. A deletion is acknowledged only once its
+//! record is [secure](AuditLog::secure).
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_bucket::Bucket;
 use freshet_host::{Host, Instant};
 use freshet_model::request::format_datetime;
 use parking_lot::Mutex;
@@ -11,6 +13,7 @@ use serde_json::json;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use super::record::json_line;
+use super::settings::AuditDestination;
 use super::sink::Sink;
 
 /// Holds three seconds of 20,000 queries a second.
@@ -20,8 +23,10 @@ const RESERVED_BYTES: usize = 4 << 20;
 /// Anybody can cause these, and must not be able to fill a disk with them.
 const MAX_STRANGERS_PER_SECOND: u32 = 100;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// How long a deletion's answer waits for its record. After that, none waits until the log has been written again.
+/// How long a deletion's answer waits for a file or standard error. After that, none does until it has been written again.
 const MAX_WAIT: Duration = Duration::from_secs(3);
+/// How long it waits for the bucket.
+const MAX_BUCKET_WAIT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Priority {
@@ -35,12 +40,21 @@ pub(super) enum Priority {
 pub(super) struct AuditLog {
     host: Host,
     node: String,
+    bucket: Bucket,
+    is_in_bucket: bool,
     queue: Mutex<Queue>,
     has_news: Notify,
     is_awaited: Notify,
     batches_written: watch::Sender<u64>,
     /// Its lock is held while it is written to.
     sink: AsyncMutex<Sink>,
+}
+
+/// The record of a deletion or the like, which a crash could still lose.
+pub(crate) struct Unsecured {
+    pub(super) batch: Option<u64>,
+    /// Without ids, which the operator has not asked to have in the bucket.
+    pub(super) line: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -75,15 +89,29 @@ impl Queue {
 }
 
 impl AuditLog {
-    pub(super) fn new(host: Host, node: String, sink: Sink) -> Self {
+    pub(super) fn new(host: Host, node: String, bucket: Bucket, to: AuditDestination) -> Self {
         let (queue, has_news, is_awaited, batches_written) = Default::default();
-        Self { host, node, queue, has_news, is_awaited, batches_written, sink: sink.into() }
+        let is_in_bucket = to == AuditDestination::Bucket;
+        let sink = Sink::new(host.clone(), bucket.clone(), to).into();
+        Self {
+            host,
+            node,
+            bucket,
+            is_in_bucket,
+            queue,
+            has_news,
+            is_awaited,
+            batches_written,
+            sink,
+        }
     }
 
-    pub(super) fn append(&self, line: &[u8], priority: Priority, now: Instant) {
+    /// Gives the number of the batch that will have `line`, unless it was dropped.
+    pub(super) fn append(&self, line: &[u8], priority: Priority, now: Instant) -> Option<u64> {
         let mut queue = self.queue.lock();
         let was_empty = queue.lines.is_empty() && queue.dropped == 0;
-        if queue.has_room(priority, now) {
+        let batch = queue.has_room(priority, now).then_some(queue.batches_taken + 1);
+        if batch.is_some() {
             queue.lines.extend_from_slice(line);
         } else {
             queue.dropped += 1;
@@ -94,6 +122,7 @@ impl AuditLog {
         if was_empty {
             self.has_news.notify_one();
         }
+        batch
     }
 
     /// Writes a record at once if the log is idle, and otherwise in the next batch.
@@ -109,21 +138,28 @@ impl AuditLog {
         }
     }
 
-    /// Waits until all that is queued has been written, unless the log is stuck.
-    pub(super) async fn catch_up(&self) {
-        let awaited = {
-            let queue = self.queue.lock();
-            if queue.is_stuck {
-                return;
+    /// Waits until no crash can lose the record: until its batch is written, or else until its line is in the bucket.
+    /// False if neither comes about in time.
+    pub(super) async fn secure(&self, Unsecured { batch, line }: Unsecured) -> bool {
+        match batch {
+            Some(batch) if self.is_in_bucket => return self.awaits(batch, MAX_BUCKET_WAIT).await,
+            Some(batch) if !self.queue.lock().is_stuck => {
+                if self.awaits(batch, MAX_WAIT).await {
+                    return true;
+                }
+                self.queue.lock().is_stuck = true;
             }
-            queue.batches_taken + u64::from(!queue.lines.is_empty())
-        };
+            _ => {}
+        }
+        let mut spare = Sink::new(self.host.clone(), self.bucket.clone(), AuditDestination::Bucket);
+        matches!(self.host.timeout(MAX_BUCKET_WAIT, spare.write(line.into())).await, Ok(Ok(())))
+    }
+
+    /// Whether `batch` is written `within` that time.
+    async fn awaits(&self, batch: u64, within: Duration) -> bool {
         self.is_awaited.notify_one();
         let mut written = self.batches_written.subscribe();
-        let is_written = async { written.wait_for(|it| *it >= awaited).await.is_ok() };
-        if self.host.timeout(MAX_WAIT, is_written).await.is_err() {
-            self.queue.lock().is_stuck = true;
-        }
+        self.host.timeout(within, written.wait_for(|it| *it >= batch)).await.is_ok()
     }
 
     /// Whether all that was queued before the call has been written.
@@ -159,17 +195,16 @@ impl AuditLog {
 
 #[cfg(test)]
 mod tests {
-    use freshet_bucket::{Bucket, MemoryStore};
+    use freshet_bucket::MemoryStore;
 
     use super::*;
-    use crate::AuditDestination;
 
     fn log_to(path: &std::path::Path) -> AuditLog {
         let host = Host::virtual_time(0);
         let bucket = Bucket::new(host.clone(), std::sync::Arc::new(MemoryStore::default()));
         let file = AuditDestination::File(path.into());
         file.prepare().unwrap();
-        AuditLog::new(host.clone(), "node".into(), Sink::new(host, bucket, file))
+        AuditLog::new(host, "node".into(), bucket, file)
     }
 
     #[tokio::test]
@@ -181,7 +216,7 @@ mod tests {
         log.append(b"first\n", Priority::Usual, now);
         assert!(!log.flush().await);
         for priority in [Priority::Usual, Priority::Denial] {
-            (0..40).for_each(|_| log.append(&vec![b' '; 1 << 20], priority, now));
+            (0..40).for_each(|_| _ = log.append(&vec![b' '; 1 << 20], priority, now));
         }
         log.append(b"deletion\n", Priority::Deletion, now);
         std::fs::create_dir(&folder).unwrap();
@@ -199,7 +234,7 @@ mod tests {
         let log = log_to(file.path());
         for second in [5, 6] {
             let now = Instant::after_boot(Duration::from_secs(second));
-            (0..150).for_each(|_| log.append(b"401\n", Priority::Stranger, now));
+            (0..150).for_each(|_| _ = log.append(b"401\n", Priority::Stranger, now));
         }
         assert!(log.flush().await);
         let text = std::fs::read_to_string(&file).unwrap();

@@ -17,12 +17,12 @@ use std::time::Duration;
 use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, read_roster};
 use freshet_host::{Host, Instant, vital};
+use freshet_model::Error;
 use http::HeaderMap;
 
-use self::audit_log::{AuditLog, Priority};
+use self::audit_log::{AuditLog, Priority, Unsecured};
 use self::record::{Occasion, Record, UNANSWERED};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
-use self::sink::Sink;
 use self::usage::{SAVE_INTERVAL, UsageTables};
 pub use self::usage::{UsageLine, UsageTotals};
 use crate::audit_headers::recorded_headers;
@@ -105,8 +105,8 @@ impl Records {
         bucket: Bucket,
         cluster: Cluster,
     ) {
-        let sink = Sink::new(self.host.clone(), bucket.clone(), settings.destination.clone());
-        let audit_log = AuditLog::new(self.host.clone(), settings.node.clone(), sink);
+        let (node, destination) = (settings.node.clone(), settings.destination.clone());
+        let audit_log = AuditLog::new(self.host.clone(), node, bucket.clone(), destination);
         let is_first = self.kept.set(Kept { settings, audit_log, bucket, cluster }).is_ok();
         assert!(is_first, "a node is told only once where to keep its records");
         let this = self.clone();
@@ -122,11 +122,14 @@ impl Records {
         }));
     }
 
-    /// See [`AuditLog::catch_up`].
-    pub(crate) async fn catch_up(&self) {
-        if let Some(kept) = self.kept.get() {
-            kept.audit_log.catch_up().await;
+    /// Gives `reply` once no crash can lose its `record`, and otherwise withholds that acknowledgment.
+    pub(crate) async fn secure(&self, record: Unsecured, reply: Reply) -> Reply {
+        let kept = self.kept.get().expect("only the audit log makes such a record");
+        if kept.audit_log.secure(record).await {
+            return reply;
         }
+        let reason = "the change was applied, but its audit record could not be saved yet";
+        Error::Unsettled(reason.into()).into()
     }
 
     /// Saves what is left, before the node stops.
@@ -181,8 +184,9 @@ impl Records {
         self.file(record, self.host.now());
     }
 
-    /// Adds `record` to the usage, and to the audit log if it belongs there. It then gives its priority.
-    fn file(&self, record: Record<'_>, now: Instant) -> Option<Priority> {
+    /// Adds `record` to the usage, and to the audit log if it belongs there. It is given back if it
+    /// acknowledges a deletion or the like.
+    fn file(&self, mut record: Record<'_>, now: Instant) -> Option<Unsecured> {
         let time = self.host.wall_time();
         if record.occasion != Occasion::EndOfCopy {
             self.usage.count(&record, time);
@@ -196,8 +200,10 @@ impl Records {
             AuditLevel::Deletions => Priority::Deletion,
             _ => Priority::Usual,
         };
-        audit_log.append(&record.into_line(&settings.node, time, is_slow), priority, now);
-        Some(priority)
+        let batch =
+            audit_log.append(&record.take_line(&settings.node, time, is_slow), priority, now);
+        (priority == Priority::Deletion && record.status == 200)
+            .then(|| Unsecured { batch, line: record.take_line(&settings.node, time, is_slow) })
     }
 
     /// Whether owners are to say which rows a request returned or named.
@@ -243,9 +249,8 @@ impl Records {
 }
 
 impl<'a> OpenRecord<'a> {
-    /// Records the request. True if it is a deletion or the like, whose acknowledgment must
-    /// [wait](Records::catch_up), so that no crash loses its record.
-    pub(crate) fn close(mut self, reply: &Reply, facts: Facts) -> bool {
+    /// Records the request. If that gives a record back, the reply must [wait](Records::secure) for it.
+    pub(crate) fn close(mut self, reply: &Reply, facts: Facts) -> Option<Unsecured> {
         self.is_closed = true;
         let (records, now) = (self.records, self.records.host.now());
         let record = Record {
@@ -256,7 +261,7 @@ impl<'a> OpenRecord<'a> {
         };
         records.meter(&self.authorized.endpoint, &record, now);
         records.log(&record, &reply.body, now);
-        records.file(record, now) == Some(Priority::Deletion) && reply.status == 200
+        records.file(record, now)
     }
 
     fn unanswered(&self, now: Instant) -> Record<'a> {

@@ -153,8 +153,8 @@ impl Record<'_> {
         }
     }
 
-    /// One line of JSON, with its line feed.
-    pub(super) fn into_line(mut self, node: &str, time: i64, slow: bool) -> Vec<u8> {
+    /// One line of JSON, with its line feed. It takes the ids, so a second line has none.
+    pub(super) fn take_line(&mut self, node: &str, time: i64, slow: bool) -> Vec<u8> {
         let header = |name| {
             let value = self.headers.get(name)?.as_bytes();
             Some(String::from_utf8_lossy(&value[..value.len().min(MAX_HEADER_BYTES)]))
