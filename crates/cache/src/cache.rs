@@ -78,11 +78,14 @@ impl Cache {
         if host.timeout(MAX_LISTING_WAIT, &mut recovering).await.is_err() {
             recovering.forget();
         }
-        host.detach(vital::task(
+        host.detach(vital::finite_task(
             "cache keeper",
             keep(Arc::downgrade(&cache.0), Keeper::new(cache.0.tiers.clone())),
         ));
-        host.detach(vital::task("cache usage", save_usage_regularly(Arc::downgrade(&cache.0))));
+        host.detach(vital::finite_task(
+            "cache usage",
+            save_usage_regularly(Arc::downgrade(&cache.0)),
+        ));
         cache
     }
 

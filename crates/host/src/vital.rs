@@ -1,8 +1,9 @@
-//! The loops that a process cannot do without. If one of them panics, the process ends.
+//! The loops that a process cannot do without. If one of them ends, so does the process.
 //!
-//! Otherwise it would look alive while it never again took a namespace over, or revoked a key. A loop may still
-//! return, or be cancelled, once its work is over. Work for one request or one namespace is not vital.
+//! Otherwise it would look alive while it never again took a namespace over, or revoked a key. Work for one
+//! request or one namespace is not vital.
 
+use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::OnceLock;
 use std::{io, thread};
@@ -18,12 +19,17 @@ pub fn on_failure(end: impl Fn(&str) + Send + Sync + 'static) {
     ENDING.get_or_init(|| Box::new(end));
 }
 
-/// Marks a task as vital, however it is then started.
+/// Marks a task as vital, however it is then started. It may be cancelled, but must never return.
 pub fn task<F: Future>(name: &'static str, work: F) -> impl Future<Output = ()> {
+    finite_task(name, work.map(|_| -> Infallible { panic!("an endless loop has returned") }))
+}
+
+/// The same for one that returns once nothing needs it any more. Only its panic ends the process.
+pub fn finite_task<F: Future>(name: &'static str, work: F) -> impl Future<Output = ()> {
     AssertUnwindSafe(work).catch_unwind().map(move |outcome| judge(name, outcome))
 }
 
-/// Starts a vital thread.
+/// Starts a vital thread, which may return once nothing needs it any more.
 pub fn thread(
     name: &'static str,
     work: impl FnOnce() + Send + 'static,

@@ -67,7 +67,7 @@ impl<T: Send + Sync + 'static> CredentialProvider for Renewed<T> {
         }
         let first = self.source.get_credential().await.map_err(unavailable)?;
         if self.latest.write().replace(first.clone()).is_none() {
-            tokio::spawn(vital::task("credentials", Self::keep_renewing(self.this.clone())));
+            tokio::spawn(vital::finite_task("credentials", Self::keep_renewing(self.this.clone())));
         }
         Ok(first)
     }

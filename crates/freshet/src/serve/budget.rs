@@ -114,7 +114,7 @@ impl Budget {
         resident_bytes + unfilled_cache_bytes.saturating_sub(self.uncounted_room_bytes)
     }
 
-    /// Tells `governor` whenever the slack is nearly used up. Runs for as long as that can be measured.
+    /// Tells `governor` whenever the slack is nearly used up. Runs for ever.
     pub async fn watch(self, host: Host, governor: Governor, cache: Cache) {
         governor.set_gauge(Gauge {
             resident_bytes: process::resident_bytes,
@@ -126,16 +126,29 @@ impl Budget {
             "memory trimming",
             return_freed_memory(tidier, pressed, crate::allocator::trim),
         ));
+        let counted =
+            || Some(self.counted_bytes(process::resident_bytes()?, cache.unfilled_bytes()));
+        self.keep_telling(&host, &governor, counted).await;
+    }
+
+    /// A measurement fails while the process has no file descriptor to spare.
+    async fn keep_telling(
+        &self,
+        host: &Host,
+        governor: &Governor,
+        mut measure: impl FnMut() -> Option<u64>,
+    ) {
         let is_short_gauge = metrics::gauge!("freshet_short_of_memory");
-        while let Some(resident_bytes) = process::resident_bytes() {
-            let counted_bytes = self.counted_bytes(resident_bytes, cache.unfilled_bytes());
-            governor.set_tight(counted_bytes >= self.tight_from_bytes);
-            let is_short = counted_bytes >= self.short_from_bytes;
-            if is_short && !governor.is_short() {
-                tracing::warn!(resident_bytes, "short of memory: refusing large requests");
+        loop {
+            if let Some(counted_bytes) = measure() {
+                governor.set_tight(counted_bytes >= self.tight_from_bytes);
+                let is_short = counted_bytes >= self.short_from_bytes;
+                if is_short && !governor.is_short() {
+                    tracing::warn!(counted_bytes, "short of memory: refusing large requests");
+                }
+                governor.set_short(is_short);
+                is_short_gauge.set(u8::from(is_short));
             }
-            governor.set_short(is_short);
-            is_short_gauge.set(u8::from(is_short));
             host.sleep(WATCH_INTERVAL).await;
         }
     }
@@ -157,6 +170,16 @@ mod tests {
     use super::*;
 
     const GIB: u64 = 1 << 30;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_watch_of_memory_outlasts_a_measurement_that_fails() {
+        let (host, governor) = (Host::virtual_time(0), Governor::new(GIB, GIB));
+        let mut readings = [Some(0), None, Some(GIB)].into_iter();
+        let budget = Budget::new(GIB, GIB / 4, GIB / 4);
+        let watch = budget.keep_telling(&host, &governor, || readings.next()?);
+        let _ = host.timeout(10 * WATCH_INTERVAL, watch).await;
+        assert!(governor.is_short());
+    }
 
     #[test]
     fn a_port_full_of_unfinished_headers_takes_a_small_share_of_the_memory() {

@@ -39,6 +39,10 @@ mod tests {
         let task = || futures::executor::block_on(vital::task("a", async { panic!("planted") }));
         let _ = match kind {
             "thread" => vital::thread("a", || panic!("planted")).unwrap().join(),
+            "return" => {
+                std::thread::spawn(|| futures::executor::block_on(vital::task("planted", async {})))
+                    .join()
+            }
             _ => std::thread::spawn(task).join(),
         };
     }
@@ -48,7 +52,7 @@ mod tests {
         if let Ok(kind) = std::env::var(FAILING) {
             return fail(&kind);
         }
-        for kind in ["thread", "task"] {
+        for kind in ["thread", "task", "return"] {
             let mut this_test = Command::new(std::env::current_exe().unwrap());
             let ended =
                 this_test.arg("a_panic_in_a_vital_loop").env(FAILING, kind).output().unwrap();

@@ -30,8 +30,10 @@ pub(crate) struct Survivors {
 
 impl Survivors {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
-        let announcing = host
-            .spawn(vital::task("announcements", announce_returns(host.clone(), cluster.clone())));
+        let announcing = host.spawn(vital::finite_task(
+            "announcements",
+            announce_returns(host.clone(), cluster.clone()),
+        ));
         Self { host, cluster, known: Mutex::default(), _announcing: announcing }
     }
 
