@@ -24,14 +24,23 @@ const CONCURRENT_WRITES: usize = 8;
 impl Claim {
     fn key(&self) -> String {
         let terms = if self.is_exclusive { "" } else { SHARED };
-        format!("{PREFIXES}{}-{:016x}{terms}", self.prefix, self.tenant.0)
+        let heir = if self.handovers == 0 { String::new() } else { format!(".{}", self.handovers) };
+        format!("{PREFIXES}{}-{:016x}{heir}{terms}", self.prefix, self.tenant.0)
     }
 
     fn parse(key: &str) -> Option<Self> {
         let (prefix, tenant) = key.strip_prefix(PREFIXES)?.rsplit_once('-')?;
-        let tenant = Tenant(u64::from_str_radix(tenant.trim_end_matches(SHARED), 16).ok()?);
-        Some(Self { prefix: prefix.into(), tenant, is_exclusive: !key.ends_with(SHARED) })
-            .filter(|it| it.key() == key)
+        let tenant = tenant.trim_end_matches(SHARED);
+        let (tenant, handovers) = tenant.split_once('.').unwrap_or((tenant, "0"));
+        let (tenant, handovers) =
+            (Tenant(u64::from_str_radix(tenant, 16).ok()?), handovers.parse().ok()?);
+        Some(Self {
+            prefix: prefix.into(),
+            tenant,
+            is_exclusive: !key.ends_with(SHARED),
+            handovers,
+        })
+        .filter(|it| it.key() == key)
     }
 }
 

@@ -20,6 +20,8 @@ pub(crate) struct Claim {
     pub tenant: Tenant,
     /// Whether it has not allowed overlaps.
     pub is_exclusive: bool,
+    /// How often the prefix had been handed over when the tenant got it.
+    pub handovers: u32,
 }
 
 /// The prefixes of some grants, each with the tenants that have had it.
@@ -32,6 +34,12 @@ struct Terms {
     is_exclusive: bool,
     /// Whether the last key file gave it a key that is not revoked.
     is_present: bool,
+    /// See [`Claim::handovers`]. Only tenants with the most can come back, or be inherited from.
+    handovers: u32,
+}
+
+fn most_handovers(holders: &BTreeMap<Tenant, Terms>) -> u32 {
+    holders.values().map(|it| it.handovers).max().unwrap_or(0)
 }
 
 impl Prefixes {
@@ -42,10 +50,35 @@ impl Prefixes {
         for claim in Vec::from_iter(claims.iter().filter(|it| !is_known(it))) {
             self.terms(&claim.prefix, claim.tenant).is_exclusive |= claim.is_exclusive;
         }
+        for claim in claims {
+            let terms = self.terms(&claim.prefix, claim.tenant);
+            terms.handovers = terms.handovers.max(claim.handovers);
+        }
     }
 
     fn terms(&mut self, prefix: &str, tenant: Tenant) -> &mut Terms {
         self.0.entry(prefix.into()).or_default().entry(tenant).or_default()
+    }
+
+    /// Makes the tenant of `grant` a holder of `prefix`, and counts a handover if it inherits from the latest.
+    fn admit(&mut self, grant: &Grant, prefix: &str) {
+        let holders = self.0.entry(prefix.into()).or_default();
+        let (handovers, is_new) = (most_handovers(holders), !holders.contains_key(&grant.tenant));
+        holders
+            .entry(grant.tenant)
+            .or_insert(Terms { handovers, ..Terms::default() })
+            .is_present |= grant.is_valid();
+        let hands_over = |(tenant, terms): (_, &Terms)| {
+            let has_left = terms.handovers == handovers && !terms.is_present;
+            has_left && tenant != &grant.tenant && grant.is_or_inherits(tenant)
+        };
+        if (is_new || grant.is_valid()) && holders.iter().any(hands_over) {
+            for (_, terms) in
+                holders.iter_mut().filter(|it| it.1.is_present || *it.0 == grant.tenant)
+            {
+                terms.handovers = handovers.saturating_add(1);
+            }
+        }
     }
 
     /// Takes in the `grants` of a key file. Only one that `is_sound` can loosen a tenant's terms.
@@ -55,18 +88,20 @@ impl Prefixes {
             Vec::from_iter(all.filter(|(_, it)| !it.is_empty() && may_begin_a_name(it)));
         self.0.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.is_present = false);
         for (grant, prefix) in &given {
-            if let Some(terms) = self.0.get_mut(*prefix).and_then(|it| it.get_mut(&grant.tenant)) {
+            let Some(holders) = self.0.get_mut(*prefix) else { continue };
+            let most = most_handovers(holders);
+            if let Some(terms) = holders.get_mut(&grant.tenant).filter(|it| it.handovers == most) {
                 terms.is_present |= grant.is_valid();
             }
         }
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
+        given.sort_by_key(|(grant, _)| (!grant.inherits.is_empty(), grant.is_valid()));
+        given.iter().for_each(|(grant, prefix)| self.admit(grant, prefix));
         for (grant, prefix) in given.iter().filter(|_| is_sound) {
             self.terms(prefix, grant.tenant).is_exclusive = false;
         }
         for (grant, prefix) in given {
-            let terms = self.terms(prefix, grant.tenant);
-            terms.is_exclusive |= !grant.allow_overlap;
-            terms.is_present |= grant.is_valid();
+            self.terms(prefix, grant.tenant).is_exclusive |= !grant.allow_overlap;
         }
     }
 
@@ -76,8 +111,10 @@ impl Prefixes {
         let Some(last) = around.next() else { return false };
         let was_shared_with_it = last.values().all(|it| !it.is_exclusive)
             && around.any(|it| it.contains_key(&grant.tenant));
-        let admits =
-            |(tenant, terms): (_, &Terms)| terms.is_present || grant.is_or_inherits(tenant);
+        let most = most_handovers(last);
+        let admits = |(tenant, terms): (_, &Terms)| {
+            terms.is_present || (terms.handovers == most && grant.is_or_inherits(tenant))
+        };
         !(grant.allow_overlap || was_shared_with_it || last.iter().any(admits))
     }
 
@@ -110,11 +147,12 @@ impl Prefixes {
     pub fn claims(&self) -> [Vec<Claim>; 2] {
         let mut claims = [Vec::new(), Vec::new()];
         for (prefix, holders) in &self.0 {
-            for (&tenant, &Terms { is_exclusive, is_present }) in holders {
+            for (&tenant, &Terms { is_exclusive, is_present, handovers }) in holders {
                 claims[usize::from(is_present)].push(Claim {
                     prefix: prefix.clone(),
                     tenant,
                     is_exclusive,
+                    handovers,
                 });
             }
         }
@@ -135,7 +173,14 @@ impl Grant {
     /// or would pass to its tenant from another whose key is revoked or has expired.
     pub fn check_apart_from(&self, key_file: &str) -> Result<(), KeyError> {
         let mut all = Vec::from_iter(file::parse(key_file).into_iter().flatten().map(|it| it.1));
-        all.retain(|it| it.is_valid() || !self.inherits.contains(&it.name));
+        // New entries go at the end of the file, so an heir comes after those that it inherits from.
+        let mut handed_over = self.inherits.clone();
+        all.reverse();
+        all.retain(|it| {
+            handed_over.extend_from_slice(&it.inherits);
+            it.is_valid() || !handed_over.contains(&it.name)
+        });
+        all.reverse();
         let mut others = all.iter().filter(|it| it.name != self.name);
         let overlap = others.find_map(|other| other.around(self).or_else(|| self.around(other)));
         overlap.or_else(|| self.inherited_from(&all)).map_or(Ok(()), Err)

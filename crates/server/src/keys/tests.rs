@@ -318,3 +318,36 @@ fn a_departed_tenants_names_go_only_to_its_heir_who_gets_no_others() {
     let expired = old.clone().until(Some(jiff::Timestamp::UNIX_EPOCH)).entry_for("old");
     assert_eq!(reach(&old, &expired, new()), [false; 2]);
 }
+
+#[test]
+fn a_tenant_that_handed_its_prefix_over_cannot_have_it_back_or_pass_it_on() {
+    let writer = |name: &str, from: &[&str]| {
+        let from = from.iter().map(|it| it.to_string()).collect();
+        Grant::new(name, Access::Write, prefixes(&["a-"])).unwrap().inheriting(from)
+    };
+    for restarts in [false, true] {
+        let keys = Keys::new(None, None).unwrap();
+        for (name, from, is_let_in) in [
+            ("first", &[][..], true),
+            ("second", &["first"], true),
+            ("first", &[], false),
+            ("third", &["first"], false),
+            ("second", &[], true),
+            ("first", &["second"], true),
+            ("second", &[], false),
+        ] {
+            assert!(keys.load(&writer(name, from).entry_for(name)).is_empty());
+            if restarts {
+                keys.start_from(&keys.claims().into_iter().flatten().collect());
+            }
+            let grant = grant(&keys, &format!("Bearer {name}")).unwrap();
+            assert_eq!(grant.covers(&Name::new("a-1").unwrap()), is_let_in, "{name} {from:?}");
+        }
+    }
+    let text = writer("first", &[]).entry_for("1") + &writer("second", &["first"]).entry_for("2");
+    let text = revoked(&revoked(&text, "1"), "2");
+    assert!(writer("first", &[]).check_apart_from(&text).is_err());
+    assert!(writer("third", &["first"]).check_apart_from(&text).is_err());
+    assert!(writer("third", &["second"]).check_apart_from(&text).is_ok());
+    assert!(writer("second", &[]).check_apart_from(&text).is_ok());
+}

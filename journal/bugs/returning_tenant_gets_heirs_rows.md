@@ -1,0 +1,24 @@
+# A prefix's earlier tenant, or its heir, got a later tenant's rows
+
+- **Status:** fixed
+- **Harm:** security
+- **Found by:** an independent tester of the operator's tools
+- **Test:** `a_tenant_that_handed_its_prefix_over_cannot_have_it_back_or_pass_it_on` in `crates/server/src/keys/tests.rs`
+
+## How it showed
+
+`second` inherited a prefix from `first`, wrote, and was revoked. A new key named `first` then read those rows, and so did
+one that inherited from `first`.
+
+## Cause
+
+Any one past holder opened a prefix. [The claims](revoked_prefix_is_given_away.md) did not say who had it last.
+
+## Fix
+
+A claim counts the prefix's handovers. Only those with the most can come back, or be inherited from. `freshet key` passes over
+entries that a later one has inherited from.
+
+## Cost
+
+One empty object for each handover.
