@@ -223,6 +223,13 @@ impl Governor {
         self.ledger(pool).lock().held_bytes
     }
 
+    /// Whether `tenant` would hold no more of `pool` than stays free, with `more`. It then has part of its share left.
+    pub fn has_ample_room(&self, pool: Pool, tenant: Tenant, more: u64) -> bool {
+        let ledger = self.ledger(pool).lock();
+        let own_bytes = ledger.by_tenant.get(&tenant).unwrap_or(&0) + more;
+        own_bytes <= ledger.limit_bytes.saturating_sub(ledger.held_bytes + more)
+    }
+
     /// The most that one key can hold of `pool`.
     pub fn largest_bytes(&self, pool: Pool) -> u64 {
         self.ledger(pool).lock().largest_bytes()

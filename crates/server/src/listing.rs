@@ -1,6 +1,6 @@
 //! Lists the namespaces that a key may see. Neither the names nor the cursor tell of any other.
 //!
-//! Each listing is charged to its key, and waits for a while if that has its share of the memory.
+//! Each listing is charged to its key, and waits for a while unless that leaves room for the key's writes.
 
 use std::time::Duration;
 
@@ -82,12 +82,15 @@ async fn reserve(
     let bytes = bytes.min(governor.largest_bytes(Pool::Requests) / LARGEST_ONE_IN);
     let (memory, deadline) =
         (governor.reserve(Pool::Requests, grant.tenant), host.now() + MAX_WAIT);
-    loop {
-        match memory.grow(bytes) {
-            Err(Refusal::NotNow) if host.now() < deadline => host.sleep(WAIT_INTERVAL).await,
-            grown => return Ok(grown.map(|()| memory)?),
+    while !governor.has_ample_room(Pool::Requests, grant.tenant, bytes)
+        || memory.grow(bytes).is_err()
+    {
+        if host.now() >= deadline {
+            return Err(Refusal::NotNow.into());
         }
+        host.sleep(WAIT_INTERVAL).await;
     }
+    Ok(memory)
 }
 
 async fn find(

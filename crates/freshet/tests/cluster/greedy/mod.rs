@@ -278,3 +278,28 @@ async fn listings_are_charged_while_they_wait_for_the_bucket() {
         () = listings => {}
     }
 }
+
+#[tokio::test]
+async fn listings_leave_memory_for_their_keys_writes() {
+    let site = Site::start(&[]).await;
+    let all = Profile { latency: Some(Latency::between(100, 200)), ..Profile::default() };
+    site.cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let keep_listing = async |_| {
+        loop {
+            site.client.send("GET", "/v1/namespaces?page_size=100", "").await.unwrap();
+        }
+    };
+    let row = serde_json::json!({"id": 1, "text": "x".repeat(2 << 20)});
+    let schema = serde_json::json!({"text": {"type": "string", "filterable": false}});
+    let body = serde_json::json!({"upsert_rows": [row], "schema": schema});
+    let writes = async {
+        for _ in 0..8 {
+            site.client.write("docs", &body).await.unwrap().ok().unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..200).map(keep_listing)) => {}
+        () = writes => {}
+    }
+}
