@@ -1,9 +1,9 @@
-# Deleted rows still fill a quota, and are billed
+# Deleted rows filled a quota, and can still be billed
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** broken promise
-- **Test:** `deleting_the_largest_rows_makes_room_under_a_quota` in `crates/freshet/tests/cluster/key_lifecycle.rs`
-- **Left:** All of it.
+- **Test:** `deleting_the_largest_rows_makes_room_under_a_quota` and `a_large_row_that_is_deleted_is_not_billed` in `crates/freshet/tests/cluster/key_lifecycle.rs`
+- **Left:** Bills and `approx_logical_bytes` still take a deleted row to be of the mean size until its segment is rewritten, unless a quota has had it weighed.
 
 ## How it showed
 
@@ -16,10 +16,11 @@ A segment's bytes are prorated by its count of live rows, until it is rewritten.
 
 ## Fix
 
-None was tried. A segment does not record each row's logical size where a deletion could read it cheaply, so an exact
-count needs a new column in segments and checkpoints. Rewriting segments at each refusal would let a tenant start a
-merge with every deletion.
+Before a write is refused for the quota, the owner reads the hidden rows and subtracts their exact size. Each segment
+remembers what has been weighed, so a row is read once. One write spends at most 5 s on it, and the next goes on.
+
+Exact bills need that for every overwrite, which would read each replaced row from the bucket, or a new column in segments.
 
 ## Cost
 
-None yet.
+Only writes at their quota pay: one read of each hidden row, and a pass over the unindexed ones.

@@ -39,10 +39,8 @@ impl Snapshot {
     fn new(schema: Arc<Schema>, segments: Vec<LiveSegment>, tail: Tail) -> Self {
         let mut size = tail.size();
         for live in &segments {
-            let (rows, bytes) = (live.segment.rows(), live.segment.logical_bytes());
             size.rows += u64::from(live.live_rows());
-            let live_bytes = crate::prorate(bytes, live.live_rows(), rows);
-            size.logical_bytes = size.logical_bytes.saturating_add(live_bytes);
+            size.logical_bytes = size.logical_bytes.saturating_add(live.logical_bytes());
         }
         Self(Arc::new(Contents { schema, segments, tail, size, corpus: None }))
     }
@@ -265,6 +263,18 @@ impl Snapshot {
     /// How much it holds. Constant time.
     pub fn size(&self) -> Size {
         self.0.size
+    }
+
+    /// Takes one step towards its exact logical bytes, and gives them after the last. Each hidden row is read only once.
+    pub fn weigh(&self, reader: &Reader) -> Result<Option<u64>, ReadError> {
+        let Contents { schema, segments, tail, .. } = &*self.0;
+        for live in segments {
+            if live.weigh_more(schema, reader)? {
+                return Ok(None);
+            }
+        }
+        let in_tail: u64 = tail.select(None)?.documents(tail).map(|it| it.logical_bytes()).sum();
+        Ok(Some(segments.iter().map(LiveSegment::logical_bytes).fold(in_tail, u64::saturating_add)))
     }
 
     /// The memory that the tail's indexes take beyond what the size of its rows would suggest.

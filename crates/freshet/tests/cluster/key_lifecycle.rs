@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -291,22 +292,45 @@ async fn one_tenants_uploads_cannot_use_up_the_file_descriptors() {
     }
 }
 
+async fn index_one_large_row_among_small_ones(client: &freshet_local::Client) -> Vec<Value> {
+    let row = |id| json!({"id": id, "text": "x".repeat(if id == 0 { 500_000 } else { 1 })});
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    let rows = Vec::from_iter((0..1000).map(row));
+    let body = json!({"upsert_rows": rows, "schema": schema});
+    settled(async || client.write("a-1", &body).await).await.ok().unwrap();
+    crate::table::Table::new("a-1", 1).until_indexed(client).await;
+    rows
+}
+
 #[tokio::test]
-#[should_panic(expected = "known bug deleted_rows_still_fill_quota")]
 async fn deleting_the_largest_rows_makes_room_under_a_quota() {
-    use serde_json::json;
     let tenants = Tenants::start().await;
     let key = tenants.mint("acme --access write --prefix a- --max-namespace-bytes 400000").await;
     let client = tenants.client(0, &key);
     let write = async |body| settled(async || client.write("a-1", &body).await).await.status;
-    let row = |id| json!({"id": id, "text": "x".repeat(if id == 0 { 500_000 } else { 1 })});
-    let schema = json!({"text": {"type": "string", "filterable": false}});
-    let rows = Vec::from_iter((0..1000).map(row));
-    assert_eq!(write(json!({"upsert_rows": rows, "schema": schema})).await, 200);
-    crate::table::Table::new("a-1", 1).until_indexed(&client).await;
-    assert_eq!(write(json!({"deletes": [0]})).await, 200);
-    let status = write(json!({"upsert_rows": [row(1000)]})).await;
-    assert_eq!(status, 200, "known bug deleted_rows_still_fill_quota");
+    let rows = index_one_large_row_among_small_ones(&client).await;
+    assert_eq!(write(json!({"deletes": [1]})).await, 200);
+    assert_eq!(write(json!({"upsert_rows": rows[1..2]})).await, 403);
+    tenants.cluster.indexer(0).terminate().await;
+    // The second time, the large row is not indexed.
+    for _ in 0..2 {
+        assert_eq!(write(json!({"deletes": [0]})).await, 200);
+        assert_eq!(write(json!({"upsert_rows": rows[..100]})).await, 200);
+        assert_eq!(write(json!({"upsert_rows": rows[1..2]})).await, 403);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug deleted_rows_still_fill_quota")]
+async fn a_large_row_that_is_deleted_is_not_billed() {
+    let tenants = Tenants::start().await;
+    let client = tenants.cluster.client(0);
+    index_one_large_row_among_small_ones(&client).await;
+    let post = async |path, body| send(&client, "POST", path, body).await.ok().unwrap();
+    post("/v2/namespaces/a-1", r#"{"deletes":[0]}"#).await;
+    let reply = post("/v2/namespaces/a-1/query", r#"{"top_k":1}"#).await;
+    let billed = reply["billing"]["billable_logical_bytes_queried"].as_u64().unwrap();
+    assert!(billed < 100_000, "known bug deleted_rows_still_fill_quota");
 }
 
 #[tokio::test]

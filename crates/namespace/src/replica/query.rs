@@ -107,6 +107,29 @@ impl Replica {
         Ok(Metadata { recall: self.measurements.measured(&metadata.schema), ..metadata })
     }
 
+    /// Whether its rows have `limit` logical bytes or more. True also if finding that out takes too long.
+    pub(crate) async fn has_reached(
+        &self,
+        freshness: &impl Freshness,
+        deadline: Instant,
+        limit: u64,
+    ) -> Result<bool, Failure> {
+        const MAX_WEIGHING: Duration = Duration::from_secs(5);
+        let snapshot = self.fresh(freshness, deadline).await?.snapshot;
+        let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
+        let _hold = self.context.holds.for_query(&snapshot);
+        // The next call goes on where this one stops.
+        let end = deadline.min(self.context.host.now() + MAX_WEIGHING);
+        while self.context.host.now() < end {
+            let snapshot = snapshot.clone();
+            let step = move |reader: &_| snapshot.weigh(reader);
+            if let Some(bytes) = loader.run(Some(Lane::Query), step).await? {
+                return Ok(bytes >= limit);
+            }
+        }
+        Ok(true)
+    }
+
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
     /// away, so the state need not be fresh.
     pub async fn dry_run<'a>(&'a self, request: &QueryRequest) -> Result<(), Error> {

@@ -12,6 +12,7 @@ mod lookups;
 mod merge;
 mod opening;
 mod split;
+mod weight;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use freshet_format::{
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Field, Schema, VectorId};
 use freshet_vector::Index;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::fold::{fold, fold_within};
@@ -156,6 +158,7 @@ pub struct Segment {
     directory: Directory,
     table: Arc<RowTable>,
     indexes: Indexes,
+    weighed: Mutex<weight::Weighed>,
 }
 
 impl Segment {
@@ -170,7 +173,8 @@ impl Segment {
         let layout = std::mem::take(&mut directory.table);
         let table = Arc::new(RowTable::open(info.contents, info.rows, layout)?);
         let indexes = Indexes::open(std::mem::take(&mut directory.indexes), info.contents, &table)?;
-        let segment = Self { info: info.clone(), directory, table, indexes };
+        let segment =
+            Self { info: info.clone(), directory, table, indexes, weighed: Mutex::default() };
         let mut blocks = segment.blocks();
         blocks.sort_unstable();
         let apart = blocks.is_sorted_by(|left, right| left.range().end <= right.offset);

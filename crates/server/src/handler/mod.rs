@@ -381,9 +381,12 @@ impl Owner {
             return Ok(None);
         }
         match self.namespaces.size(&work.call).boxed().await {
-            Ok(size) => Ok(max_namespace_bytes
-                .filter(|limit| size.logical_bytes >= limit.get())
-                .map(|limit| exceeded("max_namespace_bytes", limit.get(), "delete some rows"))),
+            Ok(size) => {
+                let limit = max_namespace_bytes.map_or(u64::MAX, |limit| limit.get());
+                let is_full = size.logical_bytes >= limit
+                    && self.namespaces.has_reached(&work.call, limit).boxed().await?;
+                Ok(is_full.then(|| exceeded("max_namespace_bytes", limit, "delete some rows")))
+            }
             Err(Failure::Error(Error::NotFound(_))) => {
                 let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {
                     return Ok(None);
